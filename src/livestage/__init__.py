@@ -1,0 +1,1 @@
+"""Pipeline-parallel PyTorch training that continues while servers leave, return and fail."""

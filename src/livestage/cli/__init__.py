@@ -1,0 +1,1 @@
+"""The livestage command."""

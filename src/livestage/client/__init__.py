@@ -1,0 +1,1 @@
+"""The client of a running cluster. Imports no PyTorch."""

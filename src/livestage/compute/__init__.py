@@ -1,0 +1,1 @@
+"""The model interface, stage execution, state capture and the numerics profile."""

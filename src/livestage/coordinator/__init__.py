@@ -1,0 +1,1 @@
+"""Sequencer, committer, planner, metadata stores, HTTP API and dashboard."""

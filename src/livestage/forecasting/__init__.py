@@ -1,0 +1,1 @@
+"""The built-in traffic forecaster and its CSV feed."""

@@ -1,0 +1,1 @@
+"""Messages, records, digests, configuration and the interfaces that protocol logic runs against."""

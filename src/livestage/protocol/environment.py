@@ -1,0 +1,96 @@
+"""The effects available to protocol logic.
+
+Protocol logic is synchronous and single-threaded. It reaches time, randomness, the network, disks and
+tensor math only through these interfaces, so production and the simulator run the same code.
+"""
+
+import enum
+import random
+from collections.abc import Callable, Sequence
+from typing import Protocol, TypeVar
+
+from livestage.protocol.digests import Buffer
+from livestage.protocol.messages import Message
+
+T = TypeVar("T")
+
+
+class Lane(enum.Enum):
+    """A queue of blocking work. Each lane runs its functions one at a time, in submission order."""
+
+    COMPUTE = "compute"
+    DISK = "disk"
+    """Writes that a vote or an acknowledgement waits for."""
+    BULK_DISK = "bulk_disk"
+    """Checkpoints and other large writes."""
+    DISK_READ = "disk_read"
+
+
+class Environment(Protocol):
+    """Callbacks run on the protocol thread, and never inside the call that registered them."""
+
+    @property
+    def random(self) -> random.Random: ...
+
+    def get_time(self) -> float:
+        """Return monotonic seconds. Only liveness may depend on it."""
+
+    def get_unix_time(self) -> float:
+        """Return wall-clock seconds, which can jump."""
+
+    def call_later(self, delay_s: float, callback: Callable[[], None]) -> None: ...
+
+    def set_address(self, peer: str, address: str) -> None:
+        """Record the `host:port` of `peer`. A peer that has connected to this node needs none."""
+
+    def send(self, peer: str, message: Message) -> None:
+        """Send without blocking. The message can be lost, delayed, reordered or duplicated."""
+
+    def get_receive_time(self, peer: str) -> float:
+        """Return the `get_time()` of the last live-channel bytes from `peer`, partial frames included."""
+
+    def submit(
+        self,
+        lane: Lane,
+        function: Callable[[], T],
+        on_success: Callable[[T], None],
+        on_error: Callable[[Exception], None],
+    ) -> None:
+        """Run `function` on `lane`. Callbacks of one lane run in submission order."""
+
+    def log_event(self, event: str, **fields: object) -> None:
+        """Write a structured log line. The simulator counts these to report rare paths."""
+
+
+class FileSystem(Protocol):
+    """A node's data directory, with relative `/`-separated paths. Methods block and raise `OSError`.
+
+    After a power loss, a file's unsynced writes can be absent or torn, and a directory's unsynced
+    creations, renames and deletions can be undone.
+    """
+
+    def create_directory(self, path: str) -> None:
+        """Create `path` durably, unless it exists."""
+
+    def list_directory(self, path: str) -> list[str]:
+        """Return the sorted entry names of `path`."""
+
+    def get_size(self, path: str) -> int: ...
+
+    def read(self, path: str, offset: int = 0, length: int | None = None) -> memoryview:
+        """Return a writable copy of up to `length` bytes, or of the rest of the file."""
+
+    def write(self, path: str, offset: int, parts: Sequence[Buffer]) -> None:
+        """Write the concatenation of `parts` at `offset`, creating the file if necessary."""
+
+    def truncate(self, path: str, size: int) -> None: ...
+
+    def sync_file(self, path: str) -> None: ...
+
+    def sync_directory(self, path: str) -> None: ...
+
+    def rename(self, source: str, target: str) -> None:
+        """Replace `target` atomically."""
+
+    def delete(self, path: str) -> None:
+        """Delete a file, if it exists."""

@@ -1,0 +1,59 @@
+"""The job file, and the manifest that fixes a job's identity for all nodes and for replay."""
+
+from typing import Annotated, Any
+
+from msgspec import Meta, Struct
+
+MAX_STAGE_COUNT = 256
+MAX_MICROBATCH_COUNT = 256
+MANIFEST_FORMAT_VERSION = 1
+
+
+class JobConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The contents of JOB.toml."""
+
+    name: Annotated[str, Meta(min_length=1, max_length=128)]
+    model: str
+    """`package.module:ClassName` of a `PipelineModel` subclass."""
+    stage_count: Annotated[int, Meta(ge=1, le=MAX_STAGE_COUNT)]
+    seed: Annotated[int, Meta(ge=0)] = 0
+    microbatch_count: Annotated[int, Meta(ge=1, le=MAX_MICROBATCH_COUNT)] = 4
+    """An upper bound: a batch with fewer rows has one microbatch per row."""
+    holders_per_stage: Annotated[int, Meta(ge=2, le=16)] = 5
+    max_lag_steps: Annotated[int, Meta(ge=1, le=64)] = 4
+    max_gradient_norm: Annotated[float, Meta(gt=0)] | None = None
+    initial_snapshot: str | None = None
+    """Path of a safetensors file that replaces the seeded initial state."""
+    options: dict[str, Any] = {}
+    """Keyword arguments of the model class."""
+
+
+class TensorSchema(Struct, frozen=True):
+    """One tensor of a batch. The first dimension, the rows, is not listed."""
+
+    dtype: str
+    """A safetensors dtype name, such as `F32`."""
+    row_shape: tuple[int | None, ...]
+    """`None` accepts any size."""
+
+
+class StageManifest(Struct, frozen=True):
+    initial_digest: bytes
+    """The state digest of version 0."""
+    state_bytes: int
+    """Size of the state image once the optimizer state exists."""
+    activation_bytes: int
+    """Bytes sent to the next stage for the model's example batch."""
+
+
+class JobManifest(Struct, frozen=True, kw_only=True):
+    """Immutable. Stored as `manifest.json` beside every node's configuration and in every log."""
+
+    format_version: int = MANIFEST_FORMAT_VERSION
+    job_id: str
+    config: JobConfig
+    numerics_profile: str
+    fingerprint: dict[str, str]
+    """Probe name (an operator, the PyTorch build, the model code) to the value that a worker must match."""
+    batch_schema: dict[str, TensorSchema]
+    stages: tuple[StageManifest, ...]

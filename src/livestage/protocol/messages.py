@@ -1,0 +1,278 @@
+"""Messages between nodes. The sender's name comes from its certificate and never from a field.
+
+Any message can be lost, delayed or duplicated, so each describes current state and is repeated until
+its effect is visible.
+"""
+
+import enum
+
+from msgspec import Struct
+
+from livestage.protocol.records import Reduction, StageCommit, StageResult, StepSpec
+from livestage.protocol.state import StateDescriptor
+
+PROTOCOL_VERSION = 1
+NO_VERSION = -1
+VERIFIED_GENERATION = -1
+"""The generation of a tensor that matches a commit record, and so is valid in every generation."""
+MAX_COMMITS_PER_MESSAGE = 256
+
+
+class Message(Struct, frozen=True, array_like=True, tag=True):
+    """Base class. Each subclass is on the wire under its class name."""
+
+
+class BulkMessage(Message, frozen=True):
+    """A message that uses the bulk connection, so that it never queues ahead of live traffic."""
+
+
+# Worker to coordinator.
+
+
+class CopyProgress(Struct, frozen=True, array_like=True):
+    """A learner's progress under its current assignment."""
+
+    received_bytes: int
+    """Chunks and step records received, repeated ones included."""
+    chunk_bytes: int
+    """The part of `received_bytes` that is chunks. 0 for a catch-up without a copy."""
+    remaining_bytes: int
+    """An estimate of the chunks and step records still needed to reach the head."""
+    needed_version: int
+    """The learner needs the step records after this version, or `NO_VERSION`."""
+    sources: tuple[str, ...]
+
+
+class StepFailure(Struct, frozen=True, array_like=True):
+    """Model code raised an exception."""
+
+    step: int
+    generation: int
+    traceback: str
+
+
+class WorkerCounters(Struct, frozen=True, array_like=True):
+    """Totals of one incarnation."""
+
+    step_count: int = 0
+    compute_s: float = 0.0
+    record_bytes: int = 0
+    checkpoint_bytes: int = 0
+    source_switch_count: int = 0
+    rollback_count: int = 0
+    corruption_count: int = 0
+
+
+class Heartbeat(Message, frozen=True, kw_only=True):
+    """Sent to the leader periodically and on every change, and to other coordinators once a second."""
+
+    incarnation: int
+    """Random for each process start."""
+    address: str
+    zone: str
+    is_permanent: bool
+    refusal: str | None
+    """Why this worker cannot run the job: the fingerprint probe that differs."""
+    drain_remaining_s: float | None
+    """Set after SIGTERM: the time until the process exits."""
+    term: int
+    view_sequence: int
+    """With `term`, identifies the last view received."""
+    epoch: int
+    """The epoch of the last view. The version fields count only if it is the current one."""
+    disk_stage: int | None
+    """The stage of which this disk has a checkpoint."""
+    base_version: int
+    """The oldest checkpoint. The worker has or can recompute its outputs of all later durable steps."""
+    durable_version: int
+    """The newest verified version that the worker holds and can rebuild from disk, or `NO_VERSION`."""
+    durable_digest: bytes
+    progress: CopyProgress | None
+    failure: StepFailure | None
+    disk_error: str | None
+    """The last failure to write, until a write succeeds again."""
+    last_corruption: str | None
+    """What the newest of `counters.corruption_count` detections found."""
+    is_waiting_for_input: bool
+    """The worker has been unable to get a step's inputs from an adjacent stage for over a second."""
+    link_mbps: float | None
+    """The highest receive rate measured in a copy."""
+    counters: WorkerCounters
+
+
+class Vote(Message, frozen=True):
+    """Sent only after the step record is durable. A holder also votes for steps already committed."""
+
+    incarnation: int
+    epoch: int
+    step: int
+    generation: int
+    parent_digest: bytes
+    result: StageResult
+    reduction: Reduction
+
+
+class CommitRequest(Message, frozen=True):
+    stage: int
+    first_step: int
+    last_step: int
+
+
+class BatchRequest(Message, frozen=True):
+    """From a worker of the first or last stage, or from another coordinator."""
+
+    step: int
+    batch_digest: bytes
+
+
+# Coordinator to worker.
+
+
+class Role(enum.Enum):
+    SPARE = "spare"
+    LEARNER = "learner"
+    HOLDER = "holder"
+    RELEASED = "released"
+
+
+class Peer(Struct, frozen=True, array_like=True):
+    name: str
+    address: str
+    is_holder: bool
+    is_live: bool
+
+
+class View(Message, frozen=True, kw_only=True):
+    """What concerns one worker of the leader's state, all of it already in the metadata store."""
+
+    term: int
+    sequence: int
+    """Increases within a term."""
+    incarnation: int
+    """The incarnation that the membership has for the recipient."""
+    role: Role
+    stage: int | None
+    epoch: int
+    """The membership version at which this incarnation was given this stage. Promotion keeps it."""
+    generation: int
+    head: int
+    head_commit: StageCommit | None
+    """`None` while `head` is 0, and for a worker without a stage."""
+    pending: tuple[StepSpec, ...]
+    """The steps that may run: a prefix of `head + 1`, `head + 2`."""
+    retention_floor: int
+    """Members keep their outputs of later steps, and a checkpoint from which to recompute them."""
+    learner_floor: int
+    """The lowest `needed_version` of the stage's learners, offline ones included, or `NO_VERSION`."""
+    is_urgent: bool
+    """Commits wait for this learner, so its copy may use the whole link."""
+    upstream: tuple[Peer, ...]
+    members: tuple[Peer, ...]
+    downstream: tuple[Peer, ...]
+    """Each stage's members: its holders in pipeline replica order, then its learners."""
+
+
+class CommitResponse(Message, frozen=True):
+    stage: int
+    first_available_step: int
+    """Earlier records were trimmed from the log."""
+    commits: tuple[StageCommit, ...]
+    """At most `MAX_COMMITS_PER_MESSAGE` consecutive steps."""
+
+
+class BatchResponse(Message, frozen=True):
+    """Answers a `BatchRequest`. The leader also pushes it to the holders of the first and last stage."""
+
+    step: int
+    payload: memoryview
+
+
+# Between workers of adjacent stages. A stream is one step's payloads in one direction: one per
+# microbatch, then a `Reduction` (backward the partial sum, forward the total).
+
+
+class Direction(enum.IntEnum):
+    FORWARD = 0
+    BACKWARD = 1
+
+
+class Subscribe(Message, frozen=True):
+    """Requests the streams of `step` and `step + 1`."""
+
+    direction: Direction
+    generation: int
+    step: int
+    count: int
+    """Payloads of `step` that the subscriber has."""
+    is_restart: bool
+    """Resend from `count`, whatever was sent before."""
+
+
+class Unsubscribe(Message, frozen=True):
+    direction: Direction
+
+
+class Announce(Message, frozen=True):
+    """The sender has the complete streams from `first_step` on, and `count` payloads of `step`."""
+
+    direction: Direction
+    generation: int
+    first_step: int
+    step: int
+    count: int
+    subscriber_count: int
+
+
+class StreamPayload(Message, frozen=True):
+    direction: Direction
+    generation: int
+    step: int
+    index: int
+    payload: memoryview
+
+
+# From a learner or an operator's client to a source.
+
+
+class PinRequest(BulkMessage, frozen=True):
+    """Asks for, or renews, a lease on the oldest verified version at or after `min_version`."""
+
+    stage: int
+    min_version: int
+
+
+class PinResponse(BulkMessage, frozen=True):
+    """Also sent unasked by `livestage recover`, to offer a rebuilt state to a learner."""
+
+    stage: int
+    version: int
+    descriptor: StateDescriptor
+    first_record_step: int
+    record_bytes: int
+    """The size of the source's newest step record."""
+    step_compute_s: float
+
+
+class PinRelease(BulkMessage, frozen=True):
+    pass
+
+
+class ObjectKind(enum.IntEnum):
+    STATE = 0
+    STEP_RECORD = 1
+
+
+class ReadRequest(BulkMessage, frozen=True):
+    request_id: int
+    stage: int
+    kind: ObjectKind
+    version: int
+    offset: int
+    length: int
+
+
+class ReadResponse(BulkMessage, frozen=True):
+    request_id: int
+    object_size: int | None
+    """`None` if the source does not have the object."""
+    payload: memoryview

@@ -1,0 +1,70 @@
+"""Configuration files of workers, coordinators and clients.
+
+A relative path in a file is relative to that file's directory.
+"""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+NodeName = Annotated[str, Meta(pattern=r"^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?\Z")]
+
+
+class _Config(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    pass
+
+
+class TlsConfig(_Config, frozen=True, kw_only=True):
+    authority: str
+    certificate: str
+    key: str
+
+
+class CoordinatorEndpoint(_Config, frozen=True, kw_only=True):
+    name: NodeName
+    address: str
+    """`host:port` for workers and other coordinators."""
+    api_address: str
+    """`host:port` of the HTTPS API."""
+
+
+class StoreConfig(_Config, frozen=True, kw_only=True):
+    kind: Literal["etcd", "sqlite"]
+    endpoints: tuple[str, ...] = ()
+    """etcd client URLs, the nearest first."""
+    tls: TlsConfig | None = None
+    """Credentials for etcd."""
+    path: str | None = None
+    """The SQLite file, shared by the coordinators of one host."""
+
+
+class ClientConfig(_Config, frozen=True, kw_only=True):
+    tls: TlsConfig
+    coordinators: tuple[CoordinatorEndpoint, ...]
+
+
+class NodeConfig(ClientConfig, frozen=True, kw_only=True):
+    name: NodeName
+    manifest: str
+    data_directory: str
+    listen_host: str | None = None
+    """The interface to bind, if it differs from the host in the node's address."""
+
+
+class CoordinatorConfig(NodeConfig, frozen=True, kw_only=True):
+    store: StoreConfig
+    max_pending_batches: Annotated[int, Meta(ge=2)] = 1024
+
+
+class WorkerConfig(NodeConfig, frozen=True, kw_only=True):
+    address: str
+    """`host:port` at which other nodes reach this worker."""
+    zone: str = ""
+    is_permanent: bool = False
+    """The server is never reclaimed."""
+    drain_timeout_s: Annotated[float, Meta(ge=0)] = 60.0
+    """The deadline of the drain that SIGTERM starts."""
+    core_count: Annotated[int, Meta(ge=1)] = 1
+    """Threads for tensor math."""
+    max_bandwidth_mbps: Annotated[float, Meta(gt=0)] | None = None
+    max_disk_mb: Annotated[float, Meta(gt=0)] | None = None

@@ -1,0 +1,127 @@
+"""The records that define training history. Step n turns version n-1 into version n."""
+
+import enum
+import struct
+from typing import Self
+
+import msgspec
+from msgspec import Struct
+
+from livestage.protocol.digests import Buffer, compute_secure_digest
+
+_REDUCTION_LAYOUT = struct.Struct("<dd")
+
+
+class BatchRecord(Struct, frozen=True, array_like=True):
+    """Binds an acknowledged batch to exactly one step."""
+
+    step: int
+    batch_digest: bytes
+    """BLAKE3 of the batch, which is a safetensors payload."""
+    row_count: int
+    producer: str
+    sequence: int
+
+
+class StepSpec(Struct, frozen=True, array_like=True):
+    """Everything besides the parent state and the batch's bytes that determines a step's result."""
+
+    step: int
+    batch_digest: bytes
+    row_count: int
+    microbatch_count: int
+    """0 for a skipped step, which exchanges no tensors and leaves the state unchanged."""
+    learning_rate_scale: float = 1.0
+    """Multiplies the learning rate that the model's schedule gives for this step."""
+
+    @property
+    def is_skipped(self) -> bool:
+        return self.microbatch_count == 0
+
+
+class Reduction(Struct, frozen=True, array_like=True):
+    """Loss and squared gradient norm, summed from the last stage toward stage 0.
+
+    Values can be NaN, so compare `encode()` results and not the structs.
+    """
+
+    loss: float = 0.0
+    squared_norm: float = 0.0
+
+    def add(self, other: "Reduction") -> "Reduction":
+        return Reduction(self.loss + other.loss, self.squared_norm + other.squared_norm)
+
+    def encode(self) -> bytes:
+        # The sign and payload of a NaN depend on the instruction that produced it.
+        values = (self.loss, self.squared_norm)
+        return _REDUCTION_LAYOUT.pack(*(value if value == value else float("nan") for value in values))
+
+    @classmethod
+    def decode(cls, payload: Buffer) -> Self:
+        return cls(*_REDUCTION_LAYOUT.unpack(payload))
+
+
+REDUCTION_SIZE = _REDUCTION_LAYOUT.size
+
+
+class StageResult(Struct, frozen=True, array_like=True):
+    """Digests of one stage's execution of one step.
+
+    A forward digest covers the activation payloads in microbatch order. A backward digest covers the
+    gradient payloads, then the encoded partial `Reduction`. At the ends of the pipeline the payloads
+    are empty, and the last stage's partial input is `Reduction()`. A skipped step's streams are empty.
+    """
+
+    forward_input: bytes
+    forward_output: bytes
+    backward_input: bytes
+    backward_output: bytes
+    state_digest: bytes
+
+
+class ControlKind(enum.Enum):
+    PAUSE = "pause"
+    RESUME = "resume"
+    SCALE_LEARNING_RATE = "scale_learning_rate"
+    SKIP_STEP = "skip_step"
+
+
+class ControlRecord(Struct, frozen=True, array_like=True):
+    """An operator command. `step` is the first step that it affects."""
+
+    kind: ControlKind
+    step: int
+    value: float | None = None
+
+
+class StageCommit(Struct, frozen=True, array_like=True):
+    """The part of a commit record that concerns one stage."""
+
+    spec: StepSpec
+    reduction: Reduction
+    result: StageResult
+
+
+class CommitRecord(Struct, frozen=True, array_like=True):
+    previous_hash: bytes
+    """`compute_hash()` of the previous record. For step 1, BLAKE3 of the manifest's `job_id`."""
+    batch: BatchRecord
+    spec: StepSpec
+    reduction: Reduction
+    """The total over all stages. If a value is not finite, no stage applied the update."""
+    results: tuple[StageResult, ...]
+    voters: tuple[tuple[str, ...], ...]
+    controls: tuple[ControlRecord, ...]
+    term: int
+    generation: int
+    committed_unix_s: float
+
+    @property
+    def step(self) -> int:
+        return self.spec.step
+
+    def compute_hash(self) -> bytes:
+        return compute_secure_digest(msgspec.msgpack.encode(self))
+
+    def get_stage_commit(self, stage: int) -> StageCommit:
+        return StageCommit(self.spec, self.reduction, self.results[stage])

@@ -1,0 +1,105 @@
+"""A stage's state as chunked bytes, and the executor interface that produces and consumes it."""
+
+from dataclasses import dataclass
+from typing import Protocol
+
+from msgspec import Struct
+
+from livestage.protocol.digests import DIGEST_SIZE, Buffer, compute_digest
+from livestage.protocol.records import Reduction, StepSpec
+
+MIN_CHUNK_SIZE = 16 << 10
+MAX_CHUNK_SIZE = 1 << 20
+_TARGET_CHUNK_COUNT = 256
+
+
+def choose_chunk_size(image_size: int) -> int:
+    """Return the chunk size of an image: a power of two that gives a few hundred chunks or more."""
+    return min(MAX_CHUNK_SIZE, max(MIN_CHUNK_SIZE, 1 << (image_size // _TARGET_CHUNK_COUNT // 2).bit_length()))
+
+
+class StateDescriptor(Struct, frozen=True, array_like=True):
+    """The chunk digests of a state image. Its own digest is the state digest in commit records."""
+
+    size: int
+    chunk_digests: bytes
+    """`DIGEST_SIZE` bytes per chunk."""
+
+    @property
+    def chunk_size(self) -> int:
+        return choose_chunk_size(self.size)
+
+    @property
+    def chunk_count(self) -> int:
+        return len(self.chunk_digests) // DIGEST_SIZE
+
+    def get_chunk_digest(self, index: int) -> bytes:
+        return self.chunk_digests[index * DIGEST_SIZE : (index + 1) * DIGEST_SIZE]
+
+    def get_chunk_range(self, index: int) -> slice:
+        chunk_size = self.chunk_size
+        return slice(index * chunk_size, min(self.size, (index + 1) * chunk_size))
+
+    def compute_state_digest(self) -> bytes:
+        return compute_digest(self.size.to_bytes(8, "little") + self.chunk_digests)
+
+
+def describe_state(data: Buffer) -> StateDescriptor:
+    """Hash every chunk of `data`."""
+    view = memoryview(data)
+    chunk_size = choose_chunk_size(len(view))
+    offsets = range(0, len(view), chunk_size)
+    return StateDescriptor(len(view), b"".join(compute_digest(view[at : at + chunk_size]) for at in offsets))
+
+
+@dataclass(frozen=True, eq=False)
+class StateImage:
+    """An immutable copy of a stage's state. `data` stays valid while it or any slice of it is referenced."""
+
+    descriptor: StateDescriptor
+    data: memoryview
+
+
+class StageExecutor(Protocol):
+    """One stage's tensor math. All methods block, and one thread calls them.
+
+    A step is `begin_step`; `forward` and `backward` for each microbatch, each in index order, with
+    `backward(i)` at any point after `forward(i)`; `finish_backward`; `apply`. The bits do not depend on
+    how the two sequences interleave. Payloads at the ends of the pipeline are empty, and a returned
+    payload is never modified later. A skipped step is `begin_step`, then `apply(Reduction())`.
+    Exceptions of model code propagate, after which the caller uses `abort_step` or `load`.
+    """
+
+    def prepare(self) -> None:
+        """Build the module and optimizer, so that a later `load` is only a copy. Idempotent."""
+
+    def initialize(self) -> bytes:
+        """Set the state to version 0, from the job's seed, and return its state digest."""
+
+    def load(self, image: StateImage) -> None:
+        """Replace the state with `image`, discarding any step in progress. The caller checked `image`."""
+
+    def capture(self) -> StateImage:
+        """Copy the last applied or loaded version, also while the next step is in progress.
+
+        The descriptor is the one computed when that version was applied, so a later memory fault
+        shows as a chunk that does not match it.
+        """
+
+    def begin_step(self, spec: StepSpec, batch: Buffer) -> None:
+        """Start a step. `batch` is empty except on the first and the last stage."""
+
+    def forward(self, index: int, activation: Buffer) -> Buffer:
+        """Return the activation payload for the next stage."""
+
+    def backward(self, index: int, gradient: Buffer) -> Buffer:
+        """Return the gradient payload for the previous stage."""
+
+    def finish_backward(self) -> Reduction:
+        """Complete the weight gradients. Return this stage's squared norm and, if it is last, the loss."""
+
+    def apply(self, total: Reduction) -> bytes:
+        """Clip and apply the update, or skip it if `total` is not finite. Return the new state digest."""
+
+    def abort_step(self) -> None:
+        """Discard the step in progress, if any, and restore the buffers that it changed."""

@@ -1,0 +1,136 @@
+"""The JSON bodies of the coordinator's HTTP API."""
+
+import enum
+
+from msgspec import Struct
+
+from livestage.protocol.messages import Role, WorkerCounters
+
+
+class JobState(enum.Enum):
+    STARTING = "starting"
+    """No step is committed, and some stage has fewer than two holders."""
+    RUNNING = "running"
+    PAUSED = "paused"
+    DEGRADED = "degraded"
+    """Some stage has one live holder, so commits wait for a second copy."""
+    HALTED = "halted"
+
+
+class HaltReason(enum.Enum):
+    STAGE_LOST = "stage_lost"
+    MODEL_ERROR = "model_error"
+    VOTES_DISAGREE = "votes_disagree"
+    BATCH_UNAVAILABLE = "batch_unavailable"
+
+
+class Halt(Struct, frozen=True, kw_only=True):
+    reason: HaltReason
+    stages: tuple[int, ...]
+    last_committed_step: int
+    last_holders: tuple[str, ...]
+    detail: str
+    """The traceback, for `MODEL_ERROR`."""
+
+
+class WorkerStatus(Struct, frozen=True, kw_only=True):
+    name: str
+    address: str
+    zone: str
+    role: Role
+    stage: int | None
+    is_live: bool
+    is_draining: bool
+    is_quarantined: bool
+    is_permanent: bool
+    durable_version: int
+    problem: str | None
+    """A refusal, a disk error or a failed migration."""
+    counters: WorkerCounters
+
+
+class StageStatus(Struct, frozen=True, kw_only=True):
+    stage: int
+    holders: tuple[str, ...]
+    """Live holders, in pipeline replica order."""
+    learners: tuple[str, ...]
+    """Live learners."""
+    offline: tuple[str, ...]
+    """Members that the leader does not hear."""
+
+
+class MigrationStatus(Struct, frozen=True, kw_only=True):
+    """A learner's way from assignment or demotion to promotion."""
+
+    migration_id: str
+    stage: int
+    learner: str
+    sources: tuple[str, ...]
+    state_bytes: int
+    received_bytes: int
+    chunk_bytes: int
+    remaining_bytes: int
+    started_unix_s: float
+    ended_unix_s: float | None
+    is_completed: bool
+
+
+class Incident(Struct, frozen=True, kw_only=True):
+    unix_s: float
+    kind: str
+    message: str
+
+
+class ClusterStatus(Struct, frozen=True, kw_only=True):
+    job_name: str
+    job_id: str
+    state: JobState
+    summary: str
+    """One sentence: whether training is healthy and, if not, why."""
+    advice: str | None
+    """What the operator should do, if anything."""
+    halt: Halt | None
+    leader: str
+    live_coordinators: tuple[str, ...]
+    term: int
+    membership_version: int
+    generation: int
+    head: int
+    """The last committed step."""
+    tail: int
+    """The last step that has an acknowledged batch."""
+    loss: float | None
+    step_time_s: float | None
+    throttle_s: float
+    learning_rate_scale: float
+    non_finite_step_count: int
+    last_non_finite_step: int | None
+    holders_per_stage: int
+    """The current target, which a small fleet lowers."""
+    stages: tuple[StageStatus, ...]
+    workers: tuple[WorkerStatus, ...]
+    migrations: tuple[MigrationStatus, ...]
+    """Running migrations, and the latest that ended."""
+    incidents: tuple[Incident, ...]
+
+
+class CommitSummary(Struct, frozen=True, kw_only=True):
+    step: int
+    producer: str
+    sequence: int
+    batch_digest: str
+    record_hash: str
+    loss: float | None
+    """`None` for a skipped step or a non-finite loss."""
+    is_update_applied: bool
+    committed_unix_s: float
+    voters: tuple[tuple[str, ...], ...]
+    state_digests: tuple[str, ...]
+
+
+class DrainStatus(Struct, frozen=True, kw_only=True):
+    worker: str
+    is_released: bool
+    expected_release_s: float
+    risk: str | None
+    """Set if the deadline is too short for a needed copy, or no server can take the stage."""

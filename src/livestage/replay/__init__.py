@@ -1,0 +1,1 @@
+"""Offline replay of a log, and recovery of lost stages."""

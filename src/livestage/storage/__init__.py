@@ -1,0 +1,1 @@
+"""On-disk formats: checkpoints, step records, snapshots and the coordinators' log."""

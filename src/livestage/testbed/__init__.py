@@ -1,0 +1,1 @@
+"""Local cluster, scenario runner, history checker and reports."""

@@ -1,0 +1,1 @@
+"""Chunked, paced, resumable copy, shared by migration, export and recovery."""

@@ -1,0 +1,1 @@
+"""Holder and learner logic, and the process around them."""
