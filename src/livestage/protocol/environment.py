@@ -43,6 +43,9 @@ class Environment(Protocol):
     def set_address(self, peer: str, address: str) -> None:
         """Record the `host:port` of `peer`. A peer that has connected to this node needs none."""
 
+    def set_revoked(self, names: Sequence[str]) -> None:
+        """Close and refuse the connections of these certificate names."""
+
     def send(self, peer: str, message: Message) -> None:
         """Send without blocking. The message can be lost, delayed, reordered or duplicated."""
 

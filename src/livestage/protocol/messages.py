@@ -170,6 +170,8 @@ class View(Message, frozen=True, kw_only=True):
     members: tuple[Peer, ...]
     downstream: tuple[Peer, ...]
     """Each stage's members: its holders in pipeline replica order, then its learners."""
+    revoked: tuple[str, ...] = ()
+    """Names whose certificates are no longer accepted."""
 
 
 class CommitResponse(Message, frozen=True):

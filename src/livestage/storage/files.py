@@ -1,0 +1,147 @@
+"""The local implementation of `FileSystem`, and helpers that work on any implementation."""
+
+import contextlib
+import errno
+import mmap
+import os
+import posixpath
+from collections.abc import Sequence
+from pathlib import Path
+
+from livestage.protocol.digests import Buffer
+from livestage.protocol.environment import FileSystem
+
+TEMPORARY_SUFFIX = ".tmp"
+_BLOCK_SIZE = 4096
+_LARGE_SIZE = 2 << 20
+_DIRECT_WRITE_SIZE = 4 << 20
+_MAX_VECTOR_LENGTH = 1024
+
+
+def allocate_buffer(size: int) -> memoryview:
+    """Return `size` zero bytes. A large buffer is page-aligned, untouched, and backed by huge pages."""
+    if size < _LARGE_SIZE:
+        return memoryview(bytearray(size))
+    region = mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS)
+    with contextlib.suppress(OSError):  # The kernel has no transparent huge pages.
+        region.madvise(mmap.MADV_HUGEPAGE)
+    return memoryview(region)
+
+
+def write_file_atomically(file_system: FileSystem, path: str, parts: Sequence[Buffer]) -> None:
+    """Durably replace `path`. After a power loss it has either its old or its new contents."""
+    temporary_path = path + TEMPORARY_SUFFIX
+    file_system.delete(temporary_path)
+    try:
+        file_system.write(temporary_path, 0, parts)
+        publish_file(file_system, temporary_path, path)
+    except OSError:
+        file_system.delete(temporary_path)
+        raise
+
+
+def publish_file(file_system: FileSystem, temporary_path: str, path: str) -> None:
+    """Sync `temporary_path`, then durably rename it to `path` in the same directory."""
+    file_system.sync_file(temporary_path)
+    file_system.rename(temporary_path, path)
+    file_system.sync_directory(posixpath.dirname(path))
+
+
+class LocalFileSystem:
+    """A directory of the local disk. Safe to call from several threads."""
+
+    def __init__(self, root: Path) -> None:
+        self._root = root
+        root.mkdir(parents=True, exist_ok=True, mode=0o700)
+        _sync_path(root.parent)
+
+    def create_directory(self, path: str) -> None:
+        directory = self._root / path
+        if not directory.is_dir():
+            self.create_directory(posixpath.dirname(path))
+            directory.mkdir(exist_ok=True)
+        _sync_path(directory.parent)
+
+    def list_directory(self, path: str) -> list[str]:
+        return sorted(os.listdir(self._root / path))
+
+    def get_size(self, path: str) -> int:
+        return os.stat(self._root / path).st_size
+
+    def read(self, path: str, offset: int = 0, length: int | None = None) -> memoryview:
+        with open(self._root / path, "rb") as file:
+            available = max(0, os.fstat(file.fileno()).st_size - offset)
+            buffer = allocate_buffer(available if length is None else min(length, available))
+            file.seek(offset)
+            return buffer[: file.readinto(buffer)]
+
+    def write(self, path: str, offset: int, parts: Sequence[Buffer]) -> None:
+        views = [memoryview(part) for part in parts if len(part)]
+        descriptor = os.open(self._root / path, os.O_WRONLY | os.O_CREAT, 0o600)
+        try:
+            if sum(map(len, views)) >= _LARGE_SIZE and offset % _BLOCK_SIZE == 0:
+                offset = _write_direct(self._root / path, offset, views)
+            while views:
+                written = os.pwritev(descriptor, views[:_MAX_VECTOR_LENGTH], offset)
+                offset += written
+                _discard_prefix(views, written)
+        finally:
+            os.close(descriptor)
+
+    def truncate(self, path: str, size: int) -> None:
+        os.truncate(self._root / path, size)
+
+    def sync_file(self, path: str) -> None:
+        _sync_path(self._root / path)
+
+    def sync_directory(self, path: str) -> None:
+        _sync_path(self._root / path)
+
+    def rename(self, source: str, target: str) -> None:
+        os.replace(self._root / source, self._root / target)
+
+    def delete(self, path: str) -> None:
+        (self._root / path).unlink(missing_ok=True)
+
+
+def _sync_path(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def _discard_prefix(views: list[memoryview], size: int) -> None:
+    while views and size >= len(views[0]):
+        size -= len(views.pop(0))
+    if views:
+        views[0] = views[0][size:]
+
+
+def _write_direct(path: Path, offset: int, views: list[memoryview]) -> int:
+    """Write the whole blocks of `views` with O_DIRECT, remove them from `views`, and return the new offset.
+
+    Large writes through the page cache delay every other fsync on the disk, and evict the radio
+    workload's pages. A file system without O_DIRECT leaves everything in `views`.
+    """
+    try:
+        descriptor = os.open(path, os.O_WRONLY | os.O_DIRECT)
+    except OSError as error:
+        if error.errno == errno.EINVAL:
+            return offset
+        raise
+    try:
+        aligned = allocate_buffer(_DIRECT_WRITE_SIZE)
+        while size := min(_DIRECT_WRITE_SIZE, sum(map(len, views)) // _BLOCK_SIZE * _BLOCK_SIZE):
+            filled = 0
+            for view in views:
+                piece = view[: size - filled]
+                aligned[filled : filled + len(piece)] = piece
+                filled += len(piece)
+            written = os.pwrite(descriptor, aligned[:size], offset)
+            offset += written
+            _discard_prefix(views, written)
+        return offset
+    finally:
+        os.close(descriptor)
