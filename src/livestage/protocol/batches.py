@@ -1,0 +1,115 @@
+"""A batch is a safetensors payload whose tensors share their first dimension, the rows.
+
+Coordinators validate batches and run no tensor code, so importing this module loads neither NumPy
+nor PyTorch. Validation uses the parser that workers use, so an accepted batch always decodes.
+"""
+
+from collections.abc import Mapping
+from typing import TYPE_CHECKING, Any
+
+import safetensors
+
+from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.job import TensorSchema
+
+if TYPE_CHECKING:
+    from numpy.typing import NDArray
+
+MAX_BATCH_BYTES = 64 * 2**20
+MAX_BATCH_HEADER_BYTES = 64 * 2**10
+_HEADER_LENGTH_BYTES = 8
+_MAX_QUOTED_CHARACTERS = 200
+
+
+def encode_batch(arrays: "Mapping[str, NDArray[Any]]") -> bytes:
+    """Serialize `arrays`. Equal names, dtypes, shapes and values give equal bytes."""
+    import numpy
+    import safetensors.numpy
+
+    # safetensors copies an array's memory as it is, which would scramble a transposed or sliced view.
+    contiguous = {name: numpy.asarray(array, order="C") for name, array in arrays.items()}
+    for name, array in contiguous.items():
+        if array.dtype.kind not in "biuf":
+            raise InvalidInputError(
+                f"batch tensor {name!r}: dtype is {array.dtype}, expected a numeric dtype"
+            )
+    _get_row_count({name: array.shape for name, array in contiguous.items()})
+    payload: bytes = safetensors.numpy.save(contiguous)
+    _check_size(payload)
+    return payload
+
+
+def decode_batch(payload: bytes) -> "dict[str, NDArray[Any]]":
+    """The inverse of `encode_batch`."""
+    import safetensors.numpy
+
+    return safetensors.numpy.load(payload)
+
+
+def validate_batch(payload: bytes | memoryview, schema: Mapping[str, TensorSchema]) -> int:
+    """Return the row count of `payload`, or raise `InvalidInputError` if it does not match `schema`."""
+    tensors = _parse_tensors(payload)
+    if tensors.keys() != schema.keys():
+        raise InvalidInputError(
+            f"batch: tensor names are {_quote(sorted(tensors))}, expected {sorted(schema)}"
+        )
+    for name, expected in schema.items():
+        _check_tensor(name, tensors[name], expected)
+    return _get_row_count({name: tuple(tensors[name]["shape"]) for name in schema})
+
+
+def _parse_tensors(payload: bytes | memoryview) -> dict[str, dict[str, Any]]:
+    _check_size(payload)
+    header_bytes = int.from_bytes(payload[:_HEADER_LENGTH_BYTES], "little")
+    if header_bytes > MAX_BATCH_HEADER_BYTES:
+        raise InvalidInputError(
+            f"batch: header length is {header_bytes} bytes, expected a safetensors payload with a header of "
+            f"at most {MAX_BATCH_HEADER_BYTES} bytes"
+        )
+    try:
+        return dict(safetensors.deserialize(bytes(payload)))  # type: ignore[no-untyped-call,unused-ignore]
+    except safetensors.SafetensorError as error:
+        raise InvalidInputError(
+            f"batch: the payload of {len(payload)} bytes is not valid safetensors: {_quote(str(error))}"
+        ) from error
+
+
+def _check_size(payload: bytes | memoryview) -> None:
+    if len(payload) > MAX_BATCH_BYTES:
+        raise InvalidInputError(f"batch: size is {len(payload)} bytes, the limit is {MAX_BATCH_BYTES} bytes")
+
+
+def _check_tensor(name: str, tensor: Mapping[str, Any], expected: TensorSchema) -> None:
+    if tensor["dtype"] != expected.dtype:
+        raise InvalidInputError(
+            f"batch tensor {name!r}: dtype is {tensor['dtype']}, expected {expected.dtype}"
+        )
+    shape = tensor["shape"]
+    if len(shape) != 1 + len(expected.row_shape) or any(
+        expected_size not in (None, size)
+        for size, expected_size in zip(shape[1:], expected.row_shape, strict=True)
+    ):
+        sizes = ", ".join(["rows", *("any" if size is None else str(size) for size in expected.row_shape)])
+        raise InvalidInputError(f"batch tensor {name!r}: shape is {_quote(shape)}, expected [{sizes}]")
+    # PyTorch's behavior is undefined for a boolean whose byte is neither 0 nor 1.
+    if expected.dtype == "BOOL" and (invalid := tensor["data"].translate(None, b"\x00\x01")):
+        raise InvalidInputError(f"batch tensor {name!r}: a BOOL element is {invalid[0]}, expected 0 or 1")
+
+
+def _get_row_count(shapes: Mapping[str, tuple[int, ...]]) -> int:
+    if not shapes:
+        raise InvalidInputError("batch: tensor count is 0, expected at least 1")
+    for name, shape in shapes.items():
+        if not shape or 0 in shape:
+            raise InvalidInputError(
+                f"batch tensor {name!r}: shape is {list(shape)}, expected at least one row and one element"
+            )
+    row_counts = {name: shape[0] for name, shape in shapes.items()}
+    if len(set(row_counts.values())) > 1:
+        raise InvalidInputError(f"batch: row counts are {row_counts}, expected the same for every tensor")
+    return next(iter(row_counts.values()))
+
+
+def _quote(value: object) -> str:
+    text = repr(value)
+    return text if len(text) <= _MAX_QUOTED_CHARACTERS else text[:_MAX_QUOTED_CHARACTERS] + "..."
