@@ -1,0 +1,161 @@
+"""The interface between a user's PyTorch model and the pipeline."""
+
+import abc
+import importlib
+import inspect
+from collections import OrderedDict
+from collections.abc import Callable, Mapping, Sequence
+from typing import TYPE_CHECKING, Any, ClassVar
+
+import numpy.typing as npt
+import torch
+from torch import nn
+
+from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.job import JobConfig
+
+if TYPE_CHECKING:
+    import pandas as pd
+
+Batch = dict[str, npt.NDArray[Any]]
+"""Named arrays whose first dimension is the rows."""
+Tensors = torch.Tensor | tuple[torch.Tensor, ...]
+"""What crosses a stage boundary. A tuple is unpacked into the next stage's positional arguments."""
+LayerFactory = Callable[[], nn.Module]
+Layers = nn.Sequential | Sequence[LayerFactory] | Mapping[str, LayerFactory]
+
+
+class PipelineModel(abc.ABC):
+    """Describes a job's model. The constructor receives the job's `options` as keyword arguments.
+
+    The constructor must be cheap and build no modules, because every worker and the feed call it.
+    Only parameters, buffers, and optimizer and scheduler state are carried from step to step.
+    """
+
+    variable_dimensions: ClassVar[Mapping[str, Sequence[int]]] = {}
+    """Batch tensor name to the dimensions, besides the rows in dimension 0, that may vary between batches."""
+    source_modules: ClassVar[Sequence[str]] = ()
+    """Modules and packages that the model code digest covers. Default: the class's top-level package."""
+
+    @abc.abstractmethod
+    def build_stage(self, stage: int, stage_count: int) -> nn.Module:
+        """Build one stage. Its `state_dict` keys must be those that it has in the unsplit model.
+
+        PyTorch's generator is seeded from the job's seed and `stage`. See `split_sequential`.
+        """
+
+    @abc.abstractmethod
+    def create_example_batch(self) -> Batch:
+        """Return a deterministic batch of typical size. Its names, dtypes and shapes are the batch schema."""
+
+    @abc.abstractmethod
+    def get_inputs(self, batch: Mapping[str, torch.Tensor]) -> Tensors:
+        """Return the first stage's arguments for the rows of one microbatch."""
+
+    @abc.abstractmethod
+    def compute_loss(self, output: Any, batch: Mapping[str, torch.Tensor]) -> torch.Tensor:
+        """Return the mean loss over the rows of one microbatch, given the last stage's `output`."""
+
+    def create_optimizer(self, module: nn.Module) -> torch.optim.Optimizer:
+        """Return the optimizer of one stage. Not called for a stage without trainable parameters."""
+        return torch.optim.AdamW(module.parameters(), lr=1e-3)
+
+    def create_scheduler(
+        self, optimizer: torch.optim.Optimizer
+    ) -> torch.optim.lr_scheduler.LRScheduler | None:
+        """Return the learning-rate schedule, if any. It advances once per applied update."""
+        return None
+
+    def build_batch(self, rows: "pd.DataFrame") -> Batch:
+        """Map consecutive rows of the feed to a batch. Default: the columns named as in the example batch."""
+        example = self.create_example_batch()
+        if missing := [name for name in example if name not in rows.columns]:
+            raise InvalidInputError(f"rows lack the columns {missing}; found {list(rows.columns)}")
+        return {name: rows[name].to_numpy(dtype=array.dtype) for name, array in example.items()}
+
+
+class StageSequential(nn.Sequential):
+    """An `nn.Sequential` that unpacks a tuple into the next layer's positional arguments."""
+
+    def forward(self, *inputs: Any) -> Any:
+        output: Any = inputs
+        for layer in self:
+            output = layer(*output) if isinstance(output, tuple) else layer(output)
+        return output
+
+
+def split_sequential(
+    layers: Layers, stage: int, stage_count: int, boundaries: Sequence[int] | None = None
+) -> nn.Module:
+    """Return one stage's consecutive layers, under the names that they have in the whole sequence.
+
+    `layers` is an `nn.Sequential`, or a list or dict of functions that each build a layer. Only this
+    stage's functions are called. `boundaries` lists the index of the first layer of stages 1 and up;
+    by default the stages have equal layer counts.
+    """
+    named_layers: list[tuple[str, Any]]
+    if isinstance(layers, nn.Sequential):
+        named_layers = list(layers._modules.items())  # named_children() omits a repeated layer.
+    elif isinstance(layers, Mapping):
+        named_layers = list(layers.items())
+    else:
+        named_layers = [(str(index), layer) for index, layer in enumerate(layers)]
+    layer_count = len(named_layers)
+    if stage_count > layer_count:
+        raise InvalidInputError(f"stage_count is {stage_count}, but the model has only {layer_count} layers")
+    if boundaries is None:
+        boundaries = [index * layer_count // stage_count for index in range(1, stage_count)]
+    starts = [0, *boundaries, layer_count]
+    if len(starts) != stage_count + 1 or starts != sorted(set(starts)):
+        raise InvalidInputError(
+            f"boundaries is {list(boundaries)}; expected {stage_count - 1} increasing indices "
+            f"between 1 and {layer_count - 1}"
+        )
+    selected = named_layers[starts[stage] : starts[stage + 1]]
+    modules = OrderedDict(
+        (name, layer if isinstance(layer, nn.Module) else layer()) for name, layer in selected
+    )
+    _check_no_tied_weights(named_layers, modules)
+    return StageSequential(modules)
+
+
+def _check_no_tied_weights(named_layers: list[tuple[str, Any]], modules: Mapping[str, nn.Module]) -> None:
+    own_names = {
+        id(tensor): name
+        for prefix, module in modules.items()
+        for name, tensor in module.state_dict(prefix=f"{prefix}.", keep_vars=True).items()
+    }
+    for prefix, layer in named_layers:
+        if prefix not in modules and isinstance(layer, nn.Module):
+            for name, tensor in layer.state_dict(prefix=f"{prefix}.", keep_vars=True).items():
+                if id(tensor) in own_names:
+                    raise create_tied_weights_error(own_names[id(tensor)], name)
+
+
+def create_tied_weights_error(first_name: str, second_name: str) -> InvalidInputError:
+    return InvalidInputError(
+        f"{first_name!r} and {second_name!r} are one tensor tied across stages; "
+        "untie them or put both in the same stage"
+    )
+
+
+def load_model(config: JobConfig) -> PipelineModel:
+    """Import the class that `config.model` names, and construct it with `config.options`."""
+    module_name, _, class_name = config.model.partition(":")
+    if not class_name.isidentifier() or not all(part.isidentifier() for part in module_name.split(".")):
+        raise InvalidInputError(f"model is {config.model!r}; expected 'package.module:ClassName'")
+    try:
+        model_class = getattr(importlib.import_module(module_name), class_name, None)
+    except ImportError as error:
+        raise InvalidInputError(f"model is {config.model!r}, which cannot be imported: {error}") from error
+    if not (isinstance(model_class, type) and issubclass(model_class, PipelineModel)):
+        raise InvalidInputError(f"model is {config.model!r}, which is not a PipelineModel subclass")
+    if inspect.isabstract(model_class):
+        missing = sorted(model_class.__abstractmethods__)
+        raise InvalidInputError(f"model is {config.model!r}, which does not implement {missing}")
+    try:
+        return model_class(**config.options)
+    except (TypeError, ValueError) as error:
+        raise InvalidInputError(
+            f"options is {config.options!r}, which {class_name} rejects: {error}"
+        ) from error
