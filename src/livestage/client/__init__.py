@@ -1,1 +1,19 @@
-"""The client of a running cluster. Imports no PyTorch."""
+"""Submit, status, drain and export. This package imports no PyTorch."""
+
+from livestage.client.client import Client
+from livestage.client.errors import (
+    AccessDeniedError,
+    BackpressureError,
+    ConflictError,
+    UnavailableError,
+    WaitTimeoutError,
+)
+
+__all__ = [
+    "AccessDeniedError",
+    "BackpressureError",
+    "Client",
+    "ConflictError",
+    "UnavailableError",
+    "WaitTimeoutError",
+]

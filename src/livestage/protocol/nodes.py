@@ -7,7 +7,17 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
+from livestage.protocol.errors import InvalidInputError
+
 NodeName = Annotated[str, Meta(pattern=r"^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?\Z")]
+
+
+def split_address(address: str) -> tuple[str, int]:
+    """Return the host and port of `host:port` or `[IPv6]:port`."""
+    host, _, port = address.rpartition(":")
+    if not (host and port.isascii() and port.isdigit() and len(port) <= 5 and 0 < int(port) < 65536):
+        raise InvalidInputError(f"address {address!r} is not host:port with a port from 1 to 65535")
+    return host.removeprefix("[").removesuffix("]"), int(port)
 
 
 class _Config(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -1,0 +1,103 @@
+"""The `livestage` command. It imports only the module of the command that runs.
+
+Each module exposes a typer `app`. One with a single command runs it directly, and one with several is a
+command group.
+"""
+
+import difflib
+import importlib
+import os
+import signal
+import sys
+from collections.abc import Sequence
+
+from livestage.protocol.errors import LivestageError
+
+EXIT_FAILURE = 1
+EXIT_USAGE = 2
+
+COMMAND_GROUPS: dict[str, dict[str, str]] = {
+    "Try it on one host": {
+        "demo": "Train through a reclaim, a crash and a return, then replay the log.",
+        "cluster": "Start coordinators and workers on this host.",
+        "scenario": "Run a fault scenario on real processes and check the promises.",
+        "check": "Test a job's model for shapes, determinism, sizes and speed.",
+    },
+    "Set up a fleet": {
+        "init": "Write certificates and configuration for every node.",
+        "coordinator": "Run one coordinator.",
+        "worker": "Run one worker.",
+    },
+    "Train": {
+        "feed": "Submit batches from CSV files or standard input.",
+        "status": "Show whether training is healthy and, if not, what to do.",
+        "dashboard": "Open the live dashboard on a loopback port.",
+        "pause": "Stop training after the steps in progress.",
+        "resume": "Continue after a pause.",
+        "learning-rate": "Scale the learning rate from the next step on.",
+        "export": "Write a snapshot of one committed step.",
+        "evaluate": "Measure a forecaster snapshot's error on a data set.",
+    },
+    "Operate": {
+        "drain": "Move stages off servers, and wait until they are safe to take.",
+        "uncordon": "Return drained or quarantined servers to service.",
+        "revoke": "Refuse a certificate from now on.",
+        "skip-step": "Commit the next step without an update.",
+        "recover": "Rebuild lost stages from the log.",
+        "log": "Show, verify, copy or trim the step log.",
+        "replay": "Recompute the weights from a log, without a cluster.",
+    },
+}
+COMMANDS = [name for group in COMMAND_GROUPS.values() for name in group]
+
+
+def format_help() -> str:
+    lines = [
+        "Usage: livestage COMMAND [ARGS]...",
+        "",
+        "Pipeline-parallel PyTorch training that continues while servers leave, return and fail.",
+    ]
+    for title, commands in COMMAND_GROUPS.items():
+        lines += ["", f"{title}:", *(f"  {name:<15}{summary}" for name, summary in commands.items())]
+    return "\n".join([*lines, "", "`livestage COMMAND --help` lists a command's options."])
+
+
+def run_command(name: str, arguments: Sequence[str]) -> None:
+    app = importlib.import_module(f"livestage.cli.{name.replace('-', '_')}").app
+    import typer.main
+
+    # Formatting help with rich costs more than 0.1 s of imports.
+    app.rich_markup_mode = None
+    app._add_completion = False
+    typer.main.get_command(app).main(list(arguments), prog_name=f"livestage {name}")
+
+
+def main(arguments: Sequence[str] | None = None) -> None:
+    name, *rest = (sys.argv[1:] if arguments is None else arguments) or ["--help"]
+    if name in ("--help", "-h"):
+        print(format_help())
+        return
+    if name == "--version":
+        from importlib.metadata import version
+
+        print(f"livestage {version('livestage')}")
+        return
+    if name not in COMMANDS:
+        matches = difflib.get_close_matches(name, COMMANDS, n=1)
+        hint = f"Did you mean {matches[0]!r}?" if matches else "See `livestage --help`."
+        print(f"error: no command {name!r}. {hint}", file=sys.stderr)
+        sys.exit(EXIT_USAGE)
+    try:
+        run_command(name, rest)
+    except BrokenPipeError:
+        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
+        sys.exit(128 + signal.SIGPIPE)
+    except (LivestageError, OSError) as error:
+        print(f"error: {error}", file=sys.stderr)
+        sys.exit(EXIT_FAILURE)
+    except KeyboardInterrupt:
+        sys.exit(128 + signal.SIGINT)
+
+
+if __name__ == "__main__":
+    main()

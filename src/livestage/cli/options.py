@@ -1,0 +1,59 @@
+"""Options and output helpers that several commands share."""
+
+import sys
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from livestage.protocol.errors import InvalidInputError
+
+if TYPE_CHECKING:
+    from livestage.client import Client
+    from livestage.protocol.nodes import ClientConfig
+
+CONFIG_VARIABLE = "LIVESTAGE_CONFIG"
+CLIENT_CONFIG_NAME = "client.toml"
+DEFAULT_CONFIG = Path(CLIENT_CONFIG_NAME)
+
+ConfigOption = Annotated[
+    Path | None,
+    typer.Option(
+        "--config",
+        "-c",
+        envvar=CONFIG_VARIABLE,
+        show_default=False,
+        help="The operator's client.toml, or a directory that has it. Default: the current directory.",
+    ),
+]
+"""Use as `config: ConfigOption = None`, and pass the value to `create_client`."""
+JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
+
+
+def load_client_config(path: Path | None) -> "ClientConfig":
+    """Load `path`, which is a file, the operator's directory, or the directory that `init` wrote."""
+    from livestage.protocol.config_files import load_config
+    from livestage.protocol.nodes import ClientConfig
+
+    path = path or Path()
+    for candidate in (path, path / CLIENT_CONFIG_NAME, path / "operator" / CLIENT_CONFIG_NAME):
+        if candidate.is_file():
+            return load_config(candidate, ClientConfig)
+    raise InvalidInputError(
+        f"no client configuration at {str(path.absolute())!r}: set --config or {CONFIG_VARIABLE} to the "
+        f"operator's {CLIENT_CONFIG_NAME}, which `livestage init` and `livestage cluster up` write"
+    )
+
+
+def create_client(path: Path | None, timeout_s: float | None = 30.0) -> "Client":
+    from livestage.client import Client
+
+    return Client(load_client_config(path), timeout_s)
+
+
+def print_json(value: object) -> None:
+    """Print `value`, which may contain msgspec structs, as one line."""
+    import msgspec
+
+    sys.stdout.write(msgspec.json.encode(value).decode() + "\n")
+    sys.stdout.flush()

@@ -1,0 +1,144 @@
+"""Tracks which coordinator leads, without trusting the old leader to say that it no longer does.
+
+While requests are in flight, one thread per coordinator long-polls the term in which that coordinator
+leads. The highest term wins, and requests that wait on a lower term are aborted, so a frozen or cut-off
+leader with open sockets delays a client by the election and one round trip.
+"""
+
+import contextlib
+import ssl
+import threading
+import time
+from collections.abc import Iterator, Sequence
+
+import msgspec
+
+from livestage.client.connection import CONNECTION_ERRORS, Connection, ConnectionPool
+from livestage.client.errors import AccessDeniedError, UnavailableError
+from livestage.protocol.api import ErrorCode, ErrorResponse, LeaderResponse
+
+WATCH_WAIT_S = 1.0
+WATCH_TIMEOUT_S = 2.5
+WATCH_RETRY_S = 0.1
+WATCH_IDLE_S = 10.0
+"""Watcher threads exit after this long without a request."""
+
+
+class LeaderTracker:
+    def __init__(self, pools: Sequence[ConnectionPool]) -> None:
+        self._pools = pools
+        self._condition = threading.Condition()
+        self._leading_terms: dict[ConnectionPool, int] = {}
+        self._problems: dict[ConnectionPool, str] = {}
+        self._denying_pools: set[ConnectionPool] = set()
+        self._watched_pools: set[ConnectionPool] = set()
+        self._request_terms: dict[Connection, int] = {}
+        self._active_count = 0
+        self._last_use_time = 0.0
+        self.is_closed = False
+
+    @contextlib.contextmanager
+    def connect_to_leader(self, deadline: float) -> Iterator[Connection]:
+        """Yield a connection to the leader, which is aborted if a leader with a higher term appears."""
+        with contextlib.ExitStack() as stack:
+            with self._condition:
+                self._active_count += 1
+                stack.callback(self._end_request)
+                self._start_watchers()
+                pool, term = self._wait_for_leader(deadline)
+                connection = stack.enter_context(pool.acquire_connection())
+                self._request_terms[connection] = term
+                stack.callback(self._forget_connection, connection)
+            yield connection
+
+    def close(self) -> None:
+        with self._condition:
+            self.is_closed = True
+            for connection in self._request_terms:
+                connection.abort()
+            self._condition.notify_all()
+        for pool in self._pools:
+            pool.close_idle_connections()
+
+    def _end_request(self) -> None:
+        with self._condition:
+            self._active_count -= 1
+            self._last_use_time = time.monotonic()
+
+    def _forget_connection(self, connection: Connection) -> None:
+        with self._condition:
+            del self._request_terms[connection]
+
+    def _start_watchers(self) -> None:
+        for pool in set(self._pools) - self._watched_pools:
+            self._watched_pools.add(pool)
+            name = f"livestage-watch-{pool.endpoint.name}"
+            threading.Thread(target=self._watch_coordinator, args=(pool,), name=name, daemon=True).start()
+
+    def _wait_for_leader(self, deadline: float) -> tuple[ConnectionPool, int]:
+        while not self.is_closed:
+            if self._leading_terms:
+                return max(self._leading_terms.items(), key=lambda item: item[1])
+            if len(self._denying_pools) > len(self._pools) // 2:
+                raise AccessDeniedError(f"access denied: {self._describe_problems()}")
+            remaining_s = deadline - time.monotonic()
+            if remaining_s <= 0:
+                raise UnavailableError(f"no coordinator answers as leader: {self._describe_problems()}")
+            self._condition.wait(min(remaining_s, WATCH_WAIT_S))
+        raise UnavailableError("the client is closed")
+
+    def _describe_problems(self) -> str:
+        return "; ".join(
+            f"{pool.endpoint.name} at {pool.endpoint.api_address}: {self._problems.get(pool, 'no response')}"
+            for pool in self._pools
+        )
+
+    def _watch_coordinator(self, pool: ConnectionPool) -> None:
+        known_term: int | None = None
+        while self._should_watch(pool):
+            try:
+                known_term = _poll_leading_term(pool, known_term)
+            except (AccessDeniedError, msgspec.DecodeError, *CONNECTION_ERRORS) as error:
+                known_term = None
+                is_denied = isinstance(error, AccessDeniedError | ssl.SSLCertVerificationError)
+                pool.close_idle_connections()
+                self._record_result(pool, 0, str(error) or type(error).__name__, is_denied)
+                time.sleep(WATCH_RETRY_S)
+            else:
+                self._record_result(pool, known_term, "running, but not the leader", is_denied=False)
+        pool.close_idle_connections()
+
+    def _should_watch(self, pool: ConnectionPool) -> bool:
+        with self._condition:
+            is_idle = self._active_count == 0 and time.monotonic() - self._last_use_time > WATCH_IDLE_S
+            if not (self.is_closed or is_idle):
+                return True
+            self._watched_pools.discard(pool)
+            self._denying_pools.discard(pool)
+            self._leading_terms.pop(pool, None)
+            self._problems.pop(pool, None)
+            return False
+
+    def _record_result(self, pool: ConnectionPool, term: int, problem: str, is_denied: bool) -> None:
+        with self._condition:
+            self._problems[pool] = problem
+            (self._denying_pools.add if is_denied else self._denying_pools.discard)(pool)
+            if term == 0:
+                self._leading_terms.pop(pool, None)
+            else:
+                self._leading_terms[pool] = term
+            for connection, request_term in self._request_terms.items():
+                if request_term < term:
+                    connection.abort()
+            self._condition.notify_all()
+
+
+def _poll_leading_term(pool: ConnectionPool, known_term: int | None) -> int:
+    query = "" if known_term is None else f"?known_term={known_term}&wait_s={WATCH_WAIT_S}"
+    with pool.acquire_connection() as connection:
+        response = connection.send_request("GET", f"/v1/leader{query}", None, WATCH_TIMEOUT_S)
+        body = response.read()
+    if response.status == 200:
+        return msgspec.json.decode(body, type=LeaderResponse).leading_term
+    error = msgspec.json.decode(body, type=ErrorResponse)
+    raise (AccessDeniedError if error.code is ErrorCode.FORBIDDEN else ConnectionError)(error.message)

@@ -1,0 +1,106 @@
+"""Sends idempotent requests to whichever coordinator leads, and repeats them until a deadline."""
+
+import http.client
+import math
+import ssl
+import time
+from collections.abc import Callable, Mapping
+from typing import BinaryIO, TypeVar
+from urllib.parse import urlencode
+
+import msgspec
+
+from livestage.client.connection import CONNECTION_ERRORS, ConnectionPool
+from livestage.client.errors import AccessDeniedError, BackpressureError, ConflictError, UnavailableError
+from livestage.client.leader import LeaderTracker
+from livestage.protocol.api import ErrorCode, ErrorResponse
+from livestage.protocol.digests import Buffer
+from livestage.protocol.errors import InvalidInputError, LivestageError
+from livestage.protocol.nodes import ClientConfig
+
+T = TypeVar("T")
+
+RESPONSE_TIMEOUT_S = 10.0
+"""An attempt fails after this long without a byte, beyond the time that the server may hold it."""
+MIN_ATTEMPT_S = 1.0
+FIRST_RETRY_DELAY_S = 0.01
+MAX_RETRY_DELAY_S = 0.1
+BACKPRESSURE_RETRY_DELAY_S = 0.25
+
+_FINAL_ERRORS: dict[ErrorCode, type[LivestageError]] = {
+    ErrorCode.INVALID_INPUT: InvalidInputError,
+    ErrorCode.NOT_FOUND: InvalidInputError,
+    ErrorCode.TOO_LARGE: InvalidInputError,
+    ErrorCode.CONFLICT: ConflictError,
+    ErrorCode.FORBIDDEN: AccessDeniedError,
+}
+
+
+def compute_deadline(timeout_s: float | None) -> float:
+    return math.inf if timeout_s is None else time.monotonic() + timeout_s
+
+
+def _create_tls_context(config: ClientConfig) -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    try:
+        context.load_verify_locations(config.tls.authority)
+        context.load_cert_chain(config.tls.certificate, config.tls.key)
+    except OSError as error:
+        raise InvalidInputError(f"cannot load the credentials {config.tls}: {error}") from error
+    return context
+
+
+class ApiSession:
+    def __init__(self, config: ClientConfig) -> None:
+        context = _create_tls_context(config)
+        self._tracker = LeaderTracker([ConnectionPool(endpoint, context) for endpoint in config.coordinators])
+
+    def close(self) -> None:
+        self._tracker.close()
+
+    def send_request(
+        self,
+        method: str,
+        path: str,
+        read_response: Callable[[http.client.HTTPResponse], T],
+        *,
+        deadline: float,
+        query: Mapping[str, object] | None = None,
+        body: Buffer | BinaryIO | None = None,
+        wait_s: float = 0.0,
+    ) -> T:
+        """Return `read_response` of the first successful response. The server may hold it for `wait_s`."""
+        target = f"{path}?{urlencode(query)}" if query else path
+        retry_delay_s = FIRST_RETRY_DELAY_S
+        first_attempt_deadline = time.monotonic() + MIN_ATTEMPT_S
+        while True:
+            failure: LivestageError
+            try:
+                with self._tracker.connect_to_leader(max(deadline, first_attempt_deadline)) as connection:
+                    remaining_s = max(deadline - time.monotonic(), MIN_ATTEMPT_S)
+                    timeout_s = min(remaining_s, RESPONSE_TIMEOUT_S) + wait_s
+                    response = connection.send_request(method, target, body, timeout_s)
+                    if response.status == http.HTTPStatus.OK:
+                        return read_response(response)
+                    error = _read_error(response)
+            except CONNECTION_ERRORS as cause:
+                failure = UnavailableError(f"{method} {path} got no response from the leader: {cause}")
+            else:
+                if error.code in _FINAL_ERRORS:
+                    raise _FINAL_ERRORS[error.code](error.message)
+                is_full = error.code is ErrorCode.BACKPRESSURE
+                failure = (BackpressureError if is_full else UnavailableError)(error.message)
+            delay_s = BACKPRESSURE_RETRY_DELAY_S if isinstance(failure, BackpressureError) else retry_delay_s
+            if time.monotonic() + delay_s >= deadline:
+                raise failure
+            time.sleep(delay_s)
+            retry_delay_s = min(2 * retry_delay_s, MAX_RETRY_DELAY_S)
+
+
+def _read_error(response: http.client.HTTPResponse) -> ErrorResponse:
+    body = response.read()
+    try:
+        return msgspec.json.decode(body, type=ErrorResponse)
+    except msgspec.DecodeError:
+        return ErrorResponse(ErrorCode.UNAVAILABLE, f"HTTP {response.status}: {body[:200]!r}")

@@ -1,0 +1,96 @@
+"""Request and response bodies of the HTTP API that `protocol.status` does not define, and its limits."""
+
+import enum
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from livestage.protocol.nodes import NodeName
+from livestage.protocol.records import CommitRecord, ControlKind
+
+MAX_JSON_BODY_BYTES = 256 << 10
+MAX_WAIT_S = 30.0
+"""The longest that a long-poll request is held."""
+MAX_COMMITS_PER_RESPONSE = 256
+MAX_WORKERS_PER_REQUEST = 2000
+MAX_INTEGER = (1 << 63) - 1
+MSGPACK_CONTENT_TYPE = "application/msgpack"
+
+Producer = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]{0,63}\Z")]
+Count = Annotated[int, Meta(ge=0, le=MAX_INTEGER)]
+PositiveCount = Annotated[int, Meta(ge=1, le=MAX_INTEGER)]
+WorkerNames = Annotated[tuple[NodeName, ...], Meta(min_length=1, max_length=MAX_WORKERS_PER_REQUEST)]
+
+
+class ErrorCode(enum.Enum):
+    INVALID_INPUT = "invalid_input"
+    FORBIDDEN = "forbidden"
+    NOT_FOUND = "not_found"
+    CONFLICT = "conflict"
+    TOO_LARGE = "too_large"
+    NOT_LEADER = "not_leader"
+    BACKPRESSURE = "backpressure"
+    UNAVAILABLE = "unavailable"
+    """The outcome is unknown, or the leader is not ready. Repeat the same request."""
+
+
+class ErrorResponse(Struct, frozen=True, omit_defaults=True):
+    code: ErrorCode
+    message: str
+    leader: str | None = None
+    leader_api_address: str | None = None
+
+
+class LeaderResponse(Struct, frozen=True):
+    name: str
+    """The coordinator that answers."""
+    leading_term: int
+    """The term in which it leads, or 0."""
+    leader: str | None
+
+
+class SubmitResponse(Struct, frozen=True):
+    step: int
+
+
+class ProducerResponse(Struct, frozen=True):
+    last_sequence: int
+    """0 if the producer has no acknowledged batch."""
+
+
+class _Request(Struct, frozen=True, forbid_unknown_fields=True):
+    pass
+
+
+class WorkersRequest(_Request, frozen=True):
+    workers: WorkerNames
+
+
+class DrainRequest(WorkersRequest, frozen=True):
+    deadline_s: Annotated[float, Meta(ge=0, le=7 * 86400)] = 60.0
+    is_dry_run: bool = False
+
+
+class RevokeRequest(_Request, frozen=True):
+    name: NodeName
+
+
+class ControlRequest(_Request, frozen=True):
+    kind: ControlKind
+    step: PositiveCount | None = None
+    value: Annotated[float, Meta(ge=0, le=1e6)] | None = None
+
+
+class ControlResponse(Struct, frozen=True):
+    step: int
+    """The first step that the command affects."""
+
+
+class RecoverRequest(_Request, frozen=True):
+    stages: tuple[Count, ...]
+
+
+class RecordResponse(Struct, frozen=True):
+    """Sent as MessagePack, since JSON cannot represent a non-finite loss."""
+
+    record: CommitRecord | None
