@@ -1,0 +1,123 @@
+"""The bytes of the commit log. `docs/log-format.md` describes them.
+
+An entry's bytes, its segment and its offset depend on the committed history alone. Every replica
+therefore has identical files, and writing an entry again in place is always safe.
+"""
+
+import posixpath
+import re
+import struct
+from typing import NamedTuple
+
+import msgspec
+from msgspec import Struct
+
+from livestage.protocol.digests import DIGEST_SIZE, Buffer, compute_digest, compute_secure_digest
+from livestage.protocol.errors import CorruptDataError, InvalidInputError
+from livestage.protocol.records import CommitRecord
+
+LOG_FORMAT_VERSION = 1
+LOG_DIRECTORY = "log"
+MANIFEST_FILE = "manifest.json"
+BASE_SNAPSHOT_FILE = "base.safetensors"
+TRIM_FILE = "trim.json"
+STEPS_PER_SEGMENT = 256
+ENTRY_MAGIC = b"LSLG"
+
+_HEADER_FIELDS = struct.Struct(f"<4sIQIQ{DIGEST_SIZE}s")
+HEADER_SIZE = _HEADER_FIELDS.size + DIGEST_SIZE
+_SEGMENT_NAME = re.compile(r"([0-9]{12})\.segment")
+_RECORD_DECODER = msgspec.msgpack.Decoder(CommitRecord)
+
+
+class LogDamageError(CorruptDataError):
+    """The entry of `step` is absent or fails a check."""
+
+    def __init__(self, step: int, problem: str) -> None:
+        super().__init__(f"log entry of step {step} in {get_segment_path('', step)}: {problem}")
+        self.step = step
+
+
+class LogEntry(NamedTuple):
+    record: CommitRecord
+    batch: Buffer
+
+
+class TrimMarker(Struct, frozen=True, kw_only=True):
+    """The contents of `TRIM_FILE`."""
+
+    format_version: int = LOG_FORMAT_VERSION
+    first_step: int
+
+
+class EntryHeader(NamedTuple):
+    record_size: int
+    batch_size: int
+    record_digest: bytes
+
+    @property
+    def entry_size(self) -> int:
+        return HEADER_SIZE + self.record_size + self.batch_size
+
+
+def compute_genesis_hash(job_id: str) -> bytes:
+    """Return the `previous_hash` of step 1."""
+    return compute_secure_digest(job_id.encode())
+
+
+def get_segment_start(step: int) -> int:
+    """Return the first step of the segment that holds `step`."""
+    return (step - 1) // STEPS_PER_SEGMENT * STEPS_PER_SEGMENT + 1
+
+
+def get_segment_path(directory: str, step: int) -> str:
+    return posixpath.join(directory, f"{get_segment_start(step):012d}.segment")
+
+
+def parse_segment_name(name: str) -> int | None:
+    """Return the first step of the segment file `name`, or `None` for another file."""
+    match = _SEGMENT_NAME.fullmatch(name)
+    return int(match[1]) if match else None
+
+
+def encode_entry(entry: LogEntry) -> list[Buffer]:
+    record = msgspec.msgpack.encode(entry.record)
+    fields = _HEADER_FIELDS.pack(
+        ENTRY_MAGIC,
+        LOG_FORMAT_VERSION,
+        entry.record.step,
+        len(record),
+        len(entry.batch),
+        compute_digest(record),
+    )
+    return [fields + compute_digest(fields) + record, entry.batch]
+
+
+def decode_header(data: Buffer, step: int) -> EntryHeader:
+    if len(data) < HEADER_SIZE:
+        raise LogDamageError(step, f"the header has {len(data)} of {HEADER_SIZE} bytes")
+    fields = data[: _HEADER_FIELDS.size]
+    if compute_digest(fields) != data[_HEADER_FIELDS.size : HEADER_SIZE]:
+        raise LogDamageError(step, "the header does not match its checksum")
+    _, format_version, stored_step, record_size, batch_size, record_digest = _HEADER_FIELDS.unpack(fields)
+    if format_version != LOG_FORMAT_VERSION:
+        raise InvalidInputError(
+            f"log entry of step {step} has format_version {format_version}, expected {LOG_FORMAT_VERSION}"
+        )
+    if stored_step != step:
+        raise LogDamageError(step, f"the header has step {stored_step}")
+    return EntryHeader(record_size, batch_size, record_digest)
+
+
+def decode_record(data: Buffer, header: EntryHeader, step: int) -> CommitRecord:
+    if compute_digest(data) != header.record_digest:
+        raise LogDamageError(step, "the commit record does not match its checksum")
+    try:
+        return _RECORD_DECODER.decode(data)
+    except msgspec.DecodeError as error:
+        raise LogDamageError(step, f"the commit record is malformed: {error}") from error
+
+
+def check_batch(entry: LogEntry) -> None:
+    if compute_secure_digest(entry.batch) != entry.record.batch.batch_digest:
+        raise LogDamageError(entry.record.step, "the batch does not match batch_digest")

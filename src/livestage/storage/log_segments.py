@@ -1,0 +1,89 @@
+"""Random access to the entries of a log's segment files."""
+
+import posixpath
+
+import msgspec
+
+from livestage.protocol.environment import FileSystem
+from livestage.protocol.errors import CorruptDataError
+from livestage.protocol.records import CommitRecord
+from livestage.storage import log_format
+from livestage.storage.log_format import HEADER_SIZE, EntryHeader, LogDamageError, LogEntry, TrimMarker
+
+MAX_INDEXED_SEGMENTS = 8
+
+
+class LogSegments:
+    """Blocking reads, for one thread. Each read checks what it returns, or raises `LogDamageError`."""
+
+    def __init__(self, file_system: FileSystem, directory: str) -> None:
+        self._file_system = file_system
+        self._directory = directory
+        self._offsets: dict[int, list[int]] = {}
+        """For recently used segments, the offsets of the entries found so far."""
+
+    def list_segment_starts(self) -> list[int]:
+        starts = map(log_format.parse_segment_name, self._file_system.list_directory(self._directory))
+        return [start for start in starts if start is not None]
+
+    def read_first_step(self) -> int:
+        """Return the first step that trimming has left."""
+        path = posixpath.join(self._directory, log_format.TRIM_FILE)
+        try:
+            return msgspec.json.decode(self._file_system.read(path), type=TrimMarker).first_step
+        except FileNotFoundError:
+            return 1
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            raise CorruptDataError(f"{path} is malformed: {error}") from error
+
+    def get_segment_size(self, step: int) -> int:
+        try:
+            return self._file_system.get_size(log_format.get_segment_path(self._directory, step))
+        except FileNotFoundError:
+            return 0
+
+    def find_offset(self, step: int) -> int:
+        """Return the offset of `step`, which needs the headers of the segment's earlier entries."""
+        start = log_format.get_segment_start(step)
+        offsets = self._offsets[start] = self._offsets.pop(start, [0])
+        if len(self._offsets) > MAX_INDEXED_SEGMENTS:
+            del self._offsets[next(iter(self._offsets))]
+        while len(offsets) <= step - start:
+            offsets.append(offsets[-1] + self.read_header(start + len(offsets) - 1, offsets[-1]).entry_size)
+        return offsets[step - start]
+
+    def read_header(self, step: int, offset: int) -> EntryHeader:
+        return log_format.decode_header(self.read_bytes(step, offset, HEADER_SIZE), step)
+
+    def read_record(self, step: int) -> CommitRecord:
+        offset = self.find_offset(step)
+        header = self.read_header(step, offset)
+        data = self.read_bytes(step, offset + HEADER_SIZE, header.record_size)
+        return log_format.decode_record(data, header, step)
+
+    def read_entry(self, step: int) -> LogEntry:
+        offset = self.find_offset(step)
+        header = self.read_header(step, offset)
+        data = self.read_bytes(step, offset + HEADER_SIZE, header.record_size + header.batch_size)
+        record = log_format.decode_record(data[: header.record_size], header, step)
+        entry = LogEntry(record, data[header.record_size :])
+        log_format.check_batch(entry)
+        return entry
+
+    def read_bytes(self, step: int, offset: int, length: int) -> memoryview:
+        """Read from the segment of `step`."""
+        try:
+            return self._file_system.read(log_format.get_segment_path(self._directory, step), offset, length)
+        except FileNotFoundError as error:
+            raise LogDamageError(step, "the segment file is absent") from error
+
+    def has_complete_entry(self, step: int) -> bool:
+        """Return whether the segment is long enough for the entry. A damaged header counts as complete."""
+        offset = self.find_offset(step)
+        remaining_size = self.get_segment_size(step) - offset
+        try:
+            return (
+                remaining_size >= HEADER_SIZE and remaining_size >= self.read_header(step, offset).entry_size
+            )
+        except LogDamageError:
+            return True

@@ -1,0 +1,194 @@
+"""Appends to, repairs and trims a log directory."""
+
+import posixpath
+from collections.abc import Sequence
+
+import msgspec
+
+from livestage.protocol.environment import FileSystem
+from livestage.protocol.errors import CorruptDataError, InvalidInputError
+from livestage.protocol.job import JobManifest
+from livestage.storage import log_format
+from livestage.storage.files import write_file_atomically
+from livestage.storage.log_format import LogDamageError, LogEntry, TrimMarker
+from livestage.storage.log_segments import LogSegments
+
+_MAX_SNAPSHOT_HEADER_SIZE = 100_000_000
+"""The limit of the safetensors format."""
+
+
+class _SnapshotHeader(msgspec.Struct):
+    metadata: dict[str, str] = msgspec.field(name="__metadata__")
+
+
+class LogWriter:
+    """Creates or opens a log. Methods block, and one thread calls them.
+
+    `last_step` is durable. `last_hash` is its record's hash, or `None` if the log has no record and
+    does not start at step 1. `problems` lists the damage that opening found.
+    """
+
+    def __init__(
+        self, file_system: FileSystem, manifest: JobManifest, directory: str = log_format.LOG_DIRECTORY
+    ) -> None:
+        self._file_system = file_system
+        self._directory = directory
+        self._genesis_hash = log_format.compute_genesis_hash(manifest.job_id)
+        self.segments = LogSegments(file_system, directory)
+        self.problems: list[str] = []
+        if directory:
+            file_system.create_directory(directory)
+        try:
+            self.first_step = self.segments.read_first_step()
+        except CorruptDataError as error:
+            self.problems.append(str(error))
+            self._write_first_step(min(self.segments.list_segment_starts(), default=1))
+        self.last_step = self.first_step - 1
+        self.last_hash = self._genesis_hash if self.first_step == 1 else None
+        self._check_job(manifest)
+        self._recover_tail()
+
+    def append_entries(self, entries: Sequence[LogEntry]) -> None:
+        """Durably add the entries that follow `last_step`. Earlier ones are ignored."""
+        entries = [entry for entry in entries if entry.record.step > self.last_step]
+        previous_hash = self.last_hash
+        for step, entry in enumerate(entries, self.last_step + 1):
+            if entry.record.step != step or previous_hash not in (None, entry.record.previous_hash):
+                raise LogDamageError(entry.record.step, f"the new entry does not follow step {step - 1}")
+            log_format.check_batch(entry)
+            previous_hash = entry.record.compute_hash()
+        if entries:
+            self._write_entries(entries)
+            self.last_step, self.last_hash = entries[-1].record.step, previous_hash
+            self._adopt_valid_entries()
+
+    def repair_entries(self, entries: Sequence[LogEntry]) -> None:
+        """Durably rewrite consecutive entries in place. Those past `last_step` are ignored."""
+        entries = [entry for entry in entries if self.first_step <= entry.record.step <= self.last_step]
+        for entry in entries:
+            log_format.check_batch(entry)
+        self._write_entries(entries)
+
+    def read_base_step(self) -> int:
+        """Return the step of the base snapshot."""
+        path = self._get_path(log_format.BASE_SNAPSHOT_FILE)
+        try:
+            header_size = int.from_bytes(self._file_system.read(path, 0, 8), "little")
+            data = self._file_system.read(path, 8, min(header_size, _MAX_SNAPSHOT_HEADER_SIZE))
+            return int(msgspec.json.decode(data, type=_SnapshotHeader).metadata["step"])
+        except (FileNotFoundError, msgspec.DecodeError, KeyError, ValueError) as error:
+            raise InvalidInputError(f"{path} is not a snapshot with a step: {error!r}") from error
+
+    def trim_segments(self) -> int:
+        """Delete the segments before the one with the base snapshot's step. Return the new `first_step`."""
+        base_step = self.read_base_step()
+        if base_step > self.last_step:
+            raise InvalidInputError(
+                f"base snapshot has step {base_step}, but the log ends at {self.last_step}"
+            )
+        self.discard_prefix(log_format.get_segment_start(max(1, base_step)))
+        return self.first_step
+
+    def discard_prefix(self, first_step: int) -> None:
+        """Make the log start at `first_step`, a segment's first step. The caller has a base snapshot."""
+        if first_step <= self.first_step:
+            return
+        self._write_first_step(first_step)
+        if self.last_step < first_step:
+            self.last_step, self.last_hash = first_step - 1, None
+        for start in self.segments.list_segment_starts():
+            if start < first_step:
+                self._file_system.delete(log_format.get_segment_path(self._directory, start))
+
+    def _get_path(self, name: str) -> str:
+        return posixpath.join(self._directory, name)
+
+    def _write_first_step(self, first_step: int) -> None:
+        data = msgspec.json.encode(TrimMarker(first_step=first_step))
+        write_file_atomically(self._file_system, self._get_path(log_format.TRIM_FILE), [data])
+        self.first_step = first_step
+
+    def _check_job(self, manifest: JobManifest) -> None:
+        """Refuse another job's log, and rewrite an absent or damaged manifest."""
+        path = self._get_path(log_format.MANIFEST_FILE)
+        expected = msgspec.json.format(msgspec.json.encode(manifest))
+        try:
+            stored = msgspec.json.decode(self._file_system.read(path), type=JobManifest)
+        except FileNotFoundError:
+            stored = None
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            self.problems.append(f"{path} is malformed: {error}")
+            stored = None
+        if stored is not None:
+            if stored == msgspec.json.decode(expected, type=JobManifest):
+                return
+            if stored.job_id != manifest.job_id and self._has_foreign_records(stored.job_id):
+                raise InvalidInputError(f"{path} has job_id {stored.job_id!r}, expected {manifest.job_id!r}")
+            self.problems.append(f"{path} differs from the job's manifest")
+        write_file_atomically(self._file_system, path, [expected])
+
+    def _has_foreign_records(self, stored_job_id: str) -> bool:
+        """Distinguish another job's log from a damaged `job_id`, by the start of the hash chain."""
+        if self.first_step > 1:
+            return True
+        try:
+            return self.segments.read_record(1).previous_hash == log_format.compute_genesis_hash(
+                stored_job_id
+            )
+        except LogDamageError:
+            return False
+
+    def _recover_tail(self) -> None:
+        """Find `last_step` from the newest segment that starts with a valid entry."""
+        for start in reversed(self.segments.list_segment_starts()):
+            if start >= self.first_step and self._adopt_entry(start):
+                break
+        self._adopt_valid_entries()
+        step = self.last_step + 1
+        offset = self.segments.find_offset(step)
+        remaining_size = self.segments.get_segment_size(step) - offset
+        if remaining_size > 0:
+            self.problems.append(f"log entry of step {step} is torn or damaged")
+            # Valid entries after the damage stay, and are adopted once the damaged one is rewritten.
+            if log_format.ENTRY_MAGIC not in bytes(
+                self.segments.read_bytes(step, offset + 1, remaining_size)
+            ):
+                self._file_system.truncate(log_format.get_segment_path(self._directory, step), offset)
+        # The previous process may have stopped between a write and its sync.
+        self._sync_segment(self.last_step)
+
+    def _adopt_valid_entries(self) -> None:
+        previous_step = self.last_step
+        while self._adopt_entry(self.last_step + 1):
+            pass
+        if self.last_step > previous_step:
+            self._sync_segment(self.last_step)
+
+    def _adopt_entry(self, step: int) -> bool:
+        try:
+            record = self.segments.read_entry(step).record
+        except LogDamageError:
+            return False
+        self.last_step, self.last_hash = step, record.compute_hash()
+        return True
+
+    def _sync_segment(self, step: int) -> None:
+        if step >= self.first_step:
+            self._file_system.sync_file(log_format.get_segment_path(self._directory, step))
+            self._file_system.sync_directory(self._directory)
+
+    def _write_entries(self, entries: Sequence[LogEntry]) -> None:
+        """Write one segment at a time, so that only the last segment can have a torn tail."""
+        by_segment: dict[int, list[LogEntry]] = {}
+        for entry in entries:
+            by_segment.setdefault(log_format.get_segment_start(entry.record.step), []).append(entry)
+        for group in by_segment.values():
+            step = group[0].record.step
+            path = log_format.get_segment_path(self._directory, step)
+            offset = self.segments.find_offset(step)
+            self._file_system.write(
+                path, offset, [part for e in group for part in log_format.encode_entry(e)]
+            )
+            self._file_system.sync_file(path)
+            if offset == 0:
+                self._file_system.sync_directory(self._directory)
