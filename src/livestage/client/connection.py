@@ -11,6 +11,7 @@ from typing import BinaryIO
 
 from livestage.protocol.digests import Buffer
 from livestage.protocol.nodes import CoordinatorEndpoint, split_address
+from livestage.transport.identity import get_server_hostname
 
 CONNECT_TIMEOUT_S = 2.0
 MAX_IDLE_CONNECTIONS = 8
@@ -81,7 +82,8 @@ class Connection:
                     if index == len(addresses) - 1:
                         raise
                     continue
-                self._http.sock = self._context.wrap_socket(plain, server_hostname=self._endpoint.name)
+                hostname = get_server_hostname(self._endpoint.name)
+                self._http.sock = self._context.wrap_socket(plain, server_hostname=hostname)
                 return
 
     def _register_socket(self, plain: socket.socket) -> None:

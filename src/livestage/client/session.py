@@ -2,7 +2,6 @@
 
 import http.client
 import math
-import ssl
 import time
 from collections.abc import Callable, Mapping
 from typing import BinaryIO, TypeVar
@@ -17,6 +16,7 @@ from livestage.protocol.api import ErrorCode, ErrorResponse
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.nodes import ClientConfig
+from livestage.transport.identity import create_client_context
 
 T = TypeVar("T")
 
@@ -40,20 +40,9 @@ def compute_deadline(timeout_s: float | None) -> float:
     return math.inf if timeout_s is None else time.monotonic() + timeout_s
 
 
-def _create_tls_context(config: ClientConfig) -> ssl.SSLContext:
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    context.minimum_version = ssl.TLSVersion.TLSv1_3
-    try:
-        context.load_verify_locations(config.tls.authority)
-        context.load_cert_chain(config.tls.certificate, config.tls.key)
-    except OSError as error:
-        raise InvalidInputError(f"cannot load the credentials {config.tls}: {error}") from error
-    return context
-
-
 class ApiSession:
     def __init__(self, config: ClientConfig) -> None:
-        context = _create_tls_context(config)
+        context = create_client_context(config.tls)
         self._tracker = LeaderTracker([ConnectionPool(endpoint, context) for endpoint in config.coordinators])
 
     def close(self) -> None:

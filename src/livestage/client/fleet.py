@@ -1,0 +1,293 @@
+"""Writes a fleet's certificates and configuration: what `livestage init` does.
+
+authority/, etcd-authority/   the signing keys, which go on no node
+manifest.json, fleet.toml     the job, and the machines as last written
+operator/client.toml          for the `livestage` commands and `Client`
+nodes/<name>/                 all that one node needs, with relative paths
+"""
+
+import ipaddress
+import json
+import shutil
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from livestage.client.fleet_config import (
+    FleetConfig,
+    FleetCoordinator,
+    FleetWorker,
+    WorkerSettings,
+    join_address,
+    validate_fleet,
+)
+from livestage.protocol.config_files import load_config, load_manifest, save_config, save_manifest
+from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.job import JobManifest
+from livestage.protocol.nodes import ClientConfig, CoordinatorConfig, StoreConfig, TlsConfig, WorkerConfig
+from livestage.transport.certificates import CertificateAuthority
+from livestage.transport.identity import CertificateRole
+
+__all__ = [
+    "Fleet",
+    "FleetConfig",
+    "FleetCoordinator",
+    "FleetWorker",
+    "WorkerSettings",
+    "check_new_fleet",
+    "create_fleet",
+    "update_fleet",
+]
+
+MANIFEST_NAME = "manifest.json"
+FLEET_NAME = "fleet.toml"
+ETCD_CONFIG_NAME = "etcd.yaml"
+_AUTHORITY_DIRECTORY = "authority"
+_ETCD_AUTHORITY_DIRECTORY = "etcd-authority"
+
+
+@dataclass(frozen=True)
+class Fleet:
+    """Paths of the configuration files, which `protocol.config_files.load_config` reads."""
+
+    directory: Path
+    client_config_path: Path
+    coordinator_config_paths: dict[str, Path]
+    worker_config_paths: dict[str, Path]
+    etcd_config_paths: dict[str, Path]
+    """By coordinator. Run `etcd --config-file etcd.yaml` in that file's directory."""
+
+
+def check_new_fleet(directory: Path, fleet: FleetConfig) -> None:
+    """Raise unless `create_fleet` can write `fleet` into `directory` without replacing a file."""
+    validate_fleet(fleet)
+    for name in (
+        _AUTHORITY_DIRECTORY,
+        _ETCD_AUTHORITY_DIRECTORY,
+        MANIFEST_NAME,
+        FLEET_NAME,
+        *fleet.operators,
+    ):
+        if (directory / name).exists():
+            raise InvalidInputError(
+                f"{directory / name} exists, and a new fleet never replaces files: choose another "
+                "output directory, or use --update to add workers to an existing fleet"
+            )
+    if (directory / "nodes").is_dir() and any((directory / "nodes").glob("*/*.key")):
+        raise InvalidInputError(f"{directory / 'nodes'} already has keys: choose another output directory")
+
+
+def create_fleet(directory: Path, manifest: JobManifest, fleet: FleetConfig) -> Fleet:
+    """Write a new fleet into `directory`, which may exist but must not hold a fleet."""
+    directory = directory.absolute()
+    check_new_fleet(directory, fleet)
+    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    writer = _NodeWriter(
+        directory, manifest, fleet, CertificateAuthority.create(directory / _AUTHORITY_DIRECTORY)
+    )
+    save_manifest(directory / MANIFEST_NAME, manifest)
+    etcd_authority = (
+        CertificateAuthority.create(directory / _ETCD_AUTHORITY_DIRECTORY) if fleet.has_own_etcd else None
+    )
+    for coordinator in fleet.coordinators:
+        writer.write_coordinator(coordinator, etcd_authority)
+    for worker in fleet.workers:
+        writer.write_worker(worker)
+    for name in fleet.operators:
+        writer.write_operator(name)
+    save_config(directory / FLEET_NAME, fleet)
+    return _get_paths(directory, fleet)
+
+
+def update_fleet(directory: Path, fleet: FleetConfig, reissued_names: Sequence[str] = ()) -> list[str]:
+    """Write the workers and operators that `fleet` adds or changes, and return their names.
+
+    The job and the coordinators stay as they are. Only `reissued_names` have their keys replaced.
+    """
+    directory = directory.absolute()
+    validate_fleet(fleet)
+    previous = load_config(directory / FLEET_NAME, FleetConfig)
+    for field in ("coordinators", "store", "external_store", "data_root", "max_pending_batches"):
+        if getattr(fleet, field) != getattr(previous, field):
+            raise InvalidInputError(
+                f"{field} differs from {directory / FLEET_NAME}: an update changes only workers and operators"
+            )
+    if unknown_names := set(reissued_names) - {*fleet.operators, *(worker.name for worker in fleet.workers)}:
+        raise InvalidInputError(f"reissue = {sorted(unknown_names)}: not a worker or operator of the fleet")
+    manifest = load_manifest(directory / MANIFEST_NAME)
+    writer = _NodeWriter(
+        directory, manifest, fleet, CertificateAuthority.load(directory / _AUTHORITY_DIRECTORY)
+    )
+    writer.reissued_names = set(reissued_names)
+    unchanged_workers = set(previous.workers) if fleet.worker_defaults == previous.worker_defaults else set()
+    workers = [
+        worker for worker in fleet.workers if worker not in unchanged_workers or worker.name in reissued_names
+    ]
+    operators = [name for name in fleet.operators if name not in previous.operators or name in reissued_names]
+    for worker in workers:
+        writer.write_worker(worker)
+    for name in operators:
+        writer.write_operator(name)
+    save_config(directory / FLEET_NAME, fleet)
+    return [*(worker.name for worker in workers), *operators]
+
+
+def _get_paths(directory: Path, fleet: FleetConfig) -> Fleet:
+    nodes = directory / "nodes"
+    coordinator_names = [coordinator.name for coordinator in fleet.coordinators]
+    return Fleet(
+        directory=directory,
+        client_config_path=directory / fleet.operators[0] / "client.toml",
+        coordinator_config_paths={name: nodes / name / "coordinator.toml" for name in coordinator_names},
+        worker_config_paths={worker.name: nodes / worker.name / "worker.toml" for worker in fleet.workers},
+        etcd_config_paths={
+            name: nodes / name / ETCD_CONFIG_NAME for name in coordinator_names if fleet.has_own_etcd
+        },
+    )
+
+
+def _get_relative_tls(file_prefix: str = "") -> TlsConfig:
+    return TlsConfig(
+        authority=f"{file_prefix}authority.crt",
+        certificate=f"{file_prefix}node.crt",
+        key=f"{file_prefix}node.key",
+    )
+
+
+class _NodeWriter:
+    def __init__(
+        self, directory: Path, manifest: JobManifest, fleet: FleetConfig, authority: CertificateAuthority
+    ) -> None:
+        self._directory = directory
+        self._manifest = manifest
+        self._fleet = fleet
+        self._authority = authority
+        self._endpoints = tuple(coordinator.get_endpoint() for coordinator in fleet.coordinators)
+        self.reissued_names: set[str] = set()
+
+    def write_operator(self, name: str) -> None:
+        directory = self._directory / name
+        tls = self._issue_certificate(name, CertificateRole.OPERATOR, directory)
+        save_config(directory / "client.toml", ClientConfig(tls=tls, coordinators=self._endpoints))
+
+    def write_worker(self, worker: FleetWorker) -> None:
+        directory = self._create_node_directory(worker.name)
+        settings = {
+            field: value
+            for source in (self._fleet.worker_defaults, worker)
+            for field in WorkerSettings.__struct_fields__
+            if (value := getattr(source, field)) is not None
+        }
+        config = WorkerConfig(
+            name=worker.name,
+            address=join_address(worker.host, worker.port),
+            manifest=MANIFEST_NAME,
+            data_directory=self._get_data_directory(worker.name),
+            tls=self._issue_certificate(worker.name, CertificateRole.WORKER, directory),
+            coordinators=self._endpoints,
+            **settings,
+        )
+        save_config(directory / "worker.toml", config)
+
+    def write_coordinator(
+        self, coordinator: FleetCoordinator, etcd_authority: CertificateAuthority | None
+    ) -> None:
+        name = coordinator.name
+        directory = self._create_node_directory(name)
+        if etcd_authority is not None:
+            store = self._write_etcd_member(coordinator, etcd_authority, directory)
+        else:
+            store = self._fleet.external_store or self._get_sqlite_store()
+        config = CoordinatorConfig(
+            name=name,
+            manifest=MANIFEST_NAME,
+            data_directory=self._get_data_directory(name),
+            listen_host=coordinator.listen_host,
+            max_pending_batches=self._fleet.max_pending_batches,
+            tls=self._issue_certificate(name, CertificateRole.COORDINATOR, directory, [coordinator.host]),
+            coordinators=self._endpoints,
+            store=store,
+        )
+        save_config(directory / "coordinator.toml", config)
+
+    def _get_sqlite_store(self) -> StoreConfig:
+        # The path is absolute, so that moving one coordinator's directory cannot give it a store of its own.
+        return StoreConfig(
+            kind="sqlite", path=str(Path(self._fleet.data_root or self._directory) / "metadata.sqlite")
+        )
+
+    def _write_etcd_member(
+        self, member: FleetCoordinator, authority: CertificateAuthority, directory: Path
+    ) -> StoreConfig:
+        authority.issue_certificate(
+            member.name, CertificateRole.STORE_SERVER, directory, [member.host], "etcd-"
+        )
+        authority.issue_certificate(member.name, CertificateRole.STORE_CLIENT, directory, (), "etcd-client-")
+        settings = _create_etcd_settings(member, self._fleet, self._manifest.job_id)
+        settings["data-dir"] = f"{self._get_data_directory(member.name)}-etcd"
+        # JSON is a subset of YAML.
+        (directory / ETCD_CONFIG_NAME).write_text(json.dumps(settings, indent=2) + "\n")
+        nearest_first = sorted(self._fleet.coordinators, key=lambda other: other is not member)
+        endpoints = tuple(_format_url(other.host, other.etcd_client_port) for other in nearest_first)
+        return StoreConfig(kind="etcd", endpoints=endpoints, tls=_get_relative_tls("etcd-client-"))
+
+    def _create_node_directory(self, name: str) -> Path:
+        directory = self._directory / "nodes" / name
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        shutil.copyfile(self._directory / MANIFEST_NAME, directory / MANIFEST_NAME)
+        return directory
+
+    def _get_data_directory(self, name: str) -> str:
+        return "data" if self._fleet.data_root is None else f"{self._fleet.data_root.rstrip('/')}/{name}"
+
+    def _issue_certificate(
+        self, name: str, role: CertificateRole, directory: Path, hosts: Sequence[str] = ()
+    ) -> TlsConfig:
+        tls = _get_relative_tls()
+        if name in self.reissued_names or not (directory / tls.key).exists():
+            self._authority.issue_certificate(name, role, directory, hosts)
+        return tls
+
+
+def _format_url(host: str, port: int) -> str:
+    return f"https://{join_address(host, port)}"
+
+
+def _create_etcd_settings(member: FleetCoordinator, fleet: FleetConfig, job_id: str) -> dict[str, object]:
+    listen_host = member.listen_host or member.host
+    try:
+        ipaddress.ip_address(listen_host)
+    except ValueError:
+        listen_host = (
+            "127.0.0.1" if listen_host == "localhost" else "0.0.0.0"
+        )  # etcd binds only IP addresses.
+    tls = _get_relative_tls("etcd-")
+    security = {
+        "cert-file": tls.certificate,
+        "key-file": tls.key,
+        "trusted-ca-file": tls.authority,
+        "client-cert-auth": True,
+    }
+    return {
+        "name": member.name,
+        "listen-client-urls": _format_url(listen_host, member.etcd_client_port),
+        "advertise-client-urls": _format_url(member.host, member.etcd_client_port),
+        "listen-peer-urls": _format_url(listen_host, member.etcd_peer_port),
+        "initial-advertise-peer-urls": _format_url(member.host, member.etcd_peer_port),
+        "initial-cluster": ",".join(
+            f"{other.name}={_format_url(other.host, other.etcd_peer_port)}" for other in fleet.coordinators
+        ),
+        "initial-cluster-token": job_id,
+        "initial-cluster-state": "new",
+        "client-transport-security": security,
+        "peer-transport-security": security,
+        "enable-grpc-gateway": True,
+        "pre-vote": True,
+        "heartbeat-interval": 50,
+        "election-timeout": 500,
+        "auto-compaction-mode": "periodic",
+        "auto-compaction-retention": "5m",
+        "logger": "zap",
+        "log-outputs": ["stderr"],
+        "log-level": "warn",
+    }

@@ -1,0 +1,111 @@
+"""The fleet file: the machines of one job."""
+
+from collections import Counter
+from collections.abc import Iterable
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.nodes import CoordinatorEndpoint, NodeName, StoreConfig
+
+MAX_COORDINATOR_COUNT = 7
+MAX_WORKER_COUNT = 2000
+
+Host = Annotated[
+    str, Meta(pattern=r"^([A-Za-z0-9][A-Za-z0-9._-]{0,252}|[0-9A-Fa-f]*:[0-9A-Fa-f]*:[0-9A-Fa-f:]*)\Z")
+]
+Port = Annotated[int, Meta(ge=1, le=65535)]
+
+
+def join_address(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+class _Table(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    pass
+
+
+class FleetCoordinator(_Table, frozen=True, kw_only=True):
+    name: NodeName
+    host: Host
+    port: Port = 7400
+    api_port: Port = 7443
+    etcd_client_port: Port = 2379
+    etcd_peer_port: Port = 2380
+    listen_host: Host | None = None
+
+    def get_endpoint(self) -> CoordinatorEndpoint:
+        return CoordinatorEndpoint(
+            name=self.name,
+            address=join_address(self.host, self.port),
+            api_address=join_address(self.host, self.api_port),
+        )
+
+
+class WorkerSettings(_Table, frozen=True, kw_only=True):
+    """Fields of `WorkerConfig`. `None` takes the value of `worker_defaults`, then the built-in default."""
+
+    listen_host: Host | None = None
+    zone: Annotated[str, Meta(max_length=64)] | None = None
+    is_permanent: bool | None = None
+    drain_timeout_s: Annotated[float, Meta(ge=0, le=86400)] | None = None
+    core_count: Annotated[int, Meta(ge=1)] | None = None
+    max_bandwidth_mbps: Annotated[float, Meta(gt=0)] | None = None
+    max_disk_mb: Annotated[float, Meta(gt=0)] | None = None
+
+
+class FleetWorker(WorkerSettings, frozen=True, kw_only=True):
+    name: NodeName
+    host: Host
+    port: Port = 7500
+
+
+class FleetConfig(_Table, frozen=True, kw_only=True):
+    """The contents of FLEET.toml."""
+
+    coordinators: Annotated[
+        tuple[FleetCoordinator, ...], Meta(min_length=1, max_length=MAX_COORDINATOR_COUNT)
+    ]
+    workers: Annotated[tuple[FleetWorker, ...], Meta(max_length=MAX_WORKER_COUNT)] = ()
+    worker_defaults: WorkerSettings = WorkerSettings()
+    operators: Annotated[tuple[NodeName, ...], Meta(min_length=1)] = ("operator",)
+    """One client certificate each, so that each can be revoked alone."""
+    store: Literal["etcd", "sqlite"] = "etcd"
+    """`etcd` configures one member on each coordinator's host. `sqlite` needs them all on one host."""
+    external_store: StoreConfig | None = None
+    """An existing store to use instead. Its paths are those on the coordinators' hosts."""
+    data_root: Annotated[str, Meta(pattern="^/")] | None = None
+    """A node's data goes to `<data_root>/<name>`. By default it goes to `data` in the node's directory."""
+    max_pending_batches: Annotated[int, Meta(ge=2)] = 1024
+
+    @property
+    def has_own_etcd(self) -> bool:
+        return self.store == "etcd" and self.external_store is None
+
+
+def validate_fleet(fleet: FleetConfig) -> None:
+    """Check the rules that span several tables."""
+    nodes: list[FleetCoordinator | FleetWorker] = [*fleet.coordinators, *fleet.workers]
+    _check_unique("name", [*(node.name for node in nodes), *fleet.operators])
+    ports = [(node.host, node.port) for node in nodes]
+    for node in fleet.coordinators:
+        ports.append((node.host, node.api_port))
+        if fleet.has_own_etcd:
+            ports += [(node.host, node.etcd_client_port), (node.host, node.etcd_peer_port)]
+    _check_unique("address", (join_address(host, port) for host, port in ports))
+    for node in nodes:
+        if node.host in ("0.0.0.0", "::"):
+            raise InvalidInputError(
+                f"{node.name}: host = {node.host!r}: expected an address that other nodes can reach; "
+                "set listen_host to bind all interfaces"
+            )
+    for name in fleet.operators:
+        if name in ("authority", "etcd-authority", "nodes"):
+            raise InvalidInputError(f"operators has {name!r}: the name is reserved")
+
+
+def _check_unique(field: str, values: Iterable[str]) -> None:
+    for value, count in Counter(values).items():
+        if count > 1:
+            raise InvalidInputError(f"{field} = {value!r}: it is used {count} times, and must be unique")
