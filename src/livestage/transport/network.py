@@ -1,0 +1,361 @@
+"""A node's connections: one live and one bulk link per peer, dialed on demand and used in both directions.
+
+A connection is *open* after the TCP handshake, *authenticated* after the TLS handshake, and *established*
+once the peer's `Hello` is accepted. The dialer sends messages as soon as it has authenticated the peer.
+"""
+
+import asyncio
+import math
+import secrets
+import socket
+import ssl
+import time
+from collections import deque
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+
+from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.messages import PROTOCOL_VERSION, BulkMessage, Message
+from livestage.protocol.nodes import TlsConfig
+from livestage.transport import sockets
+from livestage.transport.connection import MAX_QUEUED_BYTES, MAX_QUEUED_FRAMES, Connection
+from livestage.transport.frames import (
+    TLS_RECORD_BYTES,
+    Channel,
+    EncodedFrame,
+    Frame,
+    Hello,
+    decode_hello,
+    decode_message,
+    encode_frame,
+)
+from livestage.transport.identity import (
+    CertificateRole,
+    Identity,
+    create_client_context,
+    create_server_context,
+    parse_identity,
+)
+from livestage.transport.permissions import PERMITTED_TYPES
+from livestage.transport.rate_limiter import RateLimiter
+
+MAX_WAITING_AGE_S = 1.0
+"""A message that waits longer for a TCP connection is dropped, since its sender has a newer one."""
+HANDSHAKE_TIMEOUT_S = 5.0
+IDLE_TIMEOUT_S = 60.0
+SIMULTANEOUS_DIAL_S = 1.0
+SWEEP_INTERVAL_S = 1.0
+ERROR_LOG_INTERVAL_S = 10.0
+MAX_UNESTABLISHED_CONNECTIONS = 4096
+MAX_CONNECTIONS_PER_LINK = 2
+MAX_ACCEPTS_PER_TURN = 16
+
+
+@dataclass(eq=False, slots=True)
+class _Link:
+    peer: str
+    channel: Channel
+    connections: list[Connection] = field(default_factory=list)
+    """The first one carries outgoing messages."""
+    waiting: deque[tuple[float, EncodedFrame]] = field(default_factory=deque)
+    waiting_bytes: int = 0
+    dial_task: asyncio.Task[None] | None = None
+    dial_time: float = -math.inf
+    receive_time: float = -math.inf
+    """Of the connections that have closed."""
+
+    def drop_waiting_frames(self, before_time: float) -> None:
+        while self.waiting and (
+            self.waiting[0][0] < before_time
+            or len(self.waiting) > MAX_QUEUED_FRAMES
+            or self.waiting_bytes - self.waiting[-1][1].size > MAX_QUEUED_BYTES
+        ):
+            self.waiting_bytes -= self.waiting.popleft()[1].size
+
+
+@dataclass(eq=False, slots=True)
+class _ConnectionState:
+    label: str
+    """The peer's name or, until it is known, its host."""
+    link: _Link | None
+    open_time: float
+    handshake_ended: asyncio.Event | None = None
+    """Set on the dialing side."""
+    identity: Identity | None = None
+    permitted_types: frozenset[type[Message]] | None = None
+    """Set once the connection is established."""
+
+
+class Network:
+    """Create and use it on the event loop's thread."""
+
+    def __init__(
+        self,
+        tls: TlsConfig,
+        job_id: str,
+        deliver: Callable[[str, Message], None],
+        log_event: Callable[..., None],
+        max_bandwidth_mbps: float | None,
+    ) -> None:
+        self.send_limiter = RateLimiter(max_bandwidth_mbps) if max_bandwidth_mbps else None
+        self.receive_limiter = RateLimiter(max_bandwidth_mbps) if max_bandwidth_mbps else None
+        self.receive_buffer = memoryview(bytearray(TLS_RECORD_BYTES))
+        self.sent_bytes = 0
+        self.received_bytes = 0
+        self._loop = asyncio.get_running_loop()
+        self._tls = tls
+        self._client_context = create_client_context(tls)
+        self._client_context.check_hostname = False  # `handle_handshake` checks the name and the role.
+        self._job_id = job_id
+        self._session = secrets.token_hex(6)
+        self._deliver = deliver
+        self._log_event = log_event
+        self._addresses: dict[str, str] = {}
+        self._revoked_names: frozenset[str] = frozenset()
+        self._live_links: dict[str, _Link] = {}
+        self._bulk_links: dict[str, _Link] = {}
+        self._states: dict[Connection, _ConnectionState] = {}
+        self._unestablished: set[Connection] = set()
+        self._errors: dict[str, str] = {}
+        self._log_times: dict[tuple[str, str], float] = {}
+        self._listener: socket.socket | None = None
+        self._is_closed = False
+        self._sweep_timer = self._loop.call_later(SWEEP_INTERVAL_S, self._sweep_connections)
+
+    def listen(self, address: str, listen_host: str | None) -> int:
+        """Accept connections, and return the port."""
+        self._server_context = create_server_context(self._tls)
+        self._listener = sockets.create_listener(address, listen_host)
+        self._resume_accepting()
+        return int(self._listener.getsockname()[1])
+
+    def close(self) -> None:
+        self._is_closed = True
+        self._sweep_timer.cancel()
+        if self._listener is not None:
+            self._loop.remove_reader(self._listener.fileno())
+            self._listener.close()
+            self._listener = None
+        for link in (*self._live_links.values(), *self._bulk_links.values()):
+            if link.dial_task is not None:
+                link.dial_task.cancel()
+        for connection in list(self._states):
+            connection.close()
+
+    def set_address(self, peer: str, address: str) -> None:
+        self._addresses[peer] = address
+
+    def set_revoked(self, names: Sequence[str]) -> None:
+        if self._revoked_names == frozenset(names):
+            return
+        self._revoked_names = frozenset(names)
+        for connection, state in list(self._states.items()):
+            if state.identity is not None and state.identity.name in self._revoked_names:
+                connection.close(InvalidInputError(f"certificate name = {state.identity.name!r}: revoked"))
+
+    def get_receive_time(self, peer: str) -> float:
+        link = self._live_links.get(peer)
+        if link is None:
+            return -math.inf
+        return max([link.receive_time, *(connection.receive_time for connection in link.connections)])
+
+    def get_peer_error(self, peer: str) -> str | None:
+        return self._errors.get(peer)
+
+    def send(self, peer: str, message: Message) -> None:
+        if self._is_closed or peer in self._revoked_names:
+            return
+        try:
+            frame = encode_frame(message)
+        except InvalidInputError as error:
+            self._log_problem("message_too_large", peer, f"{type(message).__name__}: {error}")
+            return
+        link = self._get_link(peer, Channel.BULK if isinstance(message, BulkMessage) else Channel.LIVE)
+        self.sent_bytes += frame.size
+        if link.connections:
+            if not link.connections[0].send_frame(frame):
+                self._log_problem("send_queue_full", peer, f"dropped {type(message).__name__}")
+        elif peer in self._addresses:
+            now = time.monotonic()
+            link.waiting.append((now, frame))
+            link.waiting_bytes += frame.size
+            link.drop_waiting_frames(now - MAX_WAITING_AGE_S)
+            if link.dial_task is None:
+                link.dial_task = self._loop.create_task(self._dial_link(link))
+
+    def handle_handshake(self, connection: Connection) -> None:
+        state = self._states[connection]
+        identity = parse_identity(connection.socket.getpeercert())
+        if identity.name in self._revoked_names:
+            raise InvalidInputError(f"certificate name = {identity.name!r}: revoked")
+        if identity.role not in PERMITTED_TYPES:
+            raise InvalidInputError(f"certificate role = {identity.role.value!r}: not a role of the fleet")
+        link = state.link
+        if link is not None and (identity.name != link.peer or identity.role is CertificateRole.OPERATOR):
+            raise InvalidInputError(
+                f"certificate name = {identity.name!r}, role = {identity.role.value!r}: "
+                f"expected the node {link.peer!r}"
+            )
+        state.identity, state.label = identity, identity.name
+        hello = Hello(
+            protocol_version=PROTOCOL_VERSION,
+            job_id=self._job_id,
+            channel=connection.channel,
+            session=self._session,
+        )
+        connection.send_frame(encode_frame(hello))
+        if link is not None and not connection.is_closed:
+            self._attach_connection(connection, link)
+
+    def handle_frame(self, connection: Connection, frame: Frame) -> None:
+        state = self._states[connection]
+        if state.permitted_types is None or state.link is None:
+            self._accept_hello(connection, state, decode_hello(frame))
+            return
+        message = decode_message(frame)
+        self.received_bytes += len(frame.envelope) + len(frame.payload)
+        if type(message) in state.permitted_types:
+            self._deliver(state.link.peer, message)
+        else:
+            problem = f"type = {type(message).__name__!r}: the certificate's role may not send it"
+            self._log_problem("message_forbidden", state.label, problem)
+
+    def handle_close(self, connection: Connection, error: Exception | None) -> None:
+        state = self._states.pop(connection)
+        self._unestablished.discard(connection)
+        if state.handshake_ended is not None:
+            state.handshake_ended.set()
+        if state.link is not None and connection in state.link.connections:
+            state.link.connections.remove(connection)
+            state.link.receive_time = max(state.link.receive_time, connection.receive_time)
+        if error is not None:
+            is_refusal = isinstance(error, InvalidInputError)
+            self._log_problem("connection_refused" if is_refusal else "connection_lost", state.label, error)
+
+    def _accept_hello(self, connection: Connection, state: _ConnectionState, hello: Hello) -> None:
+        assert state.identity is not None
+        name, role = state.identity
+        if hello.protocol_version != PROTOCOL_VERSION:
+            raise InvalidInputError(
+                f"{name} has protocol_version = {hello.protocol_version}: expected {PROTOCOL_VERSION}"
+            )
+        if hello.job_id != self._job_id:
+            raise InvalidInputError(f"{name} has job_id = {hello.job_id[:128]!r}: expected {self._job_id!r}")
+        state.permitted_types = PERMITTED_TYPES[role]
+        self._unestablished.discard(connection)
+        self._errors.pop(name, None)
+        if state.link is None:
+            peer = f"{name}/{hello.session}" if role is CertificateRole.OPERATOR else name
+            connection.channel = hello.channel
+            sockets.tune_socket(connection.socket, hello.channel)
+            state.link = self._get_link(peer, hello.channel)
+            self._attach_connection(connection, state.link)
+
+    def _attach_connection(self, connection: Connection, link: _Link) -> None:
+        """Send on the newest connection, since a peer dials when it has lost the previous one.
+
+        The exception is two nodes that dial each other at once, where a switch would reorder messages.
+        """
+        state = self._states[connection]
+        if state.handshake_ended is not None:
+            state.handshake_ended.set()
+        is_simultaneous = (
+            len(link.connections) == 1
+            and self._states[link.connections[0]].open_time > state.open_time - SIMULTANEOUS_DIAL_S
+        )
+        link.connections.insert(int(is_simultaneous), connection)
+        for replaced in link.connections[MAX_CONNECTIONS_PER_LINK:]:
+            replaced.close()
+        waiting, link.waiting, link.waiting_bytes = link.waiting, deque(), 0
+        for _, frame in waiting:
+            if link.connections:
+                link.connections[0].send_frame(frame)
+
+    def _get_link(self, peer: str, channel: Channel) -> _Link:
+        links = self._live_links if channel is Channel.LIVE else self._bulk_links
+        link = links.get(peer)
+        if link is None:
+            link = links[peer] = _Link(peer, channel)
+        return link
+
+    async def _dial_link(self, link: _Link) -> None:
+        try:
+            while link.waiting:
+                if (delay_s := link.dial_time + sockets.DIAL_INTERVAL_S - time.monotonic()) > 0:
+                    await asyncio.sleep(delay_s)
+                if link.connections:
+                    return
+                link.dial_time = time.monotonic()
+                try:
+                    await self._dial_once(link)
+                except (OSError, ValueError, InvalidInputError) as error:
+                    self._log_problem("dial_failed", link.peer, f"{self._addresses[link.peer]}: {error}")
+                link.drop_waiting_frames(time.monotonic() - MAX_WAITING_AGE_S)
+        finally:
+            link.dial_task = None
+
+    async def _dial_once(self, link: _Link) -> None:
+        with await sockets.connect_socket(self._addresses[link.peer]) as tcp_socket:
+            if link.connections:
+                return
+            sockets.tune_socket(tcp_socket, link.channel)
+            tls_socket = self._client_context.wrap_socket(tcp_socket, do_handshake_on_connect=False)
+        handshake_ended = asyncio.Event()
+        self._open_connection(
+            tls_socket, _ConnectionState(link.peer, link, time.monotonic(), handshake_ended)
+        )
+        await handshake_ended.wait()
+
+    def _open_connection(self, tls_socket: ssl.SSLSocket, state: _ConnectionState) -> None:
+        connection = Connection(self, tls_socket, Channel.LIVE if state.link is None else state.link.channel)
+        self._states[connection] = state
+        self._unestablished.add(connection)
+
+    def _resume_accepting(self) -> None:
+        if self._listener is not None:
+            self._loop.add_reader(self._listener.fileno(), self._accept_connections, self._listener)
+
+    def _accept_connections(self, listener: socket.socket) -> None:
+        for _ in range(MAX_ACCEPTS_PER_TURN):
+            try:
+                tcp_socket, (host, *_) = listener.accept()
+            except BlockingIOError:
+                return
+            except OSError as error:  # Out of descriptors: the listener would stay readable.
+                self._log_problem("accept_failed", "", error)
+                self._loop.remove_reader(listener.fileno())
+                self._loop.call_later(sockets.DIAL_INTERVAL_S, self._resume_accepting)
+                return
+            with tcp_socket:
+                if len(self._unestablished) >= MAX_UNESTABLISHED_CONNECTIONS:
+                    self._log_problem("accept_failed", "", f"{len(self._unestablished)} pending handshakes")
+                    continue
+                try:
+                    sockets.configure_socket(tcp_socket)
+                    tls_socket = self._server_context.wrap_socket(
+                        tcp_socket, server_side=True, do_handshake_on_connect=False
+                    )
+                except OSError:
+                    continue  # The peer reset the connection while it was in the backlog.
+            self._open_connection(tls_socket, _ConnectionState(host, None, time.monotonic()))
+
+    def _sweep_connections(self) -> None:
+        self._sweep_timer = self._loop.call_later(SWEEP_INTERVAL_S, self._sweep_connections)
+        now = time.monotonic()
+        for connection, state in list(self._states.items()):
+            if state.permitted_types is None and now - state.open_time > HANDSHAKE_TIMEOUT_S:
+                connection.close(TimeoutError(f"no handshake within {HANDSHAKE_TIMEOUT_S} s"))
+            elif now - max(connection.receive_time, connection.send_time) > IDLE_TIMEOUT_S:
+                connection.close()
+        for links in (self._live_links, self._bulk_links):
+            for link in [link for link in links.values() if not link.connections and not link.dial_task]:
+                if now - max(link.receive_time, link.dial_time) > IDLE_TIMEOUT_S:
+                    del links[link.peer]
+        self._log_times = {key: at for key, at in self._log_times.items() if now - at < ERROR_LOG_INTERVAL_S}
+
+    def _log_problem(self, event: str, peer: str, error: object) -> None:
+        if peer in self._addresses:
+            self._errors[peer] = str(error)
+        if (event, peer) not in self._log_times:
+            self._log_times[event, peer] = time.monotonic()
+            self._log_event(event, peer=peer, error=str(error))

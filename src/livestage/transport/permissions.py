@@ -1,0 +1,30 @@
+"""Which message types each certificate role may send."""
+
+from livestage.protocol import messages
+from livestage.protocol.messages import Message
+from livestage.transport.frames import list_message_types
+from livestage.transport.identity import CertificateRole
+
+_COORDINATOR_ONLY_TYPES = frozenset(
+    {messages.View, messages.CommitResponse, messages.BatchResponse}
+    | {
+        message_type
+        for message_type in list_message_types()
+        if message_type.__module__ == "livestage.protocol.replication"
+    }
+)
+
+PERMITTED_TYPES: dict[CertificateRole, frozenset[type[Message]]] = {
+    CertificateRole.COORDINATOR: _COORDINATOR_ONLY_TYPES | {messages.BatchRequest},
+    CertificateRole.WORKER: frozenset(list_message_types()) - _COORDINATOR_ONLY_TYPES,
+    CertificateRole.OPERATOR: frozenset(
+        {
+            messages.PinRequest,
+            messages.PinResponse,
+            messages.PinRelease,
+            messages.ReadRequest,
+            messages.ReadResponse,
+        }
+    ),
+}
+"""A role that is not a key cannot connect."""
