@@ -1,0 +1,79 @@
+"""Turns series into the forecaster's batches.
+
+A window is `context_length` values of history and the `horizon` values after them. Each is normalized by
+its own history only, so the model sees no statistic of later data and serves series of any magnitude.
+"""
+
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from livestage.forecasting.options import ForecasterOptions
+from livestage.forecasting.series import FloatArray, Series
+from livestage.protocol.errors import InvalidInputError
+
+MIN_OBSERVATION_COUNT = 24
+"""A shorter series yields no windows."""
+MAX_NORMALIZED_VALUE = 20.0
+MIN_RELATIVE_SCALE = 1e-3
+MIN_SCALE = 1e-30
+
+
+def compute_normalization(history: FloatArray) -> tuple[FloatArray, FloatArray]:
+    """Return the offset and scale of each row, such that value = offset + scale * normalized value."""
+    mean = history.mean(axis=1, keepdims=True)
+    deviation = np.abs(history - mean).mean(axis=1, keepdims=True)
+    return history[:, -1:], np.maximum(deviation, MIN_RELATIVE_SCALE * np.abs(mean) + MIN_SCALE)
+
+
+def build_window_batch(
+    windows: FloatArray, is_observed: NDArray[np.bool_], options: ForecasterOptions
+) -> dict[str, NDArray[Any]]:
+    """Normalize `windows`, which has one window per row, and split them into history and target."""
+    length = options.context_length
+    offset, scale = compute_normalization(windows[:, :length])
+    limit = MAX_NORMALIZED_VALUE
+    normalized = np.clip((windows - offset) / scale, -limit, limit).astype(np.float32)
+    batch: dict[str, NDArray[Any]] = {
+        "history": np.ascontiguousarray(normalized[:, :length]),
+        "target": np.ascontiguousarray(normalized[:, length:]),
+        "is_observed": np.ascontiguousarray(is_observed[:, length:]),
+    }
+    if options.expert_count > 1:
+        # Round-robin routing gives every expert the same share of every batch.
+        batch["expert"] = np.arange(len(windows), dtype=np.int64) % options.expert_count
+    return batch
+
+
+def select_training_series(
+    all_series: Sequence[Series], options: ForecasterOptions, train_fraction: float = 1.0
+) -> list[Series]:
+    """Return the first `train_fraction` of each series that is long enough, on the model's scale."""
+    if not 0 < train_fraction <= 1:
+        raise InvalidInputError(f"train_fraction is {train_fraction}, expected a value in (0, 1]")
+    prefixes = [series.select_prefix(train_fraction) for series in all_series]
+    selected = [series for series in prefixes if len(series.slots) >= MIN_OBSERVATION_COUNT]
+    if not selected:
+        longest = max((len(series.slots) for series in prefixes), default=0)
+        raise InvalidInputError(
+            f"the longest series has {longest} observations, and training needs {MIN_OBSERVATION_COUNT}"
+        )
+    return [series.apply_log_scale() for series in selected] if options.log_scale else selected
+
+
+def sample_batch(
+    all_series: Sequence[Series], options: ForecasterOptions, seed: int, sequence: int
+) -> dict[str, NDArray[Any]]:
+    """Draw batch number `sequence`, with equal weight for each series. It depends on no earlier draw."""
+    generator = np.random.default_rng([seed, sequence])
+    offsets = np.arange(-options.context_length, options.horizon)
+    windows = np.empty((options.batch_rows, len(offsets)))
+    is_observed = np.empty(windows.shape, bool)
+    for row, series_index in enumerate(generator.integers(len(all_series), size=options.batch_rows)):
+        series = all_series[series_index]
+        count = len(series.slots)
+        first_target = series.slots[generator.integers(min(options.context_length, count // 2), count)]
+        windows[row], is_observed[row] = series.get_values(first_target + offsets)
+    return build_window_batch(windows, is_observed, options)
