@@ -12,10 +12,11 @@ CLONE_NEWUSER = 0x10000000
 CLONE_NEWNET = 0x40000000
 _PR_SET_PDEATHSIG = 1
 _BLOCK_SIZE = 512
+_LIBC = ctypes.CDLL(None, use_errno=True)
 
 
 def _call(name: str, *arguments: int) -> None:
-    if getattr(ctypes.CDLL(None, use_errno=True), name)(*arguments) != 0:
+    if getattr(_LIBC, name)(*arguments) != 0:
         error_number = ctypes.get_errno()
         raise OSError(error_number, f"{name}: {os.strerror(error_number)}")
 
@@ -62,7 +63,9 @@ class ResourceUsage(Struct, frozen=True):
 
 
 def convert_rusage(usage: resource.struct_rusage) -> ResourceUsage:
-    return ResourceUsage(usage.ru_utime + usage.ru_stime, usage.ru_oublock * _BLOCK_SIZE, usage.ru_maxrss << 10)
+    return ResourceUsage(
+        usage.ru_utime + usage.ru_stime, usage.ru_oublock * _BLOCK_SIZE, usage.ru_maxrss << 10
+    )
 
 
 def read_resource_usage(pid: int) -> ResourceUsage | None:

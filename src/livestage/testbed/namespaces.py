@@ -40,7 +40,9 @@ def isolate_process() -> None:
         Path("/proc/self/uid_map").write_text(f"0 {user_id} 1")
         Path("/proc/self/gid_map").write_text(f"0 {group_id} 1")
     except OSError as error:
-        raise NamespaceError(f"cannot create a user and network namespace (`unshare -Urn`): {error}") from error
+        raise NamespaceError(
+            f"cannot create a user and network namespace (`unshare -Urn`): {error}"
+        ) from error
     run_batch("ip", ["link set lo up"])
     _isolated.set()
 

@@ -105,7 +105,10 @@ class ShapedNetwork:
     def _connect_hosts(self) -> None:
         client_address = str(_ROUTER_ADDRESS + 1)
         ports = [(_CLIENT_DEVICE, client_address, f"/proc/{os.getpid()}/ns/net")]
-        ports += [(self._devices[name], self._addresses[name], self.get_namespace(name).path) for name in self._devices]
+        ports += [
+            (self._devices[name], self._addresses[name], self.get_namespace(name).path)
+            for name in self._devices
+        ]
         self._router.run_batch("ip", [command for port in ports for command in _format_router_port(*port)])
         self._shape_router_ports(self._link_mbps)
         run_batch("ip", _format_host_setup(client_address))
@@ -114,7 +117,10 @@ class ShapedNetwork:
         # A carrier change flushes neighbor entries, so these follow the hosts' setup.
         self._router.run_batch(
             "ip",
-            [f"neighbor add {address} lladdr {_HOST_MAC} dev {device} nud permanent" for device, address, _ in ports],
+            [
+                f"neighbor add {address} lladdr {_HOST_MAC} dev {device} nud permanent"
+                for device, address, _ in ports
+            ],
         )
 
     def _configure_host(self, name: str) -> None:
@@ -126,7 +132,9 @@ class ShapedNetwork:
         self._namespaces[name].run_batch("tc", [_format_qdisc(_HOST_DEVICE, link_mbps)])
 
     def _shape_router_ports(self, names: Collection[str]) -> None:
-        self._router.run_batch("tc", [_format_qdisc(self._devices[name], self._link_mbps[name]) for name in names])
+        self._router.run_batch(
+            "tc", [_format_qdisc(self._devices[name], self._link_mbps[name]) for name in names]
+        )
 
     def get_address(self, name: str) -> str:
         return self._addresses[name]
@@ -162,9 +170,16 @@ class ShapedNetwork:
         # Packets from inside look up a table that drops all but inside destinations. Those that remain
         # skip the rules that drop packets to the inside.
         entries = [f"route {{}} throw {address} table {priority}" for address in addresses]
-        entries += [f"route {{}} blackhole default table {priority}", f"rule {{}} priority {priority + 3} nop"]
-        entries += [f"rule {{}} priority {priority + 1} from {address} goto {priority + 3}" for address in addresses]
-        entries += [f"rule {{}} priority {priority} from {address} lookup {priority}" for address in addresses]
+        entries += [
+            f"route {{}} blackhole default table {priority}",
+            f"rule {{}} priority {priority + 3} nop",
+        ]
+        entries += [
+            f"rule {{}} priority {priority + 1} from {address} goto {priority + 3}" for address in addresses
+        ]
+        entries += [
+            f"rule {{}} priority {priority} from {address} lookup {priority}" for address in addresses
+        ]
         entries += [f"rule {{}} priority {priority + 2} to {address} blackhole" for address in addresses]
         return self._add_fault(priority, entries)
 
@@ -188,7 +203,10 @@ class ShapedNetwork:
         table = self._router.call(Path("/proc/thread-self/net/dev").read_text)
         rows = (line.partition(":") for line in table.splitlines()[2:])
         counters = {device.strip(): values.split() for device, _, values in rows}
-        return {name: (int(counters[device][0]), int(counters[device][8])) for name, device in self._devices.items()}
+        return {
+            name: (int(counters[device][0]), int(counters[device][8]))
+            for name, device in self._devices.items()
+        }
 
     def close(self) -> None:
         run_batch("ip", [f"link delete {_HOST_DEVICE}"])

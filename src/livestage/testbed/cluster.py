@@ -1,0 +1,391 @@
+"""Real coordinator, worker and etcd processes on one host.
+
+    with LocalCluster(tmp_path, job, worker_count=6) as cluster:
+        step = cluster.client.submit_batch(batch, "test", 1)
+        cluster.wait_for_step(step)
+        cluster.kill_node(cluster.get_holders(0)[0])
+
+With `link_mbps`, each node has its own network namespace, and the caller must be isolated: see
+`namespaces.run_isolated`. Otherwise all nodes share one loopback address that is private to the cluster.
+"""
+
+import contextlib
+import fcntl
+import random
+import shutil
+import signal
+import time
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import Any, Literal, Self, TypeVar
+
+import msgspec
+
+from livestage.client import Client, UnavailableError
+from livestage.client import fleet as fleet_files
+from livestage.client.fleet import FleetConfig, FleetCoordinator, FleetWorker, WorkerSettings
+from livestage.protocol.config_files import load_config, load_manifest, save_config
+from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.job import JobConfig, JobManifest
+from livestage.protocol.nodes import WorkerConfig
+from livestage.protocol.status import ClusterStatus
+from livestage.testbed import disks, linux
+from livestage.testbed.fork_server import ProcessKind, SpawnRequest
+from livestage.testbed.network import ShapedNetwork
+from livestage.testbed.processes import ClusterError, NodeProcess, ProcessLauncher
+
+T = TypeVar("T")
+StoreKind = Literal["etcd", "sqlite"]
+
+COORDINATOR_LINK_MBPS = 10_000.0
+DEFAULT_TIMEOUT_S = 60.0
+_POLL_INTERVAL_S = 0.05
+_STATUS_POLL_INTERVAL_S = 0.2
+_STATUS_TIMEOUT_S = 2.0
+_FIRST_COORDINATOR_PORT = 17000
+_FIRST_WORKER_PORT = 17100
+"""Below the ephemeral range, so that no outgoing connection takes the port of a stopped node."""
+
+
+def get_worker_name(index: int) -> str:
+    return f"server-{index}"
+
+
+class LocalCluster:
+    """A context manager. Leaving it kills every process, and raises if a node exited without being told to.
+
+    Servers are `server-0`, `server-1`, ... and server i is in zone i % `zone_count`. Coordinators are
+    `coordinator-0`, ... With etcd, each has a member on its host, which node methods affect too. A
+    `directory` that has a cluster is restarted with its data.
+    """
+
+    client: Client
+    manifest: JobManifest
+
+    def __init__(
+        self,
+        directory: Path,
+        job: JobConfig | JobManifest,
+        worker_count: int,
+        *,
+        coordinator_count: int | None = None,
+        zone_count: int | None = None,
+        store: StoreKind = "sqlite",
+        link_mbps: float | Sequence[float] | None = None,
+        worker_settings: WorkerSettings | None = None,
+        log_directory: Path | None = None,
+        stopped_nodes: Sequence[str] = (),
+    ) -> None:
+        """By default there are three coordinators with etcd and one with SQLite, and a zone per server.
+
+        `link_mbps` is one rate, or one per server. `stopped_nodes` are configured but not started.
+        """
+        if store == "etcd" and shutil.which("etcd") is None:
+            raise ClusterError("`etcd` was not found: install etcd-server, or use --store sqlite")
+        self.directory = directory.absolute()
+        self.log_directory = (log_directory or directory / "logs").absolute()
+        self.client_config_path = self.directory / "operator" / "client.toml"
+        self.store = store
+        self.worker_names = [get_worker_name(index) for index in range(worker_count)]
+        coordinator_count = coordinator_count or (3 if store == "etcd" else 1)
+        self.coordinator_names = [f"coordinator-{index}" for index in range(coordinator_count)]
+        self.node_names = self.coordinator_names + self.worker_names
+        self.zone_count = zone_count or worker_count
+        self._job = job
+        self._link_mbps = [link_mbps] * worker_count if isinstance(link_mbps, int | float) else link_mbps
+        self._worker_settings = worker_settings or WorkerSettings()
+        self._stopped_nodes = set(stopped_nodes)
+        self._network: ShapedNetwork | None = None
+        self._processes: dict[str, list[NodeProcess]] = {}
+        """Every process started under each name, the newest last."""
+        self._random = random.Random(0)
+        self._cleanup = contextlib.ExitStack()
+
+    def __enter__(self) -> Self:
+        try:
+            self._start_cluster()
+        except BaseException:
+            self._cleanup.close()
+            raise
+        return self
+
+    def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:
+        self._cleanup.close()
+        if error_type is None:
+            self.check_processes()
+
+    def _start_cluster(self) -> None:
+        linux.raise_descriptor_limit()
+        self.directory.mkdir(parents=True, exist_ok=True)
+        self.log_directory.mkdir(parents=True, exist_ok=True)
+        lock_file = self._cleanup.enter_context((self.directory / "cluster.lock").open("w"))
+        try:
+            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise ClusterError(f"a cluster is already running in {self.directory}") from None
+        config = self._job if isinstance(self._job, JobConfig) else self._job.config
+        self._launcher = ProcessLauncher(config.model, self.log_directory / "fork-server.log")
+        self._cleanup.callback(self._launcher.close)
+        if self._link_mbps is not None:
+            rates = [COORDINATOR_LINK_MBPS] * len(self.coordinator_names) + list(self._link_mbps)
+            self._network = ShapedNetwork(dict(zip(self.node_names, rates, strict=True)))
+            self._cleanup.callback(self._network.close)
+        if (self.directory / fleet_files.FLEET_NAME).exists():
+            self._reopen_fleet(config)
+        else:
+            self._create_fleet()
+        self.client = self._cleanup.enter_context(self.create_client())
+        for name in self.node_names:
+            if name not in self._stopped_nodes:
+                self.start_node(name)
+
+    def _create_fleet(self) -> None:
+        if isinstance(self._job, JobManifest):
+            self.manifest = self._job
+        else:
+            from livestage.compute.manifest import build_manifest
+
+            self.manifest = build_manifest(self._job)
+        # Linux answers on all of 127/8. A random address keeps concurrent clusters' ports apart.
+        loopback_host = "127." + ".".join(str(random.SystemRandom().randrange(1, 255)) for _ in range(3))
+        fleet_files.create_fleet(self.directory, self.manifest, self._describe_fleet(loopback_host))
+
+    def _reopen_fleet(self, config: JobConfig) -> None:
+        self.manifest = load_manifest(self.directory / fleet_files.MANIFEST_NAME)
+        previous = load_config(self.directory / fleet_files.FLEET_NAME, FleetConfig)
+        previous_values = msgspec.to_builtins(self.manifest.config)
+        previous_values |= {"store": previous.store, "coordinator_count": len(previous.coordinators)}
+        values = msgspec.json.decode(msgspec.json.encode(config))
+        values |= {"store": self.store, "coordinator_count": len(self.coordinator_names)}
+        for field, value in values.items():
+            if value != previous_values[field]:
+                raise InvalidInputError(
+                    f"{field} = {value!r}: the cluster in {self.directory} has {previous_values[field]!r}; "
+                    "use another directory for a new job"
+                )
+        fleet_files.update_fleet(self.directory, self._describe_fleet(previous.coordinators[0].host))
+
+    def _describe_fleet(self, loopback_host: str) -> FleetConfig:
+        def get_host(name: str) -> str:
+            return loopback_host if self._network is None else self._network.get_address(name)
+
+        coordinators = tuple(
+            FleetCoordinator(
+                name=name,
+                host=get_host(name),
+                port=(port := _FIRST_COORDINATOR_PORT + 4 * index),
+                api_port=port + 1,
+                etcd_client_port=port + 2,
+                etcd_peer_port=port + 3,
+            )
+            for index, name in enumerate(self.coordinator_names)
+        )
+        workers = tuple(
+            FleetWorker(
+                name=name,
+                host=get_host(name),
+                port=_FIRST_WORKER_PORT + index,
+                zone=str(index % self.zone_count),
+            )
+            for index, name in enumerate(self.worker_names)
+        )
+        return FleetConfig(
+            coordinators=coordinators,
+            workers=workers,
+            worker_defaults=self._worker_settings,
+            store=self.store,
+        )
+
+    # Files and handles.
+
+    @property
+    def network(self) -> ShapedNetwork:
+        if self._network is None:
+            raise InvalidInputError("link_mbps = None: a cluster on loopback has no network faults")
+        return self._network
+
+    @property
+    def has_network(self) -> bool:
+        return self._network is not None
+
+    def create_client(self, timeout_s: float | None = DEFAULT_TIMEOUT_S) -> Client:
+        return Client.from_file(self.client_config_path, timeout_s)
+
+    def get_config_path(self, name: str) -> Path:
+        return self.directory / "nodes" / name / f"{self._get_kind(name)}.toml"
+
+    def get_data_directory(self, name: str) -> Path:
+        return self.directory / "nodes" / name / "data"
+
+    def get_log_path(self, name: str) -> Path:
+        """Return the file with the output of all starts of `name`."""
+        return self.log_directory / f"{name}.log"
+
+    def configure_worker(self, name: str, **fields: Any) -> None:
+        """Override fields of `WorkerConfig`, from the worker's next start on."""
+        path = self.get_config_path(name)
+        save_config(path, msgspec.structs.replace(load_config(path, WorkerConfig), **fields))
+
+    def _get_kind(self, name: str) -> ProcessKind:
+        return "coordinator" if name in self.coordinator_names else "worker"
+
+    # Processes.
+
+    def get_process(self, name: str) -> NodeProcess:
+        """Return the newest process of a node, or of an etcd member such as `coordinator-0-etcd`."""
+        return self._processes[name][-1]
+
+    def get_pid(self, name: str) -> int:
+        return self.get_process(name).pid
+
+    def is_running(self, name: str) -> bool:
+        return name in self._processes and self.get_process(name).is_running
+
+    def _get_host_processes(self, name: str) -> list[NodeProcess]:
+        return [self.get_process(key) for key in (name, f"{name}-etcd") if key in self._processes]
+
+    def start_node(self, name: str, disk: disks.DiskMode = "keep") -> None:
+        """Start a stopped node. `stale` restores the image of the last `save_disk_image`."""
+        if name not in self.node_names or self.is_running(name):
+            raise InvalidInputError(f"name = {name!r}: expected a stopped node of the cluster")
+        if name in self._processes:
+            self.get_process(name).exited.wait(DEFAULT_TIMEOUT_S)
+        data_directory = self.get_data_directory(name)
+        if disk == "empty":
+            disks.erase_disk(data_directory)
+        elif disk == "corrupt":
+            disks.corrupt_disk(data_directory, self._random)
+        elif disk == "stale":
+            if not (image := self.directory / "images" / name).exists():
+                raise InvalidInputError(f"disk = 'stale': save_disk_image({name!r}) was never called")
+            disks.copy_disk(image, data_directory)
+        config_path = self.get_config_path(name)
+        if self.store == "etcd" and name in self.coordinator_names and not self.is_running(f"{name}-etcd"):
+            self._spawn_process(name, "etcd", config_path.with_name(fleet_files.ETCD_CONFIG_NAME))
+        self._spawn_process(name, self._get_kind(name), config_path)
+
+    def _spawn_process(self, host: str, kind: ProcessKind, config_path: Path) -> None:
+        name = f"{host}-etcd" if kind == "etcd" else host
+        if name in self._processes:
+            self.get_process(name).exited.wait(DEFAULT_TIMEOUT_S)
+        namespace_path = None if self._network is None else self._network.get_namespace(host).path
+        request = SpawnRequest(kind, str(config_path), str(self.get_log_path(name)), namespace_path)
+        process = self._launcher.spawn_process(name, request)
+        self._processes[name] = [*self._processes.get(name, ()), process]
+
+    def save_disk_image(self, name: str) -> None:
+        disks.copy_disk(self.get_data_directory(name), self.directory / "images" / name)
+
+    def send_signal(self, name: str, number: signal.Signals) -> None:
+        for process in self._get_host_processes(name):
+            process.send_signal(number)
+
+    def kill_nodes(self, names: Sequence[str]) -> None:
+        """Send SIGKILL to all `names` at once, and return when they are gone. Their disks stay."""
+        for name in names:
+            self.send_signal(name, signal.SIGKILL)
+        for name in names:
+            for process in self._get_host_processes(name):
+                process.exited.wait(DEFAULT_TIMEOUT_S)
+
+    def kill_node(self, name: str) -> None:
+        self.kill_nodes([name])
+
+    def terminate_node(self, name: str) -> None:
+        """Send SIGTERM, which drains a worker. `wait_for_exit` waits for the result."""
+        self.send_signal(name, signal.SIGTERM)
+
+    def pause_node(self, name: str) -> None:
+        self.send_signal(name, signal.SIGSTOP)
+
+    def resume_node(self, name: str) -> None:
+        self.send_signal(name, signal.SIGCONT)
+
+    def wait_for_exit(self, name: str, timeout_s: float = DEFAULT_TIMEOUT_S) -> int:
+        """Return the node's exit code, which then counts as expected."""
+        process = self.get_process(name)
+        if not process.exited.wait(timeout_s) or process.exit_code is None:
+            raise TimeoutError(f"{name} did not exit within timeout_s={timeout_s}")
+        process.expected_exit_codes.add(process.exit_code)
+        return process.exit_code
+
+    def get_failed_processes(self) -> list[NodeProcess]:
+        """Return the processes that exited without being told to."""
+        return [
+            process for starts in list(self._processes.values()) for process in starts if process.has_failed
+        ]
+
+    def check_processes(self) -> None:
+        if failed := self.get_failed_processes():
+            raise ClusterError(failed[0].describe_exit())
+
+    def read_usage(self) -> dict[str, linux.ResourceUsage]:
+        """Return the totals over all starts of each node and etcd member."""
+        totals = {}
+        for name, starts in list(self._processes.items()):
+            totals[name] = linux.ResourceUsage()
+            for process in starts:
+                totals[name] = totals[name].add(process.read_usage())
+        return totals
+
+    # Waiting. Each method raises `ClusterError` as soon as a node exits unexpectedly.
+
+    def wait_until(
+        self,
+        condition: Callable[[], T | None],
+        timeout_s: float = DEFAULT_TIMEOUT_S,
+        description: str = "the condition",
+        interval_s: float = _POLL_INTERVAL_S,
+    ) -> T:
+        """Return the first true result of `condition`. `UnavailableError` counts as false."""
+        deadline = time.monotonic() + timeout_s
+        while True:
+            self.check_processes()
+            with contextlib.suppress(UnavailableError):
+                if result := condition():
+                    return result
+            if time.monotonic() >= deadline:
+                raise TimeoutError(
+                    f"timeout_s={timeout_s} passed while waiting for {description}. "
+                    f"Status: {self._describe_status()} Logs: {self.log_directory}"
+                )
+            time.sleep(interval_s)
+
+    def wait_for_status(
+        self,
+        predicate: Callable[[ClusterStatus], object] = bool,
+        timeout_s: float = DEFAULT_TIMEOUT_S,
+        description: str = "the status",
+    ) -> ClusterStatus:
+        def poll_status() -> ClusterStatus | None:
+            status = self.client.get_status(_STATUS_TIMEOUT_S)
+            return status if predicate(status) else None
+
+        return self.wait_until(poll_status, timeout_s, description, _STATUS_POLL_INTERVAL_S)
+
+    def wait_for_step(self, step: int, timeout_s: float = DEFAULT_TIMEOUT_S) -> ClusterStatus:
+        return self.wait_for_status(lambda status: status.head >= step, timeout_s, f"step {step}")
+
+    def wait_for_holders(self, timeout_s: float = DEFAULT_TIMEOUT_S) -> ClusterStatus:
+        """Wait until all running workers are live and every stage has all its holders and no learner."""
+
+        def has_all_holders(status: ClusterStatus) -> bool:
+            live_names = {worker.name for worker in status.workers if worker.is_live}
+            return live_names == set(filter(self.is_running, self.worker_names)) and all(
+                len(stage.holders) >= max(2, status.holders_per_stage) and not stage.learners
+                for stage in status.stages
+            )
+
+        return self.wait_for_status(has_all_holders, timeout_s, "all holders")
+
+    def get_holders(self, stage: int) -> tuple[str, ...]:
+        return self.client.get_status().stages[stage].holders
+
+    def get_leader(self) -> str:
+        return self.client.get_status().leader
+
+    def _describe_status(self) -> str:
+        try:
+            return self.client.get_status(_STATUS_TIMEOUT_S).summary
+        except UnavailableError as error:
+            return f"{error}."

@@ -1,0 +1,138 @@
+"""The parent of a local cluster's processes: `python -m livestage.testbed.fork_server MODEL`.
+
+It imports PyTorch once and has one thread, so a node starts in milliseconds and shares most of its memory.
+It reads requests from the socket on its standard input, and kills its children when that socket closes. The
+kernel kills them if it dies first.
+"""
+
+import contextlib
+import gc
+import importlib
+import os
+import select
+import signal
+import sys
+import traceback
+from multiprocessing.connection import Connection
+from typing import Literal, NoReturn
+
+import msgspec
+from msgspec import Struct
+
+from livestage.testbed import linux
+
+ProcessKind = Literal["worker", "coordinator", "etcd"]
+
+
+class SpawnRequest(Struct, frozen=True):
+    kind: ProcessKind
+    config_path: str
+    log_path: str
+    namespace_path: str | None
+
+
+class Spawned(Struct, frozen=True, tag=True):
+    pid: int
+
+
+class Exited(Struct, frozen=True, tag=True):
+    pid: int
+    exit_code: int
+    """Negative for a signal."""
+    usage: linux.ResourceUsage
+
+
+def _preload(model: str) -> None:
+    from livestage.compute import numerics
+
+    numerics.activate_profile()
+    import torch
+
+    for module in ("compute.executor", "compute.manifest", "worker.process", "coordinator.process"):
+        importlib.import_module(f"livestage.{module}")
+    with contextlib.suppress(ImportError):  # Each worker reports a model that it cannot import.
+        importlib.import_module(model.partition(":")[0])
+    numerics.compute_fingerprint()
+    # The first optimizer step imports torch._dynamo, which takes over a second.
+    parameter = torch.nn.Parameter(torch.zeros(1))
+    optimizer = torch.optim.AdamW([parameter])
+    (parameter * 2).backward(torch.ones(1))
+    optimizer.step()
+    # A collection in a child would otherwise write to, and so copy, every page that has an object header.
+    gc.collect()
+    gc.freeze()
+
+
+def _run_node(request: SpawnRequest) -> int:
+    from livestage.coordinator.process import run_coordinator
+    from livestage.protocol.config_files import load_config
+    from livestage.protocol.nodes import CoordinatorConfig, WorkerConfig
+    from livestage.worker.process import run_worker
+
+    if request.kind == "worker":
+        return run_worker(load_config(request.config_path, WorkerConfig))
+    if request.kind == "coordinator":
+        return run_coordinator(load_config(request.config_path, CoordinatorConfig))
+    os.chdir(os.path.dirname(request.config_path))
+    os.execvp("etcd", ["etcd", "--config-file", request.config_path])
+
+
+def _run_child(request: SpawnRequest, parent_pid: int, parent_descriptors: tuple[int, ...]) -> NoReturn:
+    exit_code = 1
+    try:
+        linux.exit_with_parent(parent_pid)
+        signal.set_wakeup_fd(-1)
+        signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+        for descriptor in parent_descriptors:
+            os.close(descriptor)
+        null_descriptor = os.open(os.devnull, os.O_RDONLY)
+        log_descriptor = os.open(request.log_path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
+        for target, source in enumerate((null_descriptor, log_descriptor, log_descriptor)):
+            os.dup2(source, target)
+        os.close(null_descriptor)
+        os.close(log_descriptor)
+        if request.namespace_path is not None:
+            linux.enter_network_namespace(request.namespace_path)
+        exit_code = _run_node(request)
+    except BaseException:
+        traceback.print_exc()
+    finally:
+        os._exit(exit_code)
+
+
+def _serve(connection: Connection, children: set[int]) -> None:
+    wakeup_reader, wakeup_writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+    signal.signal(signal.SIGCHLD, lambda *_: None)
+    signal.set_wakeup_fd(wakeup_writer, warn_on_full_buffer=False)
+    parent_pid = os.getpid()
+    while True:
+        readable, _, _ = select.select([0, wakeup_reader], [], [])
+        if wakeup_reader in readable:
+            os.read(wakeup_reader, 1 << 16)
+        while children and (result := os.wait4(-1, os.WNOHANG))[0]:
+            pid, status, usage = result
+            children.remove(pid)
+            exited = Exited(pid, os.waitstatus_to_exitcode(status), linux.convert_rusage(usage))
+            connection.send_bytes(msgspec.json.encode(exited))
+        if 0 in readable:
+            request = msgspec.json.decode(connection.recv_bytes(), type=SpawnRequest)
+            if (pid := os.fork()) == 0:
+                _run_child(request, parent_pid, (wakeup_reader, wakeup_writer))
+            children.add(pid)
+            connection.send_bytes(msgspec.json.encode(Spawned(pid)))
+
+
+def main() -> NoReturn:
+    _preload(sys.argv[1])
+    children: set[int] = set()
+    with contextlib.suppress(EOFError, ConnectionError):
+        _serve(Connection(0), children)
+    for pid in children:
+        os.kill(pid, signal.SIGKILL)
+    for pid in children:
+        os.waitpid(pid, 0)
+    os._exit(0)
+
+
+if __name__ == "__main__":
+    main()
