@@ -201,6 +201,7 @@ class Direction(enum.IntEnum):
 class Subscribe(Message, frozen=True):
     """Requests the streams of `step` and `step + 1`."""
 
+    source_stage: int
     direction: Direction
     generation: int
     step: int
@@ -208,6 +209,8 @@ class Subscribe(Message, frozen=True):
     """Payloads of `step` that the subscriber has."""
     is_restart: bool
     """Resend from `count`, whatever was sent before."""
+    is_probe: bool
+    """Answer with an `Announce` at once."""
 
 
 class Unsubscribe(Message, frozen=True):
@@ -217,6 +220,7 @@ class Unsubscribe(Message, frozen=True):
 class Announce(Message, frozen=True):
     """The sender has the complete streams from `first_step` on, and `count` payloads of `step`."""
 
+    source_stage: int
     direction: Direction
     generation: int
     first_step: int
@@ -226,6 +230,7 @@ class Announce(Message, frozen=True):
 
 
 class StreamPayload(Message, frozen=True):
+    source_stage: int
     direction: Direction
     generation: int
     step: int

@@ -15,7 +15,9 @@ _TARGET_CHUNK_COUNT = 256
 
 def choose_chunk_size(image_size: int) -> int:
     """Return the chunk size of an image: a power of two that gives a few hundred chunks or more."""
-    return min(MAX_CHUNK_SIZE, max(MIN_CHUNK_SIZE, 1 << (image_size // _TARGET_CHUNK_COUNT // 2).bit_length()))
+    return min(
+        MAX_CHUNK_SIZE, max(MIN_CHUNK_SIZE, 1 << (image_size // _TARGET_CHUNK_COUNT // 2).bit_length())
+    )
 
 
 class StateDescriptor(Struct, frozen=True, array_like=True):
@@ -58,6 +60,14 @@ class StateImage:
 
     descriptor: StateDescriptor
     data: memoryview
+
+    def is_chunk_intact(self, index: int) -> bool:
+        chunk = self.data[self.descriptor.get_chunk_range(index)]
+        return compute_digest(chunk) == self.descriptor.get_chunk_digest(index)
+
+    def find_corrupt_chunk(self) -> int | None:
+        indexes = range(self.descriptor.chunk_count)
+        return next((index for index in indexes if not self.is_chunk_intact(index)), None)
 
 
 class StageExecutor(Protocol):

@@ -5,6 +5,7 @@ import errno
 import mmap
 import os
 import posixpath
+import threading
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -13,9 +14,10 @@ from livestage.protocol.environment import FileSystem
 
 TEMPORARY_SUFFIX = ".tmp"
 _BLOCK_SIZE = 4096
-_LARGE_SIZE = 2 << 20
+_LARGE_SIZE = 1 << 20
 _DIRECT_WRITE_SIZE = 4 << 20
 _MAX_VECTOR_LENGTH = 1024
+_thread_state = threading.local()
 
 
 def allocate_buffer(size: int) -> memoryview:
@@ -132,7 +134,9 @@ def _write_direct(path: Path, offset: int, views: list[memoryview]) -> int:
             return offset
         raise
     try:
-        aligned = allocate_buffer(_DIRECT_WRITE_SIZE)
+        if not hasattr(_thread_state, "aligned"):
+            _thread_state.aligned = allocate_buffer(_DIRECT_WRITE_SIZE)
+        aligned = _thread_state.aligned
         while size := min(_DIRECT_WRITE_SIZE, sum(map(len, views)) // _BLOCK_SIZE * _BLOCK_SIZE):
             filled = 0
             for view in views:

@@ -1,0 +1,89 @@
+"""The files in a worker's data directory.
+
+    identity                                  the job that the directory belongs to
+    checkpoints/<stage>-<version>.checkpoint  see `checkpoints.py`
+    checkpoints/<stage>.partial               a copy in progress
+    records/<stage>-<step>.record             see `step_records.py`
+
+Stages have 3 digits, and versions and steps 12. A file gets its final name only once it is durable.
+"""
+
+import re
+from dataclasses import dataclass
+
+from msgspec import Struct
+
+from livestage.protocol.environment import FileSystem
+from livestage.protocol.errors import CorruptDataError, InvalidInputError
+from livestage.storage.files import TEMPORARY_SUFFIX, write_file_atomically
+from livestage.storage.headers import HeaderFormat
+
+CHECKPOINT_DIRECTORY = "checkpoints"
+RECORD_DIRECTORY = "records"
+_IDENTITY_PATH = "identity"
+_FILE_NAME = re.compile(r"(\d{3})(?:-(\d{12}))?\.(checkpoint|partial|record)")
+
+
+class _Identity(Struct, frozen=True):
+    job_id: str
+
+
+_IDENTITY_FORMAT = HeaderFormat(b"LVSTGWRK", 1, _Identity)
+
+
+@dataclass
+class StageFiles:
+    checkpoint_versions: list[int]
+    record_sizes: dict[int, int]
+    """Step to file size."""
+
+
+def get_checkpoint_path(stage: int, version: int) -> str:
+    return f"{CHECKPOINT_DIRECTORY}/{stage:03d}-{version:012d}.checkpoint"
+
+
+def get_partial_path(stage: int) -> str:
+    return f"{CHECKPOINT_DIRECTORY}/{stage:03d}.partial"
+
+
+def get_record_path(stage: int, step: int) -> str:
+    return f"{RECORD_DIRECTORY}/{stage:03d}-{step:012d}.record"
+
+
+def open_worker_disk(file_system: FileSystem, job_id: str) -> tuple[int | None, str | None]:
+    """Prepare the directory. Return the stage that it has a checkpoint of, and any damage repaired."""
+    damage = None
+    try:
+        identity, _ = _IDENTITY_FORMAT.decode(file_system.read(_IDENTITY_PATH), _IDENTITY_PATH)
+    except (FileNotFoundError, CorruptDataError) as error:
+        # Another job's state cannot be mistaken for this one's, since commit records verify it.
+        damage = str(error) if isinstance(error, CorruptDataError) else None
+        identity = _Identity(job_id)
+        write_file_atomically(file_system, _IDENTITY_PATH, [_IDENTITY_FORMAT.encode(identity)])
+    if identity.job_id != job_id:
+        raise InvalidInputError(
+            f"data_directory belongs to job {identity.job_id}, but the manifest has job_id {job_id}; "
+            "use an empty data_directory"
+        )
+    file_system.create_directory(CHECKPOINT_DIRECTORY)
+    file_system.create_directory(RECORD_DIRECTORY)
+    matches = map(_FILE_NAME.fullmatch, file_system.list_directory(CHECKPOINT_DIRECTORY))
+    return next((int(match[1]) for match in matches if match and match[3] == "checkpoint"), None), damage
+
+
+def claim_stage_files(file_system: FileSystem, stage: int) -> StageFiles:
+    """Delete temporary files and the files of other stages, and list the rest."""
+    files = StageFiles([], {})
+    for directory in (CHECKPOINT_DIRECTORY, RECORD_DIRECTORY):
+        for name in file_system.list_directory(directory):
+            path = f"{directory}/{name}"
+            match = _FILE_NAME.fullmatch(name)
+            if name.endswith(TEMPORARY_SUFFIX) or (match and int(match[1]) != stage):
+                file_system.delete(path)
+            elif match and match[2] and match[3] == "checkpoint":
+                files.checkpoint_versions.append(int(match[2]))
+            elif match and match[2] and match[3] == "record":
+                files.record_sizes[int(match[2])] = file_system.get_size(path)
+        # The previous process may have been killed between a rename and its sync.
+        file_system.sync_directory(directory)
+    return files

@@ -1,0 +1,118 @@
+"""The source side of a copy: leases on immutable images of verified versions."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from livestage.protocol.environment import Environment
+from livestage.protocol.messages import PinRelease, PinRequest, PinResponse, ReadRequest, ReadResponse
+from livestage.protocol.state import StateImage
+from livestage.transfer.window import MAX_REQUEST_SIZE
+
+PIN_LEASE_S = 30.0
+MAX_PINNED_VERSIONS = 2
+MAX_LEASE_COUNT = 64
+
+
+@dataclass
+class _Lease:
+    min_version: int
+    expiry_s: float
+    version: int | None = None
+    """`None` until an image at or after `min_version` exists."""
+
+
+class PinServer:
+    """Each peer has at most one lease. The owner calls `expire_leases` periodically."""
+
+    def __init__(
+        self, environment: Environment, stage: int, on_corrupt_image: Callable[[int, int], None]
+    ) -> None:
+        """`on_corrupt_image(version, chunk_index)` is called once for an image that fails its digests."""
+        self.first_record_step = 0
+        self.record_bytes = 0
+        self.step_compute_s = 0.0
+        self._environment = environment
+        self._stage = stage
+        self._on_corrupt_image = on_corrupt_image
+        self._current_version: int | None = None
+        self._images: dict[int, StateImage] = {}
+        self._leases: dict[str, _Lease] = {}
+
+    def set_current(self, version: int, image: StateImage) -> None:
+        """Make `image` available to new leases."""
+        self._current_version = version
+        self._images[version] = image
+        self._grant_leases()
+
+    def clear_current(self) -> None:
+        self._current_version = None
+        self._drop_unused_images()
+
+    def get_pinned_images(self) -> dict[int, StateImage]:
+        versions = {lease.version for lease in self._leases.values()}
+        return {version: image for version, image in self._images.items() if version in versions}
+
+    def is_version_requested(self, version: int) -> bool:
+        return any(lease.version is None and lease.min_version <= version for lease in self._leases.values())
+
+    def handle_message(self, sender: str, message: PinRequest | PinRelease | ReadRequest) -> None:
+        if isinstance(message, ReadRequest):
+            self._environment.send(sender, self._read_range(sender, message))
+        elif isinstance(message, PinRelease):
+            self._leases.pop(sender, None)
+            self._grant_leases()
+        elif message.stage == self._stage and (sender in self._leases or len(self._leases) < MAX_LEASE_COUNT):
+            self._leases[sender] = _Lease(message.min_version, self._environment.get_time() + PIN_LEASE_S)
+            self._grant_leases()
+
+    def expire_leases(self) -> None:
+        now_s = self._environment.get_time()
+        for peer in [peer for peer, lease in self._leases.items() if lease.expiry_s <= now_s]:
+            self._environment.log_event("pin_expired", peer=peer)
+            del self._leases[peer]
+            self._grant_leases()
+
+    def send_offer(self, peer: str, version: int) -> None:
+        """Tell `peer` that it can read `version`, which must be current or pinned."""
+        descriptor = self._images[version].descriptor
+        offer = PinResponse(
+            self._stage, version, descriptor, self.first_record_step, self.record_bytes, self.step_compute_s
+        )
+        self._environment.send(peer, offer)
+
+    def _grant_leases(self) -> None:
+        for peer, lease in self._leases.items():
+            if lease.version is not None:
+                continue
+            pinned = self.get_pinned_images()
+            candidates = pinned if len(pinned) >= MAX_PINNED_VERSIONS else self._images
+            lease.version = min(
+                (version for version in candidates if version >= lease.min_version), default=None
+            )
+            if lease.version is not None:
+                self.send_offer(peer, lease.version)
+        self._drop_unused_images()
+
+    def _drop_unused_images(self) -> None:
+        used = {self._current_version, *(lease.version for lease in self._leases.values())}
+        self._images = {version: image for version, image in self._images.items() if version in used}
+
+    def _read_range(self, sender: str, request: ReadRequest) -> ReadResponse:
+        unavailable = ReadResponse(request.request_id, None, memoryview(b""))
+        image = self._images.get(request.version) if request.stage == self._stage else None
+        if image is None or not (
+            0 <= request.offset < len(image.data) and 0 < request.length <= MAX_REQUEST_SIZE
+        ):
+            return unavailable
+        if (lease := self._leases.get(sender)) is not None and lease.version == request.version:
+            lease.expiry_s = self._environment.get_time() + PIN_LEASE_S
+        index, start = divmod(request.offset, image.descriptor.chunk_size)
+        if start == 0 and not image.is_chunk_intact(index):
+            del self._images[request.version]
+            self._leases = {
+                peer: lease for peer, lease in self._leases.items() if lease.version != request.version
+            }
+            self._on_corrupt_image(request.version, index)
+            return unavailable
+        payload = image.data[request.offset : request.offset + request.length]
+        return ReadResponse(request.request_id, len(image.data), payload)

@@ -1,0 +1,145 @@
+"""Paced reads of byte ranges from several sources at once."""
+
+from collections import defaultdict, deque
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from livestage.protocol.environment import Environment
+from livestage.protocol.messages import ObjectKind, ReadRequest, ReadResponse
+from livestage.transfer.window import DelayWindow, RateMeter
+
+_TIMEOUT_CHECK_INTERVAL_S = 0.25
+_SILENT_SOURCE_BACKOFF_S = 3.0
+
+
+@dataclass(eq=False)
+class Read:
+    """The requested ranges of one object. The owner adds ranges and sources, then calls `send_requests`.
+
+    The reader removes a source that lacks the object or does not answer.
+    """
+
+    kind: ObjectKind
+    version: int
+    on_data: Callable[[str, int, memoryview, int], None]
+    """Called once per byte, with the source, the offset, the bytes and the object's size."""
+    ranges: deque[tuple[int, int]] = field(default_factory=deque)
+    """(offset, length) pairs. No request spans two of them."""
+    sources: list[str] = field(default_factory=list)
+
+    def add_source(self, source: str) -> None:
+        if source not in self.sources:
+            self.sources.append(source)
+
+    def remove_source(self, source: str) -> None:
+        if source in self.sources:
+            self.sources.remove(source)
+
+
+@dataclass(frozen=True)
+class _Request:
+    read: Read
+    source: str
+    offset: int
+    length: int
+    sent_s: float
+
+
+class RangeReader:
+    """Serves its reads in the order in which they were added, with one window per source."""
+
+    def __init__(self, environment: Environment, stage: int) -> None:
+        self.is_urgent = False
+        self.received_bytes = 0
+        self.meter = RateMeter()
+        self._environment = environment
+        self._stage = stage
+        self._reads: list[Read] = []
+        self._requests: dict[int, _Request] = {}
+        self._windows: defaultdict[str, DelayWindow] = defaultdict(DelayWindow)
+        self._silent_until_s: dict[str, float] = {}
+        # A random start keeps apart the responses meant for an earlier process or another reader.
+        self._next_request_id = environment.random.getrandbits(62)
+        self._is_timer_set = False
+
+    def add_read(self, read: Read) -> None:
+        self._reads.append(read)
+        self.send_requests()
+
+    def remove_read(self, read: Read) -> None:
+        if read in self._reads:
+            self._reads.remove(read)
+
+    def send_requests(self) -> None:
+        now_s = self._environment.get_time()
+        for read in self._reads:
+            if not read.ranges:
+                continue
+            responsive = [name for name in read.sources if self._silent_until_s.get(name, now_s) <= now_s]
+            # The least loaded source first, so that a short read does not always go to the same one.
+            for source in sorted(
+                responsive or read.sources, key=lambda name: self._windows[name].in_flight_bytes
+            ):
+                while read.ranges and (size := self._windows[source].get_request_size()):
+                    self._send_request(read, source, size, now_s)
+
+    def handle_response(self, sender: str, response: ReadResponse) -> None:
+        request = self._requests.get(response.request_id)
+        if request is None or request.source != sender:
+            return
+        now_s = self._environment.get_time()
+        self._silent_until_s.pop(sender, None)
+        size, payload = response.object_size, response.payload
+        if size is None or not payload or len(payload) != min(request.length, size - request.offset):
+            self._fail_request(response.request_id)
+        else:
+            del self._requests[response.request_id]
+            window = self._windows[sender]
+            window.in_flight_bytes -= request.length
+            window.record_response(request.sent_s, now_s, len(payload), self.is_urgent)
+            self.received_bytes += len(payload)
+            self.meter.record_bytes(now_s, len(payload))
+            if request.read in self._reads:
+                request.read.on_data(sender, request.offset, payload, size)
+        self.send_requests()
+
+    def _send_request(self, read: Read, source: str, size: int, now_s: float) -> None:
+        offset, length = read.ranges.popleft()
+        if length > size:
+            read.ranges.appendleft((offset + size, length - size))
+            length = size
+        self._next_request_id += 1
+        self._requests[self._next_request_id] = _Request(read, source, offset, length, now_s)
+        self._windows[source].record_request(length)
+        message = ReadRequest(self._next_request_id, self._stage, read.kind, read.version, offset, length)
+        self._environment.send(source, message)
+        self._set_timer()
+
+    def _fail_request(self, request_id: int) -> None:
+        request = self._requests.pop(request_id)
+        self._windows[request.source].in_flight_bytes -= request.length
+        request.read.ranges.appendleft((request.offset, request.length))
+        request.read.remove_source(request.source)
+
+    def _set_timer(self) -> None:
+        if self._requests and not self._is_timer_set:
+            self._is_timer_set = True
+            self._environment.call_later(_TIMEOUT_CHECK_INTERVAL_S, self._expire_requests)
+
+    def _expire_requests(self) -> None:
+        self._is_timer_set = False
+        now_s = self._environment.get_time()
+        silent_sources = {
+            request.source
+            for request in self._requests.values()
+            if now_s - request.sent_s > self._windows[request.source].timeout_s
+        }
+        for request_id, request in list(self._requests.items()):
+            if request.source in silent_sources:
+                self._fail_request(request_id)
+        for source in sorted(silent_sources):
+            self._environment.log_event("read_timed_out", source=source, stage=self._stage)
+            self._windows[source].record_timeout()
+            self._silent_until_s[source] = now_s + _SILENT_SOURCE_BACKOFF_S
+        self.send_requests()
+        self._set_timer()
