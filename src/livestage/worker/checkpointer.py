@@ -1,0 +1,178 @@
+"""Writes, loads and deletes a worker's checkpoints.
+
+Invariant: step records connect each checkpoint in `versions` to the next one and to the settled version.
+"""
+
+from collections.abc import Callable
+from functools import partial
+
+from livestage.protocol.environment import Lane
+from livestage.protocol.errors import CorruptDataError
+from livestage.protocol.messages import NO_VERSION
+from livestage.protocol.state import StateImage
+from livestage.storage.checkpoints import (
+    CheckpointHeader,
+    read_checkpoint,
+    write_checkpoint_chunks,
+    write_checkpoint_header,
+)
+from livestage.storage.files import TEMPORARY_SUFFIX, publish_file
+from livestage.storage.worker_disk import get_checkpoint_path
+from livestage.worker.context import StageContext
+from livestage.worker.record_store import MIN_RETAINED_BYTES, RecordStore
+from livestage.worker.scope import Scope, ignore_result
+
+MAX_REPLAY_S = 12.0
+"""Compute time between checkpoints. With start-up, loading and the retention lag, a restart fits 30 s."""
+MAX_REPLAY_STEPS = 1000
+_RECORD_BYTES_FACTOR = 2
+_OVERDUE_FACTOR = 1.4
+_WRITE_SIZE = 8 << 20
+_RETRY_DELAY_S = 2.0
+_FILE_KIND = "checkpoint"
+
+
+class Checkpointer:
+    def __init__(self, context: StageContext, records: RecordStore, versions: list[int]) -> None:
+        self.versions = sorted(versions)
+        self.writing_version: int | None = None
+        self._context = context
+        self._records = records
+        self._scope = Scope(context.environment)
+        self._start_compute_s = 0.0
+        self._start_record_bytes = -sum(
+            size for step, size in records.sizes.items() if step > max(versions, default=0)
+        )
+        # A shorter first interval staggers the holders' writes.
+        self._interval_scale = context.environment.random.uniform(0.4, 1.0)
+        self._retry_s = 0.0
+        while len(self.versions) > 1 and not all(
+            step in records.sizes for step in range(self.versions[0] + 1, self.versions[-1] + 1)
+        ):
+            self._delete_versions(self.versions[:1])
+
+    @property
+    def base_version(self) -> int:
+        return self.versions[0] if self.versions else NO_VERSION
+
+    def can_write(self) -> bool:
+        return self.writing_version is None and self._context.environment.get_time() >= self._retry_s
+
+    def is_due(self, version: int, compute_s: float, has_pins: bool) -> bool:
+        """Return whether to checkpoint `version`. A pin postpones that, since each holds an image."""
+        if len(self.versions) != 1 or version <= self.versions[-1]:
+            return False
+        context = self._context
+        byte_limit = max(MIN_RETAINED_BYTES, _RECORD_BYTES_FACTOR * context.state_bytes)
+        if context.config.max_disk_mb is not None:
+            byte_limit = min(
+                byte_limit, max(1, int(context.config.max_disk_mb * 1e6) - 2 * context.state_bytes) // 2
+            )
+        elapsed = max(
+            (compute_s - self._start_compute_s) / MAX_REPLAY_S,
+            (self._records.written_bytes - self._start_record_bytes) / max(1, byte_limit),
+            (version - self.versions[-1]) / MAX_REPLAY_STEPS,
+        )
+        is_damaged = self._records.last_lost_step > self.versions[-1]
+        is_elapsed = elapsed >= (_OVERDUE_FACTOR if has_pins else self._interval_scale)
+        return (is_damaged or is_elapsed) and self.can_write()
+
+    def write_checkpoint(
+        self, version: int, image: StateImage, compute_s: float, on_corrupt_image: Callable[[], None]
+    ) -> None:
+        context = self._context
+        path = get_checkpoint_path(context.stage, version)
+        temporary_path = path + TEMPORARY_SUFFIX
+        record_bytes = self._records.written_bytes
+        self.writing_version = version
+        scope = self._scope = Scope(context.environment)
+
+        def write_file() -> None:
+            descriptor = image.descriptor
+            write_checkpoint_header(
+                context.file_system, temporary_path, CheckpointHeader(context.stage, version, descriptor)
+            )
+            stride = _WRITE_SIZE // descriptor.chunk_size
+            for first in range(0, descriptor.chunk_count, stride):
+                if scope.is_closed:
+                    return
+                indexes = range(first, min(first + stride, descriptor.chunk_count))
+                write_checkpoint_chunks(context.file_system, temporary_path, image, indexes)
+            publish_file(context.file_system, temporary_path, path)
+
+        def finish_write(_: None) -> None:
+            self.writing_version = None
+            self.versions.append(version)
+            self._start_interval(compute_s, record_bytes, 1.0 if version else self._interval_scale)
+            context.report.checkpoint_bytes += image.descriptor.size
+            context.report.disk_errors.pop(_FILE_KIND, None)
+            context.environment.log_event("checkpoint_written", version=version)
+
+        def fail_write(error: Exception) -> None:
+            self.cancel_write()
+            self._retry_s = context.environment.get_time() + _RETRY_DELAY_S
+            if isinstance(error, CorruptDataError):
+                context.report_corruption(str(error))
+                on_corrupt_image()
+            else:
+                context.report_write_error(_FILE_KIND, error)
+
+        scope.submit(Lane.BULK_DISK, write_file, finish_write, fail_write)
+
+    def cancel_write(self) -> None:
+        if self.writing_version is not None:
+            self._scope.close()
+            path = get_checkpoint_path(self._context.stage, self.writing_version)
+            self._delete_files([path + TEMPORARY_SUFFIX, path])
+            self.writing_version = None
+
+    def load_checkpoint(self, version: int, on_done: Callable[[StateImage | None], None]) -> None:
+        """Read `version`, which becomes the base. A damaged checkpoint is reported and deleted."""
+        context = self._context
+        path = get_checkpoint_path(context.stage, version)
+
+        def read_file() -> StateImage:
+            header, image = read_checkpoint(context.file_system, path)
+            if (header.stage, header.version) != (context.stage, version):
+                raise CorruptDataError(
+                    f"{path}: the header has stage {header.stage}, version {header.version}"
+                )
+            return image
+
+        def finish_read(image: StateImage) -> None:
+            self._delete_versions([other for other in self.versions if other < version])
+            on_done(image)
+
+        def fail_read(error: Exception) -> None:
+            context.report_read_error(error)
+            self._delete_versions([version])
+            on_done(None)
+
+        self.cancel_write()
+        context.environment.submit(Lane.DISK_READ, read_file, finish_read, fail_read)
+
+    def replace_checkpoints(self, version: int, compute_s: float) -> None:
+        """Make the durable checkpoint of a finished copy the only one."""
+        self._delete_versions([other for other in self.versions if other != version])
+        self.versions = [version]
+        self._start_interval(compute_s, self._records.written_bytes, self._interval_scale)
+
+    def prune(self, settled_version: int) -> None:
+        """Delete the older checkpoint once no lagging holder can need outputs recomputed from it."""
+        if len(self.versions) > 1 and self.versions[1] <= min(
+            settled_version, self._context.view.retention_floor
+        ):
+            self._delete_versions(self.versions[:1])
+
+    def _start_interval(self, compute_s: float, record_bytes: int, scale: float) -> None:
+        self._start_compute_s, self._start_record_bytes, self._interval_scale = compute_s, record_bytes, scale
+
+    def _delete_versions(self, versions: list[int]) -> None:
+        self.versions = [version for version in self.versions if version not in versions]
+        self._delete_files([get_checkpoint_path(self._context.stage, version) for version in versions])
+
+    def _delete_files(self, paths: list[str]) -> None:
+        context = self._context
+        for path in paths:
+            delete_file = partial(context.file_system.delete, path)
+            context.environment.submit(Lane.BULK_DISK, delete_file, ignore_result, context.report_read_error)

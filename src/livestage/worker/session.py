@@ -1,0 +1,247 @@
+"""A worker's membership of one stage: it connects the parts, and advances them after every event."""
+
+from livestage.protocol.messages import (
+    NO_VERSION,
+    Announce,
+    BatchResponse,
+    CommitResponse,
+    CopyProgress,
+    Direction,
+    Message,
+    ObjectKind,
+    PinRelease,
+    PinRequest,
+    PinResponse,
+    ReadRequest,
+    ReadResponse,
+    StreamPayload,
+    Subscribe,
+    Unsubscribe,
+    View,
+)
+from livestage.protocol.state import StageExecutor
+from livestage.storage.worker_disk import StageFiles
+from livestage.transfer.pins import PinServer
+from livestage.transfer.reader import RangeReader
+from livestage.worker.checkpointer import Checkpointer
+from livestage.worker.commit_cache import CommitCache
+from livestage.worker.context import StageContext
+from livestage.worker.inbox import Inbox
+from livestage.worker.publication import Publication
+from livestage.worker.record_fetcher import RecordFetcher
+from livestage.worker.record_store import RecordStore
+from livestage.worker.state_supplier import StateSupplier
+from livestage.worker.step_run import get_stream_length
+from livestage.worker.stepper import Stepper
+from livestage.worker.subscription import Subscription
+
+_FALLBACK_DELAY_S = 0.6
+"""A committed step waits this long for its usual input, streams or a record, before it uses both."""
+_PRUNE_INTERVAL_S = 1.0
+
+
+class StageSession:
+    def __init__(self, context: StageContext, executor: StageExecutor, files: StageFiles) -> None:
+        self.context = context
+        self._commits = CommitCache(context)
+        self._inbox = Inbox(context)
+        self._records = RecordStore(context, files.record_sizes)
+        self._pins = PinServer(context.environment, context.stage, self._handle_corrupt_pin)
+        self.reader = RangeReader(context.environment, context.stage)
+        self.stepper = Stepper(context, executor, self._commits, self._inbox, self._records, self._pins)
+        self.checkpointer = Checkpointer(context, self._records, files.checkpoint_versions)
+        self._fetcher = RecordFetcher(context, self._commits, self._inbox, self._records, self.reader)
+        self._supplier = StateSupplier(
+            context,
+            executor,
+            self._commits,
+            self.reader,
+            self._records,
+            self._fetcher,
+            self.checkpointer,
+            self.stepper,
+        )
+        self._publications: dict[Direction, Publication] = {}
+        self._subscriptions: dict[Direction, Subscription] = {}
+        for is_present, outgoing, incoming in (
+            (not context.is_first_stage, Direction.BACKWARD, Direction.FORWARD),
+            (not context.is_last_stage, Direction.FORWARD, Direction.BACKWARD),
+        ):
+            if is_present:
+                self._publications[outgoing] = Publication(context, outgoing, self.stepper.outputs)
+                self._subscriptions[incoming] = Subscription(context, incoming)
+        self._waiting_key = (0, 0, 0)
+        self._waiting_since_s = 0.0
+        self._fallback_step = NO_VERSION
+        self._prune_s = 0.0
+        self._progress_start = (0, 0)
+        self.handle_view(context.view)
+
+    def handle_view(self, view: View) -> None:
+        context = self.context
+        old_view, context.view = context.view, view
+        if view.head_commit is not None:
+            self._commits.add_commit(view.head_commit)
+        self.reader.is_urgent = view.is_urgent
+        if view.generation != old_view.generation:
+            self.stepper.handle_new_generation()
+        if view.role is not old_view.role or view.epoch != old_view.epoch:
+            self._progress_start = (self.reader.received_bytes, self._supplier.chunk_bytes)
+        for subscription in self._subscriptions.values():
+            subscription.handle_view()
+
+    def handle_message(self, sender: str, message: Message) -> None:
+        match message:
+            case StreamPayload() | Announce():
+                subscription = self._subscriptions.get(message.direction)
+                if subscription is None or subscription.source_stage != message.source_stage:
+                    return
+                if isinstance(message, Announce):
+                    subscription.handle_announce(sender, message)
+                else:
+                    self._inbox.handle_payload(message)
+            case Subscribe() if message.direction in self._publications:
+                if message.source_stage == self.context.stage:
+                    self._publications[message.direction].handle_subscribe(sender, message)
+            case Unsubscribe() if message.direction in self._publications:
+                self._publications[message.direction].handle_unsubscribe(sender)
+            case ReadResponse():
+                self.reader.handle_response(sender, message)
+            case ReadRequest() if message.kind is ObjectKind.STEP_RECORD:
+                self._records.serve_range(sender, message, self.stepper.version)
+            case PinRequest() | PinRelease() | ReadRequest():
+                self._pins.handle_message(sender, message)
+            case PinResponse():
+                self._supplier.handle_offer(sender, message)
+            case BatchResponse():
+                self._inbox.handle_batch(message)
+            case CommitResponse():
+                self._commits.handle_response(message)
+
+    def handle_tick(self) -> None:
+        context, stepper = self.context, self.stepper
+        now_s = context.environment.get_time()
+        for publication in self._publications.values():
+            publication.handle_tick(now_s)
+        for subscription in self._subscriptions.values():
+            subscription.handle_tick(now_s)
+        self._pins.expire_leases()
+        if now_s >= self._prune_s and stepper.version != NO_VERSION:
+            self._prune_s = now_s + _PRUNE_INTERVAL_S
+            floors = [*self._pins.get_pinned_images(), context.view.learner_floor]
+            learner_floor = min((floor for floor in floors if floor != NO_VERSION), default=NO_VERSION)
+            self._records.prune(self.checkpointer.base_version, learner_floor)
+            self._pins.first_record_step = min(self._records.sizes, default=stepper.version + 1)
+            self._pins.record_bytes = self._records.record_bytes
+            self._pins.step_compute_s = stepper.last_compute_s
+
+    def advance(self) -> None:
+        context, stepper = self.context, self.stepper
+        wait_s = self._get_input_wait_time()
+        self._supplier.advance(wait_s)
+        if stepper.version == NO_VERSION:
+            self._stop_subscriptions()
+            self._fetcher.advance(context.view.head + 1, can_download=False)
+            return
+        if wait_s >= _FALLBACK_DELAY_S or stepper.failed_attempt_count:
+            self._fallback_step = stepper.next_step
+        is_checkpoint_due = self._advance_checkpoints()
+        stepper.advance(is_checkpoint_due, self._can_use_streams())
+        if stepper.version != NO_VERSION:
+            self._request_inputs()
+        for publication in self._publications.values():
+            publication.advance()
+        floor = min(context.view.retention_floor, stepper.version)
+        while stepper.outputs and (oldest := next(iter(stepper.outputs))) <= floor:
+            del stepper.outputs[oldest]
+
+    def close(self) -> None:
+        self._stop_subscriptions()
+        self.checkpointer.cancel_write()
+        if self._supplier.copy is not None:
+            self._supplier.copy.cancel()
+
+    def is_waiting_for_input(self) -> bool:
+        now_s = self.context.environment.get_time()
+        return self.stepper.run is not None and any(s.is_cut_off(now_s) for s in self._subscriptions.values())
+
+    def get_progress(self) -> CopyProgress | None:
+        if self.context.is_holder:
+            return None
+        copy, head = self._supplier.copy, self.context.view.head
+        version = self.stepper.version if copy is None else copy.version
+        remaining_bytes = 0 if version == NO_VERSION else max(0, head - version) * self._records.record_bytes
+        if copy is not None or version == NO_VERSION:
+            remaining_bytes += self.context.state_bytes if copy is None else copy.remaining_bytes
+        return CopyProgress(
+            self.reader.received_bytes - self._progress_start[0],
+            self._supplier.chunk_bytes - self._progress_start[1],
+            remaining_bytes,
+            version,
+            self._fetcher.sources if copy is None else copy.sources,
+        )
+
+    def _get_input_wait_time(self) -> float:
+        """Return for how long the next step, if it is committed, has lacked inputs and received none."""
+        stepper, now_s = self.stepper, self.context.environment.get_time()
+        step, run = stepper.next_step, stepper.run
+        if stepper.version == NO_VERSION or step > self.context.view.head or self._inbox.has_record(step):
+            self._waiting_since_s = now_s
+            return 0.0
+        key = (step, sum(map(len, self._inbox.get_inputs(step).streams)), self.reader.received_bytes)
+        if key != self._waiting_key or (run is not None and run.has_all_inputs):
+            self._waiting_key, self._waiting_since_s = key, now_s
+        return now_s - self._waiting_since_s
+
+    def _can_use_streams(self) -> bool:
+        step = self.stepper.next_step
+        is_committed = step <= self.context.view.head
+        if self._supplier.is_copy_active or self._inbox.has_record(step):
+            return False
+        run = self.stepper.run
+        if is_committed and self._fetcher.has_local_record(step) and (run is None or not run.is_applying):
+            return False
+        return self.context.is_holder or (is_committed and (step <= self._fallback_step + 1))
+
+    def _request_inputs(self) -> None:
+        context, stepper = self.context, self.stepper
+        step, run = stepper.next_step, stepper.run
+        can_download = not self._supplier.is_copy_active and (
+            not context.is_holder or step == self._fallback_step
+        )
+        self._fetcher.advance(step + 1 if run is not None and run.has_all_inputs else step, can_download)
+        if not self._can_use_streams():
+            self._stop_subscriptions()
+            return
+        streams = self._inbox.get_inputs(step).streams
+        for direction, subscription in self._subscriptions.items():
+            count = len(streams[direction])
+            is_complete = run is not None and count >= get_stream_length(run.spec)
+            subscription.set_position(step, count, is_complete, stepper.discard_count)
+
+    def _stop_subscriptions(self) -> None:
+        for subscription in self._subscriptions.values():
+            subscription.stop()
+
+    def _advance_checkpoints(self) -> bool:
+        """Start a checkpoint if one is due. Return whether it waits for an image of the settled version."""
+        stepper, checkpointer = self.stepper, self.checkpointer
+        checkpointer.prune(stepper.version)
+        has_pins = bool(self._pins.get_pinned_images())
+        if self._supplier.copy is not None or not checkpointer.is_due(
+            stepper.version, stepper.settled_compute_s, has_pins
+        ):
+            return False
+        if stepper.image is None or stepper.image_version != stepper.version:
+            return True
+        checkpointer.write_checkpoint(
+            stepper.version, stepper.image, stepper.settled_compute_s, stepper.discard_state
+        )
+        return False
+
+    def _handle_corrupt_pin(self, version: int, chunk_index: int) -> None:
+        self.context.report_corruption(
+            f"chunk {chunk_index} of version {version} in memory does not match its digest"
+        )
+        if version == self.stepper.image_version:
+            self.stepper.discard_state()

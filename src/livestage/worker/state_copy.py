@@ -1,0 +1,287 @@
+"""A learner's copy of its stage's state, in rounds.
+
+    reading (a partial copy from disk) -> requesting <-> downloading -> publishing -> done | failed
+
+Each round downloads the chunks in which a pinned version differs from the buffer. After a round the
+learner requests a newer pin, and starts another round only if that catches up sooner than step records.
+Chunks go to the partial file as they arrive, so a restart resumes the copy.
+"""
+
+import enum
+import math
+from functools import partial
+
+from livestage.protocol.digests import Buffer, compute_digest
+from livestage.protocol.environment import Lane
+from livestage.protocol.messages import NO_VERSION, PinRelease, PinRequest, PinResponse
+from livestage.protocol.state import StateDescriptor, StateImage
+from livestage.storage.checkpoints import (
+    CheckpointHeader,
+    get_image_offset,
+    read_checkpoint_header,
+    write_checkpoint_header,
+)
+from livestage.storage.files import allocate_buffer, publish_file
+from livestage.storage.worker_disk import get_checkpoint_path, get_partial_path
+from livestage.transfer.download import StateDownload, is_descriptor_valid
+from livestage.transfer.reader import RangeReader
+from livestage.worker.commit_cache import CommitCache
+from livestage.worker.context import StageContext
+from livestage.worker.scope import Scope, ignore_result
+
+MAX_ROUND_COUNT = 16
+_PIN_RETRY_INTERVAL_S = 0.4
+_PIN_RENEWAL_INTERVAL_S = 10.0
+_VERSION_SWITCH_DELAY_S = 1.0
+_NEXT_ROUND_TIMEOUT_S = 0.5
+_MAX_LAG_WITHOUT_ROUND = 2
+_MAX_DIRTY_FRACTION = 0.5
+_FILE_KIND = "copy"
+
+
+class CopyPhase(enum.Enum):
+    READING = "reading"
+    REQUESTING = "requesting"
+    DOWNLOADING = "downloading"
+    PUBLISHING = "publishing"
+    DONE = "done"
+    FAILED = "failed"
+
+
+def is_chunk_round_faster(offer: PinResponse, version: int, dirty_bytes: int, bytes_per_s: float) -> bool:
+    """Return whether to resend dirty chunks, instead of replaying the steps from `version` to the offer's."""
+    if offer.first_record_step > version + 1:
+        return True
+    if dirty_bytes > _MAX_DIRTY_FRACTION * offer.descriptor.size:
+        return False  # Such rounds do not shrink.
+    step_cost_bytes = max(offer.record_bytes, offer.step_compute_s * bytes_per_s)
+    return dirty_bytes < (offer.version - version) * step_cost_bytes
+
+
+class StateCopy:
+    def __init__(
+        self, context: StageContext, commits: CommitCache, reader: RangeReader, old_image: StateImage | None
+    ) -> None:
+        """`old_image` is any earlier state of this stage. Its unchanged chunks are not downloaded."""
+        self.phase = CopyPhase.READING
+        self.version = NO_VERSION
+        self.chunk_bytes = 0
+        self._context = context
+        self._commits = commits
+        self._reader = reader
+        self._scope = Scope(context.environment)
+        self._path = get_partial_path(context.stage)
+        self._descriptor = StateDescriptor(0, b"")
+        self._buffer = memoryview(b"")
+        self._buffer_digests: list[bytes] = []
+        """The digest of each chunk that the buffer and the partial file have."""
+        self._download: StateDownload | None = None
+        self._round_count = 0
+        self._offers: dict[str, PinResponse] = {}
+        """Offers that wait for their commit record."""
+        self._request_times_s: dict[str, float] = {}
+        self._other_version_since_s = math.inf
+        self._publish_s = math.inf
+        self._scope.submit(
+            Lane.BULK_DISK, partial(self._read_chunks, old_image), self._finish_read, self._fail
+        )
+
+    @property
+    def image(self) -> StateImage:
+        return StateImage(self._descriptor, self._buffer[: self._descriptor.size])
+
+    @property
+    def sources(self) -> tuple[str, ...]:
+        return () if self._download is None else self._download.sources
+
+    @property
+    def remaining_bytes(self) -> int:
+        return self._context.state_bytes if self._download is None else self._download.remaining_bytes
+
+    def handle_offer(self, sender: str, offer: PinResponse) -> None:
+        if offer.stage == self._context.stage:
+            self._offers[sender] = offer
+            self._request_times_s.setdefault(sender, self._scope.get_time())
+
+    def cancel(self) -> None:
+        """Stop, and delete the partial file."""
+        self._stop()
+        delete_file = partial(self._context.file_system.delete, self._path)
+        self._context.environment.submit(Lane.BULK_DISK, delete_file, ignore_result, ignore_result)
+
+    def advance(self, own_version: int) -> None:
+        """`own_version` is the version that the worker has without this copy."""
+        if self.phase not in (CopyPhase.REQUESTING, CopyPhase.DOWNLOADING):
+            return
+        for sender, offer in list(self._offers.items()):
+            if offer.version <= own_version:
+                del self._offers[sender]
+            elif (digest := self._commits.get_state_digest(offer.version)) is not None:
+                del self._offers[sender]
+                if is_descriptor_valid(offer.descriptor, digest):
+                    self._use_offer(sender, offer)
+        now_s = self._scope.get_time()
+        if self.phase is CopyPhase.DOWNLOADING and self.remaining_bytes == 0:
+            self._finish_round(now_s)
+        if self.phase is CopyPhase.REQUESTING and now_s >= self._publish_s:
+            self._publish(own_version)
+        else:
+            self._request_pins(now_s)
+
+    def _read_chunks(self, old_image: StateImage | None) -> None:
+        """Fill the buffer from the partial file of an earlier process, or else from `old_image`."""
+        file_system = self._context.file_system
+        try:
+            header = read_checkpoint_header(file_system, self._path)
+        except Exception:  # Absent or torn: nothing depends on this file.
+            file_system.delete(self._path)
+            if old_image is None:
+                return
+            self._allocate(old_image.descriptor)
+        else:
+            self._allocate(header.descriptor)
+            self.version, old_image = header.version, None
+        descriptor = self._descriptor
+        for index in range(descriptor.chunk_count):
+            chunk = descriptor.get_chunk_range(index)
+            offset = get_image_offset(descriptor) + chunk.start
+            if old_image is None:
+                data = file_system.read(self._path, offset, chunk.stop - chunk.start)
+            else:
+                data = old_image.data[chunk]
+                file_system.write(self._path, offset, [data])
+            self._buffer[chunk.start : chunk.start + len(data)] = data
+            self._buffer_digests[index] = compute_digest(data)
+
+    def _finish_read(self, _: None) -> None:
+        self.phase = CopyPhase.REQUESTING
+        if self.version != NO_VERSION:
+            self._scope.log_event("copy_resumed", version=self.version)
+            self._start_round(self.version, self._descriptor)
+
+    def _allocate(self, descriptor: StateDescriptor) -> None:
+        """Keep the buffer if `descriptor` has the same chunk layout."""
+        old = self._descriptor
+        if (descriptor.chunk_size, descriptor.chunk_count) != (old.chunk_size, old.chunk_count):
+            self._buffer = allocate_buffer(descriptor.chunk_count * descriptor.chunk_size)
+            self._buffer_digests = [b""] * descriptor.chunk_count
+        self._descriptor = descriptor
+
+    def _find_dirty_chunks(self, descriptor: StateDescriptor) -> list[int]:
+        digests = self._buffer_digests
+        indexes = range(descriptor.chunk_count)
+        return [i for i in indexes if i >= len(digests) or digests[i] != descriptor.get_chunk_digest(i)]
+
+    def _request_pins(self, now_s: float) -> None:
+        sources = self.sources if self.phase is CopyPhase.DOWNLOADING else ()
+        min_version = self.version if self.phase is CopyPhase.DOWNLOADING else self._context.view.head
+        members = self._context.get_other_members()
+        for peer in [peer for peer in members if peer.is_holder] or members:
+            # Reads renew the lease of a source in use.
+            interval_s = _PIN_RENEWAL_INTERVAL_S if sources else _PIN_RETRY_INTERVAL_S
+            if (
+                peer.name not in sources
+                and now_s - self._request_times_s.get(peer.name, -math.inf) >= interval_s
+            ):
+                self._request_times_s[peer.name] = now_s
+                self._scope.send(peer.name, PinRequest(self._context.stage, min_version))
+
+    def _use_offer(self, sender: str, offer: PinResponse) -> None:
+        now_s = self._scope.get_time()
+        if self.phase is CopyPhase.REQUESTING:
+            if self._download is not None:
+                if offer.version <= self.version:
+                    return
+                dirty_bytes = len(self._find_dirty_chunks(offer.descriptor)) * offer.descriptor.chunk_size
+                if not is_chunk_round_faster(
+                    offer, self.version, dirty_bytes, self._reader.meter.peak_bytes_per_s
+                ):
+                    self._publish_s = now_s
+                    return
+            self._start_round(offer.version, offer.descriptor)
+        elif (offer.version, offer.descriptor) != (self.version, self._descriptor):
+            # Wait a little for a source of the current version, since a switch can repeat the whole copy.
+            self._other_version_since_s = (
+                math.inf if self.sources else min(self._other_version_since_s, now_s)
+            )
+            if now_s - self._other_version_since_s < _VERSION_SWITCH_DELAY_S:
+                return
+            self._scope.log_event("copy_switched_version", old_version=self.version, version=offer.version)
+            self._start_round(offer.version, offer.descriptor)
+        self._other_version_since_s = math.inf
+        if self._download is not None:
+            self._download.add_source(sender)
+
+    def _start_round(self, version: int, descriptor: StateDescriptor) -> None:
+        context = self._context
+        if self._download is not None:
+            self._download.cancel()
+        self._allocate(descriptor)
+        self.phase, self.version = CopyPhase.DOWNLOADING, version
+        self._round_count += 1
+        dirty_chunks = self._find_dirty_chunks(descriptor)
+        self._scope.log_event(
+            "copy_round_started", version=version, round=self._round_count, chunks=len(dirty_chunks)
+        )
+        header = CheckpointHeader(context.stage, version, descriptor)
+        write_header = partial(write_checkpoint_header, context.file_system, self._path, header)
+        self._scope.submit(Lane.BULK_DISK, write_header, ignore_result, self._fail)
+        self._download = StateDownload(
+            self._reader, version, descriptor, dirty_chunks, self._store_chunk, context.report_corruption
+        )
+
+    def _store_chunk(self, index: int, data: Buffer) -> None:
+        chunk = self._descriptor.get_chunk_range(index)
+        self._buffer[chunk] = data
+        self._buffer_digests[index] = self._descriptor.get_chunk_digest(index)
+        self.chunk_bytes += len(data)
+        offset = get_image_offset(self._descriptor) + chunk.start
+        write_chunk = partial(self._context.file_system.write, self._path, offset, [self._buffer[chunk]])
+        self._scope.submit(Lane.BULK_DISK, write_chunk, ignore_result, self._fail)
+
+    def _finish_round(self, now_s: float) -> None:
+        self.phase = CopyPhase.REQUESTING
+        self._publish_s = now_s
+        if (
+            self._context.view.head - self.version > _MAX_LAG_WITHOUT_ROUND
+            and self._round_count < MAX_ROUND_COUNT
+        ):
+            self._publish_s += _NEXT_ROUND_TIMEOUT_S
+            self._request_times_s = dict.fromkeys(self._request_times_s, -math.inf)
+
+    def _publish(self, own_version: int) -> None:
+        if self.version <= own_version:
+            self.cancel()
+            self.phase = CopyPhase.FAILED
+            return
+        context, descriptor = self._context, self._descriptor
+        path = get_checkpoint_path(context.stage, self.version)
+
+        def publish_checkpoint() -> None:
+            context.file_system.truncate(self._path, get_image_offset(descriptor) + descriptor.size)
+            publish_file(context.file_system, self._path, path)
+
+        def finish_copy(_: None) -> None:
+            self.phase = CopyPhase.DONE
+            context.report.checkpoint_bytes += descriptor.size
+            context.report.disk_errors.pop(_FILE_KIND, None)
+
+        self.phase = CopyPhase.PUBLISHING
+        self._release_pins()
+        self._scope.submit(Lane.BULK_DISK, publish_checkpoint, finish_copy, self._fail)
+
+    def _fail(self, error: Exception) -> None:
+        self._context.report_write_error(_FILE_KIND, error)
+        self.cancel()
+        self.phase = CopyPhase.FAILED
+
+    def _stop(self) -> None:
+        self._scope.close()
+        self._release_pins()
+        if self._download is not None:
+            self._download.cancel()
+
+    def _release_pins(self) -> None:
+        for peer in self._request_times_s:
+            self._scope.send(peer, PinRelease())
+        self._request_times_s.clear()

@@ -1,0 +1,191 @@
+"""Decides where a worker's state comes from: its own checkpoint, the job's seed, or a copy."""
+
+from livestage.protocol.environment import Lane
+from livestage.protocol.messages import NO_VERSION, PinResponse
+from livestage.protocol.state import StageExecutor, StateImage
+from livestage.transfer.reader import RangeReader
+from livestage.worker.checkpointer import Checkpointer
+from livestage.worker.commit_cache import CommitCache
+from livestage.worker.context import StageContext
+from livestage.worker.record_fetcher import RecordFetcher
+from livestage.worker.record_store import RecordStore
+from livestage.worker.scope import ignore_result
+from livestage.worker.state_copy import CopyPhase, StateCopy
+from livestage.worker.stepper import Stepper
+
+_RECORD_TIMEOUT_S = 2.5
+_COPY_RETRY_DELAY_S = 2.0
+_MAX_FAILED_ATTEMPTS = 5
+
+
+class StateSupplier:
+    def __init__(
+        self,
+        context: StageContext,
+        executor: StageExecutor,
+        commits: CommitCache,
+        reader: RangeReader,
+        records: RecordStore,
+        fetcher: RecordFetcher,
+        checkpointer: Checkpointer,
+        stepper: Stepper,
+    ) -> None:
+        self.copy: StateCopy | None = None
+        self._context = context
+        self._executor = executor
+        self._commits = commits
+        self._reader = reader
+        self._records = records
+        self._fetcher = fetcher
+        self._checkpointer = checkpointer
+        self._stepper = stepper
+        self._is_busy = False
+        self._is_catching_up = False
+        """The choice for step records is made, and stands for as long as they arrive."""
+        self._finished_chunk_bytes = 0
+        self._copy_retry_s = 0.0
+        self._initial_image: StateImage | None = None
+
+    @property
+    def chunk_bytes(self) -> int:
+        return self._finished_chunk_bytes + (0 if self.copy is None else self.copy.chunk_bytes)
+
+    @property
+    def is_copy_active(self) -> bool:
+        """Whether a copy is making progress, so that catching up by other means would be wasted."""
+        return self.copy is not None and (bool(self.copy.sources) or self.copy.phase is CopyPhase.PUBLISHING)
+
+    def handle_offer(self, sender: str, offer: PinResponse) -> None:
+        is_newer = offer.stage == self._context.stage and offer.version > self._stepper.version
+        is_from_recovery = all(peer.name != sender for peer in self._context.view.members)
+        if (
+            self.copy is None
+            and is_newer
+            and is_from_recovery
+            and not self._context.is_holder
+            and not self._is_busy
+        ):
+            self._start_copy()
+        if self.copy is not None:
+            self.copy.handle_offer(sender, offer)
+
+    def advance(self, input_wait_s: float) -> None:
+        """`input_wait_s` is for how long the next step, if committed, has received no input."""
+        stepper, checkpointer = self._stepper, self._checkpointer
+        if self._is_busy or stepper.is_loading:
+            return
+        if self.copy is not None:
+            self._advance_copy(self.copy)
+        if stepper.is_loading or (self.copy is not None and self.copy.phase is CopyPhase.PUBLISHING):
+            return
+        if stepper.version == NO_VERSION:
+            self._find_state()
+        elif stepper.version >= self._context.view.head:
+            self._is_catching_up = False
+        elif checkpointer.versions[-1] > stepper.next_step and not self._has_input_record(stepper.next_step):
+            self._load_checkpoint(checkpointer.versions[-1])  # A damaged record precedes it.
+        elif self.copy is None and self._is_copy_better(input_wait_s):
+            self._start_copy()
+
+    def _has_input_record(self, step: int) -> bool:
+        run = self._stepper.run
+        return self._fetcher.has_local_record(step) or (run is not None and run.has_all_inputs)
+
+    def _find_state(self) -> None:
+        context, versions = self._context, self._checkpointer.versions
+        if versions and self._initial_image is not None:
+            self._stepper.load_version(0, self._initial_image)
+            self._discard_initial_image()
+        elif versions:
+            # Outputs of the steps after the retention floor must be recomputed for lagging neighbors.
+            self._load_checkpoint(
+                max([v for v in versions if v <= context.view.retention_floor] or versions[:1])
+            )
+        elif self._initial_image is not None:
+            self._store_initial_image(self._initial_image)
+        elif (
+            context.view.head == 0 and context.manifest.config.initial_snapshot is None and self.copy is None
+        ):
+            if context.report.refusal is None:
+                self._is_busy = True
+                context.environment.submit(
+                    Lane.COMPUTE, self._create_initial_image, self._check_initial_image, self._refuse
+                )
+        elif self.copy is None:
+            self._start_copy()
+
+    def _is_copy_better(self, input_wait_s: float) -> bool:
+        context, stepper = self._context, self._stepper
+        if context.is_holder or not context.get_other_members():
+            return False
+        if stepper.next_step < self._commits.first_available_step:
+            return True
+        if input_wait_s >= _RECORD_TIMEOUT_S or stepper.failed_attempt_count >= _MAX_FAILED_ATTEMPTS:
+            return True
+        if self._is_catching_up or not any(peer.is_holder for peer in context.get_other_members()):
+            return False
+        last_local_step = max(stepper.version, max(self._records.sizes, default=0))
+        missing_bytes = (context.view.head - last_local_step) * self._records.record_bytes
+        self._is_catching_up = missing_bytes <= self._records.catch_up_limit_bytes
+        return not self._is_catching_up
+
+    def _load_checkpoint(self, version: int) -> None:
+        def finish_load(image: StateImage | None) -> None:
+            self._is_busy = False
+            if image is not None:
+                self._context.environment.log_event("checkpoint_loaded", version=version)
+                self._stepper.load_version(version, image)
+
+        self._is_busy = True
+        self._stepper.discard_state()
+        self._checkpointer.load_checkpoint(version, finish_load)
+
+    def _create_initial_image(self) -> StateImage:
+        self._executor.initialize()
+        return self._executor.capture()
+
+    def _check_initial_image(self, image: StateImage) -> None:
+        digest, expected = image.descriptor.compute_state_digest(), self._commits.get_state_digest(0) or b""
+        if digest != expected:
+            self._refuse(
+                ValueError(f"its initial state has digest {digest.hex()}; expected {expected.hex()}")
+            )
+            return
+        self._is_busy = False
+        self._initial_image = image
+
+    def _store_initial_image(self, image: StateImage) -> None:
+        if self._checkpointer.can_write():
+            self._checkpointer.write_checkpoint(0, image, 0.0, self._discard_initial_image)
+
+    def _discard_initial_image(self) -> None:
+        self._initial_image = None
+
+    def _refuse(self, error: Exception) -> None:
+        self._is_busy = False
+        self._context.report.refusal = f"cannot build stage {self._context.stage}: {error}"
+
+    def _start_copy(self) -> None:
+        context = self._context
+        if context.environment.get_time() >= self._copy_retry_s:
+            context.environment.log_event("copy_started", own_version=self._stepper.version)
+            self.copy = StateCopy(context, self._commits, self._reader, self._stepper.image)
+            context.environment.submit(Lane.COMPUTE, self._executor.prepare, ignore_result, self._refuse)
+
+    def _advance_copy(self, copy: StateCopy) -> None:
+        context, stepper = self._context, self._stepper
+        if copy.phase is CopyPhase.DONE:
+            context.environment.log_event("copy_finished", version=copy.version, chunk_bytes=copy.chunk_bytes)
+            self._checkpointer.replace_checkpoints(copy.version, stepper.settled_compute_s)
+            stepper.load_version(copy.version, copy.image)
+            self._is_catching_up = True
+        elif copy.phase is CopyPhase.FAILED:
+            self._copy_retry_s = context.environment.get_time() + _COPY_RETRY_DELAY_S
+        elif copy.phase is not CopyPhase.PUBLISHING and stepper.version >= max(0, context.view.head):
+            copy.cancel()
+        else:
+            self._checkpointer.cancel_write()
+            copy.advance(stepper.version)
+            return
+        self._finished_chunk_bytes += copy.chunk_bytes
+        self.copy = None
