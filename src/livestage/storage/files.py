@@ -2,15 +2,17 @@
 
 import contextlib
 import errno
+import fcntl
 import mmap
 import os
 import posixpath
 import threading
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from livestage.protocol.digests import Buffer
 from livestage.protocol.environment import FileSystem
+from livestage.protocol.errors import InvalidInputError
 
 TEMPORARY_SUFFIX = ".tmp"
 _BLOCK_SIZE = 4096
@@ -47,6 +49,20 @@ def publish_file(file_system: FileSystem, temporary_path: str, path: str) -> Non
     file_system.sync_file(temporary_path)
     file_system.rename(temporary_path, path)
     file_system.sync_directory(posixpath.dirname(path))
+
+
+@contextlib.contextmanager
+def lock_directory(directory: Path) -> Iterator[None]:
+    """Exclude other processes from `directory`. Raises `InvalidInputError` if one has it."""
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise InvalidInputError(f"{directory} is in use by another livestage process") from None
+        yield
+    finally:
+        os.close(descriptor)
 
 
 class LocalFileSystem:

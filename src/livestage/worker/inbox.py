@@ -85,7 +85,7 @@ class Inbox:
             self._batches[message.step] = (compute_secure_digest(message.payload), message.payload)
 
     def get_batch(self, spec: StepSpec) -> Buffer | None:
-        """Return the batch that this stage needs for `spec`. Request it and return `None` if it is missing."""
+        """Return this stage's batch for `spec`. If it is missing, request it and return `None`."""
         if not self._needs_batch(spec):
             return b""
         if (record := self.get_inputs(spec.step).record) is not None:

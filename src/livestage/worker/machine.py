@@ -38,6 +38,7 @@ class Worker:
         self.incarnation = environment.random.getrandbits(62)
         self.view: View | None = None
         self.session: StageSession | None = None
+        self.closed_session_count = 0
         self._environment = environment
         self._file_system = file_system
         self._manifest = manifest
@@ -52,12 +53,15 @@ class Worker:
         self._reported_state: object = None
 
     @property
+    def is_released(self) -> bool:
+        return self.view is not None and self.view.role is Role.RELEASED
+
+    @property
     def should_exit(self) -> bool:
         """Whether a drain has ended. Its deadline wins even if no coordinator is reachable."""
         if self._drain_deadline_s is None:
             return False
-        is_released = self.view is not None and self.view.role is Role.RELEASED
-        return is_released or self._environment.get_time() >= self._drain_deadline_s
+        return self.is_released or self._environment.get_time() >= self._drain_deadline_s
 
     def start(self) -> None:
         """Raises `InvalidInputError` if the data directory belongs to another job or format version."""
@@ -69,8 +73,9 @@ class Worker:
         self._handle_tick()
 
     def start_drain(self, timeout_s: float) -> None:
-        if self._drain_deadline_s is None:
-            self._drain_deadline_s = self._environment.get_time() + timeout_s
+        deadline_s = self._environment.get_time() + timeout_s
+        if self._drain_deadline_s is None or deadline_s < self._drain_deadline_s:
+            self._drain_deadline_s = deadline_s
             self._environment.log_event("drain_started", timeout_s=timeout_s)
             self._send_heartbeat(is_broadcast=True)
 
@@ -114,6 +119,7 @@ class Worker:
     def _close_session(self) -> None:
         if self.session is not None:
             self.session.close()
+            self.closed_session_count += 1
         if self._scope is not None:
             self._scope.close()
         self.session = self._scope = None

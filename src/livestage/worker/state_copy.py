@@ -87,10 +87,6 @@ class StateCopy:
         )
 
     @property
-    def image(self) -> StateImage:
-        return StateImage(self._descriptor, self._buffer[: self._descriptor.size])
-
-    @property
     def sources(self) -> tuple[str, ...]:
         return () if self._download is None else self._download.sources
 
@@ -102,6 +98,12 @@ class StateCopy:
         if offer.stage == self._context.stage:
             self._offers[sender] = offer
             self._request_times_s.setdefault(sender, self._scope.get_time())
+
+    def take_image(self) -> StateImage:
+        """Return the finished copy, and keep no reference to its memory."""
+        image = StateImage(self._descriptor, self._buffer[: self._descriptor.size])
+        self._stop()
+        return image
 
     def cancel(self) -> None:
         """Stop, and delete the partial file."""
@@ -277,6 +279,7 @@ class StateCopy:
 
     def _stop(self) -> None:
         self._scope.close()
+        self._buffer = memoryview(b"")
         self._release_pins()
         if self._download is not None:
             self._download.cancel()

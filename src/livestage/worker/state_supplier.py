@@ -177,7 +177,7 @@ class StateSupplier:
         if copy.phase is CopyPhase.DONE:
             context.environment.log_event("copy_finished", version=copy.version, chunk_bytes=copy.chunk_bytes)
             self._checkpointer.replace_checkpoints(copy.version, stepper.settled_compute_s)
-            stepper.load_version(copy.version, copy.image)
+            stepper.load_version(copy.version, copy.take_image())
             self._is_catching_up = True
         elif copy.phase is CopyPhase.FAILED:
             self._copy_retry_s = context.environment.get_time() + _COPY_RETRY_DELAY_S

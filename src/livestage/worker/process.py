@@ -1,0 +1,86 @@
+"""The worker process: it connects the protocol logic to sockets, the disk, PyTorch and signals."""
+
+import asyncio
+import gc
+import signal
+import sys
+from functools import partial
+from pathlib import Path
+
+from livestage.compute.executor import TorchStageExecutor
+from livestage.compute.manifest import find_refusal
+from livestage.compute.numerics import activate_profile
+from livestage.protocol.config_files import load_manifest
+from livestage.protocol.job import JobManifest
+from livestage.protocol.nodes import WorkerConfig
+from livestage.storage.files import LocalFileSystem, lock_directory
+from livestage.transport.environment import AsyncioEnvironment, run_event_loop
+from livestage.worker.machine import Worker
+
+_GIL_SWITCH_INTERVAL_S = 0.001
+"""The longest that Python code on the compute lane keeps the network loop waiting."""
+_EXIT_POLL_INTERVAL_S = 0.02
+_COLLECTION_INTERVAL_S = 2.0
+_LANE_EXIT_TIMEOUT_S = 0.5
+_MIN_DISK_STATE_COUNT = 2.2
+
+
+def run_worker(config: WorkerConfig) -> int:
+    """Run until a drain ends or SIGINT arrives. Return the exit code."""
+    manifest = load_manifest(Path(config.manifest))
+    activate_profile(config.core_count)
+    sys.setswitchinterval(_GIL_SWITCH_INTERVAL_S)
+    data_directory = Path(config.data_directory)
+    file_system = LocalFileSystem(data_directory)
+    with lock_directory(data_directory):
+        refusal = find_refusal(manifest) or _check_disk_limit(config, manifest)
+        gc.freeze()  # A full collection over PyTorch's objects would stop the process for 0.1 s.
+        run_event_loop(_serve(config, manifest, file_system, refusal))
+    return 0
+
+
+def _check_disk_limit(config: WorkerConfig, manifest: JobManifest) -> str | None:
+    needed_mb = _MIN_DISK_STATE_COUNT * max(stage.state_bytes for stage in manifest.stages) / 1e6
+    if config.max_disk_mb is not None and config.max_disk_mb < needed_mb:
+        return f"max_disk_mb = {config.max_disk_mb:g}: two checkpoints and their step records need {needed_mb:.1f}"
+    return None
+
+
+async def _serve(
+    config: WorkerConfig, manifest: JobManifest, file_system: LocalFileSystem, refusal: str | None
+) -> None:
+    environment = AsyncioEnvironment(
+        config.name, config.tls, manifest.job_id, max_bandwidth_mbps=config.max_bandwidth_mbps
+    )
+    create_executor = partial(TorchStageExecutor, manifest.config)
+    worker = Worker(environment, file_system, manifest, config, create_executor, refusal)
+    signal_received = asyncio.Event()
+
+    def start_drain(timeout_s: float) -> None:
+        environment.run_callback(worker.start_drain, timeout_s)
+        signal_received.set()
+
+    loop = asyncio.get_running_loop()
+    loop.add_signal_handler(signal.SIGTERM, start_drain, config.drain_timeout_s)
+    loop.add_signal_handler(signal.SIGINT, start_drain, 0.0)
+    try:
+        environment.set_message_handler(worker.handle_message)
+        environment.listen(config.address, config.listen_host)
+        worker.start()
+        environment.log_event("worker_started", incarnation=worker.incarnation, refusal=refusal)
+        _collect_closed_sessions(environment, worker, 0)
+        await signal_received.wait()
+        while not worker.should_exit:
+            await asyncio.sleep(_EXIT_POLL_INTERVAL_S)
+        environment.log_event("worker_stopped", is_released=worker.is_released)
+    finally:
+        environment.close()
+        environment.join_lanes(_LANE_EXIT_TIMEOUT_S)
+
+
+def _collect_closed_sessions(environment: AsyncioEnvironment, worker: Worker, collected_count: int) -> None:
+    """Return a closed session's memory promptly: its parts refer to each other."""
+    if worker.closed_session_count != collected_count:
+        gc.collect()
+    repeat = partial(_collect_closed_sessions, environment, worker, worker.closed_session_count)
+    environment.call_later(_COLLECTION_INTERVAL_S, repeat)
