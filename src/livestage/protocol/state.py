@@ -90,7 +90,7 @@ class StageExecutor(Protocol):
         """Replace the state with `image`, discarding any step in progress. The caller checked `image`."""
 
     def capture(self) -> StateImage:
-        """Copy the last applied or loaded version, also while the next step is in progress.
+        """Return the image of the last applied or loaded version. This takes no time and copies nothing.
 
         The descriptor is the one computed when that version was applied, so a later memory fault
         shows as a chunk that does not match it.

@@ -52,8 +52,9 @@ class PinServer:
         versions = {lease.version for lease in self._leases.values()}
         return {version: image for version, image in self._images.items() if version in versions}
 
-    def is_version_requested(self, version: int) -> bool:
-        return any(lease.version is None and lease.min_version <= version for lease in self._leases.values())
+    @property
+    def has_leases(self) -> bool:
+        return bool(self._leases)
 
     def handle_message(self, sender: str, message: PinRequest | PinRelease | ReadRequest) -> None:
         if isinstance(message, ReadRequest):

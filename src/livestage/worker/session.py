@@ -145,8 +145,8 @@ class StageSession:
             return
         if wait_s >= _FALLBACK_DELAY_S or stepper.failed_attempt_count:
             self._fallback_step = stepper.next_step
-        is_checkpoint_due = self._advance_checkpoints()
-        stepper.advance(is_checkpoint_due, self._can_use_streams())
+        stepper.advance(self._can_use_streams())
+        self._advance_checkpoints()
         if stepper.version != NO_VERSION:
             self._request_inputs()
         for publication in self._publications.values():
@@ -223,25 +223,18 @@ class StageSession:
         for subscription in self._subscriptions.values():
             subscription.stop()
 
-    def _advance_checkpoints(self) -> bool:
-        """Start a checkpoint if one is due. Return whether it waits for an image of the settled version."""
+    def _advance_checkpoints(self) -> None:
         stepper, checkpointer = self.stepper, self.checkpointer
+        if stepper.image is None or self._supplier.copy is not None:
+            return
         checkpointer.prune(stepper.version)
-        has_pins = bool(self._pins.get_pinned_images())
-        if self._supplier.copy is not None or not checkpointer.is_due(
-            stepper.version, stepper.settled_compute_s, has_pins
-        ):
-            return False
-        if stepper.image is None or stepper.image_version != stepper.version:
-            return True
-        checkpointer.write_checkpoint(
-            stepper.version, stepper.image, stepper.settled_compute_s, stepper.discard_state
-        )
-        return False
+        if checkpointer.is_due(stepper.version, stepper.settled_compute_s, self._pins.has_leases):
+            compute_s = stepper.settled_compute_s
+            checkpointer.write_checkpoint(stepper.version, stepper.image, compute_s, stepper.discard_state)
 
     def _handle_corrupt_pin(self, version: int, chunk_index: int) -> None:
         self.context.report_corruption(
             f"chunk {chunk_index} of version {version} in memory does not match its digest"
         )
-        if version == self.stepper.image_version:
+        if version == self.stepper.version:
             self.stepper.discard_state()

@@ -9,7 +9,7 @@ from livestage.protocol.digests import Buffer
 from livestage.protocol.environment import Lane
 from livestage.protocol.errors import CorruptDataError
 from livestage.protocol.records import REDUCTION_SIZE, Reduction, StageResult, StepSpec
-from livestage.protocol.state import StageExecutor
+from livestage.protocol.state import StageExecutor, StateImage
 from livestage.protocol.streams import PayloadStream
 from livestage.storage.step_records import StepRecord
 from livestage.worker.context import StageContext
@@ -49,6 +49,7 @@ class StepRun:
         self.total = Reduction()
         self.is_applying = False
         self.result: StageResult | None = None
+        self.image: StateImage | None = None
         self.is_durable = inputs.is_on_disk
         self.error: Exception | None = None
         self.compute_s = 0.0
@@ -69,12 +70,6 @@ class StepRun:
     @property
     def is_ready_to_apply(self) -> bool:
         return not self.is_applying and min(map(len, self.outputs.streams)) == get_stream_length(self.spec)
-
-    @property
-    def is_in_bubble(self) -> bool:
-        """Whether other work on the compute lane would delay no adjacent stage at this moment."""
-        count = self.spec.microbatch_count
-        return self._forward_count == count and self._backward_count in (0, count)
 
     def advance(self) -> None:
         count = self.spec.microbatch_count
@@ -104,8 +99,12 @@ class StepRun:
             forward_output.append(self.total.encode())
 
     def apply(self) -> None:
+        def apply_and_capture() -> StateImage:
+            self._executor.apply(self.total)
+            return self._executor.capture()
+
         self.is_applying = True
-        self._compute(partial(self._executor.apply, self.total), self._set_result)
+        self._compute(apply_and_capture, self._set_result)
 
     def create_record(self) -> StepRecord:
         return StepRecord(self._context.stage, self.spec, self._batch, *self.inputs.streams)
@@ -131,7 +130,8 @@ class StepRun:
     def _set_own_reduction(self, reduction: Reduction) -> None:
         self._own_reduction = reduction
 
-    def _set_result(self, state_digest: bytes) -> None:
+    def _set_result(self, image: StateImage) -> None:
+        self.image = image
         count = self.spec.microbatch_count
         forward_input, backward_input = self.inputs.streams
         forward_output, backward_output = self.outputs.streams
@@ -140,7 +140,7 @@ class StepRun:
             forward_output.compute_prefix_digest(count),
             backward_input.compute_prefix_digest(get_stream_length(self.spec)),
             backward_output.compute_prefix_digest(get_stream_length(self.spec)),
-            state_digest,
+            image.descriptor.compute_state_digest(),
         )
 
     def _set_error(self, error: Exception) -> None:

@@ -6,8 +6,7 @@ A step is settled once its result equals the commit record's and its step record
 
 - The executor holds `version`, or `version + 1` while a step is applied or applying.
 - The next step can run, but not apply, before the applied one settles.
-- A step whose inputs are not known to be the committed ones applies only once an image of `version`
-  exists, to roll back to.
+- `image` is `version`, so the worker can always roll back to it, serve it or checkpoint it.
 """
 
 import traceback
@@ -48,8 +47,6 @@ class Stepper:
         self.applied: StepRun | None = None
         self.outputs: dict[int, StepOutputs] = {}
         self.image: StateImage | None = None
-        self.image_version = NO_VERSION
-        self.is_loading = False
         self.failure: StepFailure | None = None
         self.failed_attempt_count = 0
         """Errors and mismatches since the last step that settled."""
@@ -64,11 +61,14 @@ class Stepper:
         self._records = records
         self._pins = pins
         self._state_scope = Scope(context.environment)
-        self._is_capturing = False
         self._failed_step = 0
         self._retry_s = 0.0
         self._vote_key: object = None
         self._vote_repeat_s = 0.0
+
+    @property
+    def is_loading(self) -> bool:
+        return self.version != NO_VERSION and self.image is None
 
     @property
     def next_step(self) -> int:
@@ -117,7 +117,7 @@ class Stepper:
         self.failure = None
         self._retry_s = 0.0
         applying = self.applied or (self.run if self.run is not None and self.run.is_applying else None)
-        if self.version == NO_VERSION or self.is_loading:
+        if self.image is None:
             self._discard_inputs()
         elif applying is None or applying.spec.step > self._context.view.head:
             self.roll_back()
@@ -128,42 +128,29 @@ class Stepper:
             self._discard_inputs()
 
     def roll_back(self) -> None:
-        """Return to the last image. If there is none, or it is corrupt, the state is lost."""
-        self._context.report.rollback_count += 1
-        is_modified = self.applied is not None or (self.run is not None and self.run.is_applying)
-        if self.image is not None and (is_modified or self.image_version == self.version):
-            image = self.image
-            self._reset(self.image_version)
-            self._load_image(image, is_checked=False)
-        elif is_modified:
-            self.discard_state()
-        else:
+        """Return to the settled version. If its image is corrupt, the state is lost."""
+        if (image := self.image) is not None:
+            self._context.report.rollback_count += 1
             self._reset(self.version)
-            self._load_image(None, is_checked=False)
+            self._load_image(image, is_checked=False)
 
     def discard_state(self) -> None:
         self._reset(NO_VERSION)
         self.outputs.clear()
 
-    def advance(self, is_image_needed: bool, can_use_streams: bool) -> None:
-        if self.version == NO_VERSION or self.is_loading:
-            return
+    def advance(self, can_use_streams: bool) -> None:
         self._advance_run()
         if self.applied is not None:
             self._send_vote(self.applied)
             self._settle(self.applied)
-        if self.version == NO_VERSION or self.is_loading:
-            return
-        if self.run is None:
+        if self.run is None and self.image is not None:
             self._start_run(can_use_streams)
-        self._capture_if_needed(is_image_needed)
         run = self.run
         if run is not None and run.is_ready_to_apply and self.applied is None:
             check_invariant(run.spec.step == self.version + 1, "a state accepts only the next step")
-            if run.inputs.record is not None or self.image_version == self.version:
-                run.apply()
-                if not run.is_durable:
-                    self._records.write_record(run.scope, run.create_record(), partial(_mark_durable, run))
+            run.apply()
+            if not run.is_durable:
+                self._records.write_record(run.scope, run.create_record(), partial(_mark_durable, run))
 
     def _start_run(self, can_use_streams: bool) -> None:
         step = self.next_step
@@ -210,6 +197,7 @@ class Stepper:
             return
         self.applied = None
         self.version, self.digest = run.spec.step, commit.result.state_digest
+        self._set_image(run.image)
         if self.version >= self._failed_step:
             self.failure, self.failed_attempt_count = None, 0
         self.last_compute_s = run.compute_s
@@ -248,30 +236,12 @@ class Stepper:
         self._retry_s = self._context.environment.get_time() + delay_s * 0.9
         self._context.environment.call_later(delay_s, ignore_result)
 
-    def _capture_if_needed(self, is_image_needed: bool) -> None:
-        run = self.run
-        if self.image_version == self.version or self._is_capturing or self.applied is not None:
-            return
-        if run is not None and run.is_applying:
-            return
-        if run is None:
-            is_rollback_due = self._context.is_holder and self.version >= self._context.view.head
-        else:
-            is_rollback_due = run.inputs.record is None and run.is_in_bubble
-        if is_rollback_due or is_image_needed or self._pins.is_version_requested(self.version):
-            # Release the old image first, so that the executor can reuse its memory.
-            self._set_image(NO_VERSION, None)
-            self._is_capturing = True
-            on_captured = partial(self._set_image, self.version)
-            self._state_scope.submit(Lane.COMPUTE, self._executor.capture, on_captured, _raise_error)
-
-    def _set_image(self, version: int, image: StateImage | None) -> None:
-        self._is_capturing = False
-        self.image_version, self.image = version, image
+    def _set_image(self, image: StateImage | None) -> None:
+        self.image = image
         if image is None:
             self._pins.clear_current()
         else:
-            self._pins.set_current(version, image)
+            self._pins.set_current(self.version, image)
 
     def _abort_run(self) -> None:
         if (run := self.run) is not None:
@@ -292,35 +262,25 @@ class Stepper:
             self.applied.scope.close()
         self._state_scope.close()
         self._state_scope = Scope(self._context.environment)
-        self._set_image(NO_VERSION, None)
-        self.version, self.applied, self.is_loading = version, None, False
+        self._set_image(None)
+        self.version, self.applied = version, None
         for step in [step for step in self.outputs if step > version]:
             del self.outputs[step]
         self._inbox.set_next_step(version + 1)
         self._discard_inputs()
 
-    def _load_image(self, image: StateImage | None, is_checked: bool) -> None:
-        """Load `image` as `version`. `None` stands for a new image of the executor's own state."""
-
-        def check_and_load() -> StateImage:
-            loaded = self._executor.capture() if image is None else image
-            if not is_checked and (index := loaded.find_corrupt_chunk()) is not None:
+    def _load_image(self, image: StateImage, is_checked: bool) -> None:
+        def check_and_load() -> None:
+            if not is_checked and (index := image.find_corrupt_chunk()) is not None:
                 raise CorruptDataError(f"chunk {index} of the state in memory does not match its digest")
-            self._executor.load(loaded)
-            return loaded
-
-        def finish_load(loaded: StateImage) -> None:
-            self.is_loading = False
-            self._set_image(self.version, loaded)
+            self._executor.load(image)
 
         def fail_load(error: Exception) -> None:
             self._context.report_read_error(error)
             self.discard_state()
 
-        if image is not None:
-            self.digest = image.descriptor.compute_state_digest()
-        self.is_loading = True
-        self._state_scope.submit(Lane.COMPUTE, check_and_load, finish_load, fail_load)
+        self.digest = image.descriptor.compute_state_digest()
+        self._state_scope.submit(Lane.COMPUTE, check_and_load, lambda _: self._set_image(image), fail_load)
 
 
 def _mark_durable(run: StepRun) -> None:
