@@ -138,7 +138,7 @@ class RangeReader:
             if request.source in silent_sources:
                 self._fail_request(request_id)
         for source in sorted(silent_sources):
-            self._environment.log_event("read_timed_out", source=source, stage=self._stage)
+            self._environment.log_event("read_timed_out", peer=source, stage=self._stage)
             self._windows[source].record_timeout()
             self._silent_until_s[source] = now_s + _SILENT_SOURCE_BACKOFF_S
         self.send_requests()

@@ -201,7 +201,10 @@ class StageSession:
         run = self.stepper.run
         if is_committed and self._fetcher.has_local_record(step) and (run is None or not run.is_applying):
             return False
-        return self.context.is_holder or (is_committed and (step <= self._fallback_step + 1))
+        if self.context.is_holder:
+            return True
+        has_record_source = any(peer.is_holder for peer in self.context.get_other_members())
+        return is_committed and (step == self._fallback_step or not has_record_source)
 
     def _request_inputs(self) -> None:
         context, stepper = self.context, self.stepper

@@ -82,7 +82,7 @@ class StateSupplier:
             self._find_state()
         elif stepper.version >= self._context.view.head:
             self._is_catching_up = False
-        elif checkpointer.versions[-1] > stepper.next_step and not self._has_input_record(stepper.next_step):
+        elif checkpointer.versions[-1] >= stepper.next_step and not self._has_input_record(stepper.next_step):
             self._load_checkpoint(checkpointer.versions[-1])  # A damaged record precedes it.
         elif self.copy is None and self._is_copy_better(input_wait_s):
             self._start_copy()
