@@ -85,7 +85,7 @@ _PAYLOAD_TYPES = frozenset(
 )
 _ENCODER = msgspec.msgpack.Encoder()
 _DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
-    functools.reduce(operator.or_, _MESSAGE_TYPES.values())  # type: ignore[arg-type]
+    functools.reduce(operator.or_, _MESSAGE_TYPES.values())
 )
 
 

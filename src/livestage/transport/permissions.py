@@ -5,7 +5,7 @@ from livestage.protocol.messages import Message
 from livestage.transport.frames import list_message_types
 from livestage.transport.identity import CertificateRole
 
-_COORDINATOR_ONLY_TYPES = frozenset(
+_COORDINATOR_ONLY_TYPES: frozenset[type[Message]] = frozenset(
     {messages.View, messages.CommitResponse, messages.BatchResponse}
     | {
         message_type

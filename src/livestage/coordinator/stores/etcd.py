@@ -1,0 +1,197 @@
+"""The metadata store on etcd, through its JSON gateway.
+
+A write that reaches a follower while etcd's leader is dead waits 7 s, so each attempt has a short deadline.
+After a failure, all members get a linearizable read, and the first that answers serves the next attempt.
+
+The gateway ignores unknown fields, which turns a misspelled guard into an unconditional write. The contract
+test therefore makes every kind of guard fail.
+"""
+
+import asyncio
+import contextlib
+import time
+from urllib.parse import urlsplit
+
+import aiohttp
+import msgspec
+from msgspec import Struct
+
+from livestage.coordinator.stores.base import AsyncioStore, StoreUnavailableError
+from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.metadata import Transaction, TransactionResult
+from livestage.protocol.nodes import StoreConfig
+from livestage.transport.identity import create_client_context
+
+MIN_TIMEOUT_S = 0.5
+MAX_TIMEOUT_S = 8.0
+TIMEOUT_GROWTH = 1.5
+TIMEOUT_DECAY = 0.9
+TIMEOUT_PER_LATENCY = 3.0
+PROBE_INTERVAL_S = 0.05
+COMPACTION_INTERVAL_S = 30.0
+
+
+class _KeyValue(Struct):
+    key: bytes
+    value: bytes = b""
+
+
+class _RangeResponse(Struct):
+    kvs: list[_KeyValue] = []
+
+
+class _OperationResponse(Struct):
+    response_range: _RangeResponse | None = None
+
+
+class _Header(Struct):
+    revision: str = "0"
+
+
+class _Response(Struct):
+    """The gateway omits false and empty fields, and sends 64-bit integers as strings."""
+
+    header: _Header
+    succeeded: bool = False
+    responses: list[_OperationResponse] = []
+
+
+class EtcdStore(AsyncioStore):
+    def __init__(self, config: StoreConfig, job_id: str) -> None:
+        super().__init__(job_id)
+        self._endpoints = _validate_endpoints(config)
+        self._endpoint: str | None = None
+        """`None` until a probe finds a member that is in a quorum."""
+        self._probe_lock = asyncio.Lock()
+        self._probe_error = "no member answered"
+        self._timeout_s = MIN_TIMEOUT_S
+        self._compaction_revision: str | None = None
+        self._compaction_time = time.monotonic()
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=create_client_context(config.tls) if config.tls else True),
+            timeout=aiohttp.ClientTimeout(total=None),
+        )
+
+    async def close(self) -> None:
+        await super().close()
+        await self._session.close()
+
+    async def _attempt_transaction(self, transaction: Transaction) -> TransactionResult:
+        timeout_s = self._timeout_s
+        endpoint = None
+        try:
+            endpoint = self._endpoint or await self._select_endpoint(2 * timeout_s)
+            start_time = time.monotonic()
+            response = await self._post_request(endpoint, "txn", self._build_request(transaction), timeout_s)
+        except StoreUnavailableError:
+            self._timeout_s = max(self._timeout_s, min(MAX_TIMEOUT_S, timeout_s * TIMEOUT_GROWTH))
+            if self._endpoint == endpoint:
+                self._endpoint = None
+            raise
+        latency_s = time.monotonic() - start_time
+        self._timeout_s = min(
+            MAX_TIMEOUT_S,
+            max(MIN_TIMEOUT_S, self._timeout_s * TIMEOUT_DECAY, latency_s * TIMEOUT_PER_LATENCY),
+        )
+        if transaction.puts or transaction.deletes:
+            self._compact_periodically(endpoint, response.header.revision)
+        values = {
+            self._decode_key(item.key): item.value
+            for operation in response.responses
+            if operation.response_range is not None
+            for item in operation.response_range.kvs
+        }
+        return TransactionResult(response.succeeded, values)
+
+    def _build_request(self, transaction: Transaction) -> dict[str, object]:
+        """msgspec encodes bytes as base64, which is what the gateway expects."""
+        compares = [
+            {"key": self._encode_key(key), "result": "EQUAL"}
+            | (
+                {"target": "VERSION", "version": "0"}
+                if value is None
+                else {"target": "VALUE", "value": value}
+            )
+            for key, value in transaction.compares.items()
+        ]
+        puts = [
+            {"request_put": {"key": self._encode_key(key), "value": value}}
+            for key, value in transaction.puts.items()
+        ]
+        deletes = [{"request_delete_range": {"key": self._encode_key(key)}} for key in transaction.deletes]
+        reads = [
+            {"request_range": {"key": start, "range_end": end}}
+            for start, end in map(self._get_key_range, transaction.reads)
+        ]
+        return {"compare": compares, "success": puts + deletes + reads, "failure": reads}
+
+    async def _select_endpoint(self, timeout_s: float) -> str:
+        try:
+            async with asyncio.timeout(timeout_s), self._probe_lock:
+                self._endpoint = self._endpoint or await self._probe_endpoints()
+                return self._endpoint
+        except TimeoutError:
+            raise StoreUnavailableError(f"no etcd member is in a quorum: {self._probe_error}") from None
+
+    async def _probe_endpoints(self) -> str:
+        probes = [self._loop.create_task(self._probe_endpoint(endpoint)) for endpoint in self._endpoints]
+        try:
+            await asyncio.wait(probes, return_when=asyncio.FIRST_COMPLETED)
+            return next(probe for probe in probes if probe.done()).result()
+        finally:
+            for probe in probes:
+                probe.cancel()
+
+    async def _probe_endpoint(self, endpoint: str) -> str:
+        while True:
+            try:
+                await self._post_request(endpoint, "range", {"key": self._prefix}, self._timeout_s)
+                return endpoint
+            except StoreUnavailableError as error:
+                self._probe_error = str(error)
+                await asyncio.sleep(PROBE_INTERVAL_S)
+
+    async def _post_request(self, endpoint: str, method: str, request: object, timeout_s: float) -> _Response:
+        url = f"{endpoint}/v3/kv/{method}"
+        try:
+            async with (
+                asyncio.timeout(timeout_s),
+                self._session.post(url, data=msgspec.json.encode(request), allow_redirects=False) as response,
+            ):
+                body = await response.read()
+            if response.status != 200:
+                raise StoreUnavailableError(f"{url}: status {response.status}: {body[:200]!r}")
+            return msgspec.json.decode(body, type=_Response)
+        except TimeoutError:
+            raise StoreUnavailableError(f"{url}: timeout") from None
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+            raise StoreUnavailableError(f"{url}: {error}") from None
+
+    def _compact_periodically(self, endpoint: str, revision: str) -> None:
+        """Discard the history before the revision of one interval ago. Nothing reads old revisions."""
+        if time.monotonic() - self._compaction_time < COMPACTION_INTERVAL_S:
+            return
+        if self._compaction_revision is not None:
+            self._start_task(self._compact_history(endpoint, self._compaction_revision))
+        self._compaction_revision, self._compaction_time = revision, time.monotonic()
+
+    async def _compact_history(self, endpoint: str, revision: str) -> None:
+        # Another client may have compacted further. After any other failure, the next interval catches up.
+        with contextlib.suppress(StoreUnavailableError):
+            await self._post_request(endpoint, "compaction", {"revision": revision}, MAX_TIMEOUT_S)
+
+
+def _validate_endpoints(config: StoreConfig) -> list[str]:
+    if not config.endpoints:
+        raise InvalidInputError("store.endpoints = []: etcd needs at least one client URL")
+    for endpoint in config.endpoints:
+        try:
+            url = urlsplit(endpoint)
+        except ValueError as error:
+            raise InvalidInputError(f"store.endpoints has {endpoint!r}: {error}") from None
+        is_loopback = url.scheme == "http" and url.hostname in ("localhost", "127.0.0.1", "::1")
+        if not is_loopback and not (url.scheme == "https" and url.hostname and config.tls):
+            raise InvalidInputError(
+                f"store.endpoints has {endpoint!r}: expected https://host:port with store.tls, or loopback"
+            )
+    return [endpoint.rstrip("/") for endpoint in config.endpoints]

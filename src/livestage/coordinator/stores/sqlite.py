@@ -1,0 +1,109 @@
+"""The metadata store in a SQLite file, shared by the coordinators of one host.
+
+A process that is frozen while it holds SQLite's write lock blocks all the others. So the commit does not
+sync under the lock (`synchronous=NORMAL`). Instead every transaction, a read too, syncs the write-ahead log
+after its commit and before its answer. No caller learns of a value that a power loss could undo.
+"""
+
+import contextlib
+import os
+import sqlite3
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from livestage.coordinator.stores.base import AsyncioStore, StoreUnavailableError
+from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.metadata import Transaction, TransactionResult
+from livestage.protocol.nodes import StoreConfig
+
+FORMAT_VERSION = 1
+BUSY_TIMEOUT_S = 1.0
+
+
+class SqliteStore(AsyncioStore):
+    def __init__(self, config: StoreConfig, job_id: str) -> None:
+        super().__init__(job_id)
+        if config.path is None:
+            raise InvalidInputError("store.path is missing: kind = 'sqlite' needs the path of its file")
+        self._path = Path(config.path).resolve()
+        self._connection: sqlite3.Connection | None = None
+        self._executor = ThreadPoolExecutor(1, thread_name_prefix="sqlite")
+        try:
+            self._path.parent.mkdir(parents=True, exist_ok=True)
+            self._executor.submit(self._open_connection).result()
+        except (sqlite3.Error, OSError) as error:
+            # Coordinators start together. One that finds the file locked opens it on its first attempt.
+            if getattr(error, "sqlite_errorcode", 0) & 0xFF != sqlite3.SQLITE_BUSY:
+                raise InvalidInputError(f"store.path = {config.path!r}: {error}") from None
+
+    async def close(self) -> None:
+        await super().close()
+        await self._loop.run_in_executor(self._executor, self._close_connection)
+        self._executor.shutdown()
+
+    async def _attempt_transaction(self, transaction: Transaction) -> TransactionResult:
+        try:
+            return await self._loop.run_in_executor(self._executor, self._run_transaction, transaction)
+        except (sqlite3.Error, OSError) as error:
+            raise StoreUnavailableError(f"{self._path}: {error}") from None
+
+    def _open_connection(self) -> sqlite3.Connection:
+        connection = sqlite3.connect(self._path, timeout=BUSY_TIMEOUT_S, isolation_level=None)
+        with contextlib.ExitStack() as cleanup:
+            cleanup.callback(connection.close)
+            (version,) = connection.execute("PRAGMA user_version").fetchone()
+            if version not in (0, FORMAT_VERSION):
+                raise InvalidInputError(
+                    f"{self._path}: format version = {version}: expected {FORMAT_VERSION}"
+                )
+            connection.execute("PRAGMA journal_mode=WAL")
+            connection.execute("PRAGMA synchronous=NORMAL")
+            connection.execute(
+                "CREATE TABLE IF NOT EXISTS entries (key BLOB PRIMARY KEY, value BLOB NOT NULL)"
+            )
+            if version == 0:
+                connection.execute(f"PRAGMA user_version={FORMAT_VERSION}")
+            _sync_path(self._path.parent)
+            cleanup.pop_all()
+        self._connection = connection
+        return connection
+
+    def _close_connection(self) -> None:
+        if self._connection is not None:
+            self._connection.close()
+
+    def _run_transaction(self, transaction: Transaction) -> TransactionResult:
+        connection = self._connection or self._open_connection()
+        connection.execute("BEGIN IMMEDIATE" if transaction.puts or transaction.deletes else "BEGIN")
+        with connection:
+            is_applied = all(
+                connection.execute(
+                    "SELECT value FROM entries WHERE key = ?", [self._encode_key(key)]
+                ).fetchone()
+                == (None if expected is None else (expected,))
+                for key, expected in transaction.compares.items()
+            )
+            if is_applied:
+                for key, value in transaction.puts.items():
+                    connection.execute("REPLACE INTO entries VALUES (?, ?)", [self._encode_key(key), value])
+                for key in transaction.deletes:
+                    connection.execute("DELETE FROM entries WHERE key = ?", [self._encode_key(key)])
+            values = {
+                self._decode_key(key): value
+                for key_prefix in transaction.reads
+                for key, value in connection.execute(
+                    "SELECT key, value FROM entries WHERE key >= ? AND key < ? ORDER BY key",
+                    self._get_key_range(key_prefix),
+                )
+            }
+        _sync_path(Path(f"{self._path}-wal"))
+        return TransactionResult(is_applied, values)
+
+
+def _sync_path(path: Path) -> None:
+    """SQLite locks the database and its `-shm` file only, so closing this descriptor releases no lock."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fdatasync(descriptor)
+    finally:
+        os.close(descriptor)

@@ -1,0 +1,179 @@
+"""Real etcd members with mutual TLS, for local clusters and tests.
+
+`plan_members` writes the certificates and returns the command lines, which the caller can run anywhere, in
+network namespaces too. `LocalEtcd` runs them on loopback.
+"""
+
+import contextlib
+import json
+import shutil
+import socket
+import subprocess
+import time
+import urllib.request
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Self
+
+from livestage.protocol.errors import LivestageError
+from livestage.protocol.nodes import StoreConfig, TlsConfig
+from livestage.transport.certificates import CertificateAuthority
+from livestage.transport.identity import CertificateRole, create_client_context
+
+HEARTBEAT_INTERVAL_MS = 50
+ELECTION_TIMEOUT_MS = 500
+START_TIMEOUT_S = 30.0
+_REQUEST_TIMEOUT_S = 1.0
+_POLL_INTERVAL_S = 0.05
+
+
+@dataclass(frozen=True)
+class EtcdAddress:
+    host: str
+    client_port: int = 2379
+    peer_port: int = 2380
+
+    @property
+    def client_url(self) -> str:
+        return f"https://{self.host}:{self.client_port}"
+
+    @property
+    def peer_url(self) -> str:
+        return f"https://{self.host}:{self.peer_port}"
+
+
+@dataclass(frozen=True)
+class EtcdMember:
+    name: str
+    client_url: str
+    data_directory: Path
+    command: tuple[str, ...]
+    """Starts the member, and restarts it from `data_directory`."""
+
+
+def find_etcd() -> str:
+    """Return the path of the `etcd` program."""
+    if (program := shutil.which("etcd")) is None:
+        raise LivestageError("etcd is not on PATH: install it (Debian: etcd-server), or use the sqlite store")
+    return program
+
+
+def plan_members(
+    directory: Path, addresses: Sequence[EtcdAddress], authority: CertificateAuthority
+) -> list[EtcdMember]:
+    """Issue a server certificate for each member, under `directory`, and return the members."""
+    names = [f"etcd-{index}" for index in range(len(addresses))]
+    initial_cluster = ",".join(f"{n}={address.peer_url}" for n, address in zip(names, addresses, strict=True))
+    members = []
+    for name, address in zip(names, addresses, strict=True):
+        tls = authority.issue_certificate(
+            name, CertificateRole.STORE_SERVER, directory / name, [address.host]
+        )
+        data_directory = directory / name / "data"
+        options = {
+            "name": name,
+            "data-dir": data_directory,
+            "listen-client-urls": address.client_url,
+            "advertise-client-urls": address.client_url,
+            "listen-peer-urls": address.peer_url,
+            "initial-advertise-peer-urls": address.peer_url,
+            "initial-cluster": initial_cluster,
+            "pre-vote": "true",
+            "heartbeat-interval": HEARTBEAT_INTERVAL_MS,
+            "election-timeout": ELECTION_TIMEOUT_MS,
+            "snapshot-count": 10_000,
+            "logger": "zap",
+            "log-level": "warn",
+        }
+        for prefix in ("", "peer-"):
+            options |= {
+                f"{prefix}client-cert-auth": "true",
+                f"{prefix}trusted-ca-file": tls.authority,
+                f"{prefix}cert-file": tls.certificate,
+                f"{prefix}key-file": tls.key,
+            }
+        command = (find_etcd(), *(f"--{option}={value}" for option, value in options.items()))
+        members.append(EtcdMember(name, address.client_url, data_directory, command))
+    return members
+
+
+def query_member(client_url: str, tls: TlsConfig, path: str, request: object) -> Any:
+    """POST `request` to the JSON gateway and return the response, or raise `OSError`."""
+    opener = urllib.request.build_opener(
+        urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=create_client_context(tls))
+    )
+    with opener.open(f"{client_url}/v3/{path}", json.dumps(request).encode(), _REQUEST_TIMEOUT_S) as response:
+        return json.load(response)
+
+
+def wait_until_ready(client_urls: Sequence[str], tls: TlsConfig, timeout_s: float = START_TIMEOUT_S) -> None:
+    """Block until every member answers a linearizable read."""
+    deadline = time.monotonic() + timeout_s
+    for client_url in client_urls:
+        while True:
+            try:
+                query_member(client_url, tls, "kv/range", {"key": "AA=="})
+                break
+            except OSError as error:
+                if time.monotonic() > deadline:
+                    raise LivestageError(f"{client_url} is not ready after {timeout_s} s: {error}") from None
+                time.sleep(_POLL_INTERVAL_S)
+
+
+class LocalEtcd:
+    """Members on loopback, with their own authority. As a context manager it starts and stops them."""
+
+    def __init__(self, directory: Path, member_count: int = 3) -> None:
+        self.authority = CertificateAuthority.create(directory / "authority")
+        self.client_tls = self.authority.issue_certificate(
+            "client", CertificateRole.STORE_CLIENT, directory / "client"
+        )
+        with contextlib.ExitStack() as stack:
+            listeners = [
+                stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(2 * member_count)
+            ]
+            ports = [listener.getsockname()[1] for listener in listeners]
+        addresses = [EtcdAddress("127.0.0.1", *ports[2 * i : 2 * i + 2]) for i in range(member_count)]
+        self.members = plan_members(directory, addresses, self.authority)
+        self.processes: dict[int, subprocess.Popen[bytes]] = {}
+        self.store_config = StoreConfig(
+            kind="etcd", endpoints=tuple(member.client_url for member in self.members), tls=self.client_tls
+        )
+
+    def __enter__(self) -> Self:
+        try:
+            for index in range(len(self.members)):
+                self.start_member(index)
+            wait_until_ready(self.store_config.endpoints, self.client_tls)
+        except BaseException:
+            self.__exit__()
+            raise
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        for index in list(self.processes):
+            self.kill_member(index)
+
+    def start_member(self, index: int) -> None:
+        member = self.members[index]
+        with member.data_directory.with_name("etcd.log").open("ab") as log_file:
+            self.processes[index] = subprocess.Popen(
+                member.command, stdin=subprocess.DEVNULL, stdout=log_file, stderr=log_file
+            )
+
+    def kill_member(self, index: int) -> None:
+        process = self.processes.pop(index)
+        process.kill()
+        process.wait()
+
+    def find_leader(self) -> int | None:
+        """Return the index of the member that reports itself as etcd's leader."""
+        for index in self.processes:
+            with contextlib.suppress(OSError):
+                status = query_member(
+                    self.members[index].client_url, self.client_tls, "maintenance/status", {}
+                )
+                if status.get("leader") == status["header"]["member_id"]:
+                    return index
+        return None
