@@ -1,0 +1,1 @@
+"""A deterministic simulator for the production protocol code. See docs/testing.md."""

@@ -1,0 +1,189 @@
+"""Safety checkers. They see the metadata store, the network and the disks, and no node's memory."""
+
+from livestage.protocol.digests import compute_secure_digest
+from livestage.protocol.errors import LivestageError
+from livestage.protocol.messages import Vote
+from livestage.protocol.records import BatchRecord, CommitRecord, ControlKind, ControlRecord
+from livestage.storage.log import LogReader
+from tests.simulation.cluster import Cluster
+from tests.simulation.durability import DiskInspector
+from tests.simulation.node import Node
+from tests.simulation.scheduler import Violation
+
+
+class BatchChecker:
+    """P6: an acknowledged batch is never lost and belongs to exactly one step."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self.payloads: dict[tuple[str, int], bytes] = {}
+        self.submit_times: dict[tuple[str, int], float] = {}
+        self._cluster = cluster
+        self._steps: dict[tuple[str, int], int] = {}
+        cluster.history.batch_listeners.append(self.check_batch_record)
+
+    def record_submission(self, producer: str, sequence: int, payload: bytes) -> None:
+        self.payloads[producer, sequence] = payload
+        self.submit_times[producer, sequence] = self._cluster.scheduler.now
+
+    def get_payload(self, step: int) -> bytes:
+        record = self._cluster.history.batches[step]
+        return self.payloads[record.producer, record.sequence]
+
+    def check_batch_record(self, record: BatchRecord) -> None:
+        key, tail = (record.producer, record.sequence), len(self._cluster.history.batches)
+        if record.step != tail + 1:
+            raise Violation("P6", f"batch {key} was given step {record.step}, but the tail is {tail}")
+        if key in self._steps:
+            raise Violation("P6", f"batch {key} is in steps {self._steps[key]} and {record.step}")
+        if record.sequence > 1 and (record.producer, record.sequence - 1) not in self._steps:
+            raise Violation("P6", f"batch {key} precedes the producer's previous batch")
+        if key not in self.payloads or compute_secure_digest(self.payloads[key]) != record.batch_digest:
+            raise Violation("P6", f"step {record.step} has a batch that was not submitted as {key}")
+        self._steps[key] = record.step
+
+    def check_acknowledgement(self, producer: str, sequence: int, step: int) -> None:
+        stored_step = self._steps.get((producer, sequence))
+        if stored_step != step:
+            raise Violation("P6", f"{producer} {sequence} was acknowledged as step {step}, not {stored_step}")
+        payload, nodes = self.payloads[producer, sequence], self._cluster.coordinators
+        copy_count = sum(
+            node.name in self._cluster.disk_fault_times
+            or any(payload in inode.durable_data for _, inode in node.disk.iterate_durable_files())
+            for node in nodes
+        )
+        if copy_count <= len(nodes) // 2:
+            raise Violation("P6", f"the acknowledged batch of step {step} is on {copy_count} disks")
+
+
+class LogChecker:
+    """P2: the log is gap-free and in order, and equals an undisturbed execution of its batches."""
+
+    def __init__(self, cluster: Cluster, batches: BatchChecker) -> None:
+        self._cluster = cluster
+        self._batches = batches
+        self._previous_hash = compute_secure_digest(cluster.manifest.job_id.encode())
+        cluster.history.commit_listeners.append(self.check_commit)
+
+    def check_commit(self, record: CommitRecord) -> None:
+        history, step = self._cluster.history, record.step
+        if step != history.head + 1 or record.previous_hash != self._previous_hash:
+            raise Violation("P2", f"step {step} does not extend the log, whose head is {history.head}")
+        self._previous_hash = record.compute_hash()
+        if record.batch != history.batches.get(step) or record.spec.batch_digest != record.batch.batch_digest:
+            raise Violation("P6", f"step {step} was committed with another batch: {record.batch}")
+        try:
+            expected = self._cluster.reference.run_step(record.spec, self._batches.get_payload(step))
+        except ValueError as error:
+            raise Violation("P2", f"step {step} was committed, but does not replay: {error}") from error
+        if record.results != expected.results or record.reduction.encode() != expected.reduction.encode():
+            raise Violation("P2", f"step {step} differs from the reference execution")
+
+    def find_incomplete_log(self) -> str | None:
+        """Compare each coordinator's synced log with the history. Describe the first that lacks a step."""
+        history = self._cluster.history
+        for node in self._cluster.coordinators:
+            try:
+                entries = list(LogReader(node.disk.copy_durable()).iterate_entries())
+            except LivestageError as error:
+                return f"the log of {node.name} is damaged: {error}"
+            for record, batch in entries:
+                if record.step > history.head or (record.compute_hash(), bytes(batch)) != (
+                    history.commits[record.step].compute_hash(),
+                    self._batches.get_payload(record.step),
+                ):
+                    raise Violation("P2", f"the log of {node.name} has another step {record.step}")
+            if len(entries) < history.head:
+                return f"the log of {node.name} has {len(entries)} of {history.head} steps"
+        return None
+
+
+class CopyChecker:
+    """P1 and P5: two current holders per stage would still have a committed step after a power loss.
+
+    A holder is up to date: its disk rebuilds a committed version when it is promoted.
+    """
+
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster = cluster
+        self._inspector = DiskInspector(cluster)
+        self._votes: dict[int, dict[str, list[Vote]]] = {}
+        cluster.network.observers[Vote] = self.record_vote
+        cluster.history.commit_listeners.append(self.check_commit)
+        cluster.history.promotion_listeners.append(self.check_promotion)
+
+    def record_vote(self, sender: Node, peer: str, vote: Vote) -> None:
+        if vote.step > self._cluster.history.head:
+            votes = self._votes.setdefault(vote.step, {}).setdefault(sender.name, [])
+            if vote not in votes:
+                votes.append(vote)
+
+    def check_commit(self, record: CommitRecord) -> None:
+        history, step = self._cluster.history, record.step
+        votes = self._votes.pop(step, {})
+        if record.generation != history.generation:
+            detail = f"step {step} has generation {record.generation}, the store {history.generation}"
+            raise Violation("stale_generation", detail)
+        for stage, voters in enumerate(record.voters):
+            if len(set(voters)) < 2:
+                raise Violation("P1", f"step {step}, stage {stage} has the voters {voters}")
+            for name in voters:
+                member = history.get_holder(name, stage)
+                if member is None or not any(
+                    (vote.incarnation, vote.epoch) == member and vote.result == record.results[stage]
+                    for vote in votes.get(name, ())
+                ):
+                    raise Violation("stale_vote", f"step {step}, stage {stage}: {name} has no current vote")
+            storing = (name for name in voters if self._is_stored(name, stage, step))
+            if next(storing, None) is None or next(storing, None) is None:
+                raise Violation("P1", f"step {step}, stage {stage} is not on two disks of {voters}")
+
+    def check_promotion(self, name: str, stage: int) -> None:
+        if not self._is_stored(name, stage, None):
+            raise Violation("P5", f"{name} became a holder of stage {stage} without a committed version")
+
+    def _is_stored(self, name: str, stage: int, version: int | None) -> bool:
+        cluster = self._cluster
+        disk = cluster.get_node(name).disk
+        if self._inspector.can_rebuild(disk, stage, version):
+            return True
+        # No protocol can know that a disk was destroyed or damaged after its vote was sent.
+        is_replaced = cluster.disk_fault_times.get(name, -1.0) > cluster.history.get_process_start(name)
+        return is_replaced or disk.has_corrupt_file()
+
+
+class ControlChecker:
+    """An acknowledged command applies from the step that its acknowledgement names."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster = cluster
+        self._scale = 1.0
+        self._is_paused = False
+        cluster.history.commit_listeners.append(self.check_commit)
+        self._expected: list[ControlRecord] = []
+
+    def record_acknowledgement(self, control: ControlRecord) -> None:
+        self._expected.append(control)
+        if record := self._cluster.history.commits.get(control.step):
+            self._check_expected(record)
+
+    def check_commit(self, record: CommitRecord) -> None:
+        for control in record.controls:
+            if control.kind is ControlKind.SCALE_LEARNING_RATE:
+                self._scale = control.value
+            elif control.kind in (ControlKind.PAUSE, ControlKind.RESUME):
+                self._is_paused = control.kind is ControlKind.PAUSE
+        is_skipped = any(control.kind is ControlKind.SKIP_STEP for control in record.controls)
+        if self._is_paused or (record.spec.learning_rate_scale, record.spec.is_skipped) != (
+            self._scale,
+            is_skipped,
+        ):
+            raise Violation("control", f"{record.spec} contradicts the commands, last {record.controls}")
+        self._check_expected(record)
+
+    def _check_expected(self, record: CommitRecord) -> None:
+        for control in self._expected:
+            # A repeated pause or resume is acknowledged, and not stored.
+            is_stored = control.kind in (ControlKind.SCALE_LEARNING_RATE, ControlKind.SKIP_STEP)
+            if is_stored and control.step == record.step and control not in record.controls:
+                raise Violation("control", f"step {record.step} lacks the acknowledged {control}")
+        self._expected = [control for control in self._expected if control.step != record.step]

@@ -1,0 +1,162 @@
+"""Production coordinators and workers on simulated servers."""
+
+import random
+from collections.abc import Callable
+
+from livestage.coordinator.machine import Coordinator
+from livestage.protocol.job import JobConfig, JobManifest, StageManifest
+from livestage.protocol.nodes import (
+    CoordinatorConfig,
+    CoordinatorEndpoint,
+    StoreConfig,
+    TlsConfig,
+    WorkerConfig,
+)
+from livestage.protocol.state import StateImage
+from livestage.worker.machine import Worker
+from tests.simulation.disk import VirtualDisk
+from tests.simulation.executor import HashExecutor, ReferenceExecution
+from tests.simulation.history import History
+from tests.simulation.network import Network
+from tests.simulation.node import Node, Process
+from tests.simulation.scheduler import Scheduler
+from tests.simulation.settings import Settings
+from tests.simulation.store import StoreClient, VirtualStore
+
+COORDINATOR_BYTES_PER_S = 1e9
+EXIT_POLL_S = 1.0
+
+
+class Cluster:
+    def __init__(self, seed: int, settings: Settings, trace: Callable[[str], None] | None = None) -> None:
+        self.seed = seed
+        self.settings = settings
+        self.scheduler = Scheduler(trace)
+        self.network = Network(self.scheduler, self.create_generator("network"))
+        self.store = VirtualStore(self.scheduler, self.create_generator("store"))
+        self.reference = ReferenceExecution(settings.shape)
+        self.manifest = _build_manifest(settings, self.reference)
+        self.history = History(self.store, self.scheduler)
+        self.coordinators = [
+            self.add_node(f"c{index}", COORDINATOR_BYTES_PER_S) for index in range(settings.coordinator_count)
+        ]
+        self.workers: list[Node] = []
+        self.executors: dict[str, HashExecutor] = {}
+        """Each worker's newest executor."""
+        self.on_capture: Callable[[Node, StateImage], None] = lambda node, image: None
+        self.disk_fault_times: dict[str, float] = {}
+        """When a fault last replaced or damaged each node's disk."""
+        self.endpoints = tuple(
+            CoordinatorEndpoint(name=node.name, address=f"{node.name}:1", api_address=f"{node.name}:2")
+            for node in self.coordinators
+        )
+        for _ in range(settings.server_count):
+            self.add_worker()
+
+    def create_generator(self, purpose: str) -> random.Random:
+        return random.Random(f"{self.seed} {purpose}")
+
+    def add_node(self, name: str, bytes_per_s: float | None = None) -> Node:
+        generator = self.create_generator(name)
+        bytes_per_s = bytes_per_s or generator.choice(self.settings.link_bytes_per_s)
+        latency_s = self.settings.max_latency_s * generator.uniform(0.1, 0.5)
+        return Node(name, self.scheduler, self.network, generator, bytes_per_s, latency_s)
+
+    def add_worker(self) -> Node:
+        self.workers.append(self.add_node(f"w{len(self.workers)}"))
+        return self.workers[-1]
+
+    def get_node(self, name: str) -> Node:
+        return self.network.nodes[name]
+
+    def start_stopped_nodes(self) -> None:
+        for node in self.coordinators + self.workers:
+            self.start_node(node)
+
+    def start_node(self, node: Node) -> None:
+        """Start the node's process, unless it has one."""
+        if node.process is not None:
+            return
+        self.scheduler.log_event(node.name, "simulator.start")
+        process = node.create_process()
+        common = {
+            "tls": TlsConfig(authority="", certificate="", key=""),
+            "coordinators": self.endpoints,
+            "name": node.name,
+            "manifest": "",
+            "data_directory": "",
+        }
+        if node in self.coordinators:
+            config = CoordinatorConfig(**common, store=StoreConfig(kind="etcd"))
+            store = StoreClient(self.store, process)
+            process.machine = Coordinator(process, node.disk, store, self.manifest, config)
+        else:
+            zone = f"zone{int(node.name[1:]) % self.settings.zone_count}"
+            config = WorkerConfig(**common, address=f"{node.name}:1", zone=zone)
+            process.machine = Worker(
+                process, node.disk, self.manifest, config, lambda stage: self._create_executor(process, stage)
+            )
+            self.history.start_times[process.machine.incarnation] = self.scheduler.now
+            process.call_later(EXIT_POLL_S, self._poll_exit, process)
+        process.machine.start()
+
+    def kill_node(self, node: Node, is_power_loss: bool = False) -> None:
+        self.scheduler.log_event(node.name, "simulator.power_loss" if is_power_loss else "simulator.kill")
+        node.kill(is_power_loss)
+
+    def replace_disk(self, node: Node, disk: VirtualDisk | None = None) -> None:
+        """Kill the node and give it `disk`, or an empty one."""
+        self.scheduler.log_event(node.name, "simulator.old_disk" if disk else "simulator.empty_disk")
+        node.kill()
+        node.disk = disk or VirtualDisk()
+        self.disk_fault_times[node.name] = self.scheduler.now
+
+    def get_leader(self) -> Node | None:
+        """Return the owner of the stored term, if its process runs and leads."""
+        node = self.network.nodes.get(self.history.leader)
+        if node and node.process and node.process.is_running and node.process.machine.is_leader:
+            return node
+        return None
+
+    def get_holders(self, stage: int) -> list[Node]:
+        """Return the holders in the stored membership, running or not."""
+        return [self.get_node(name) for name in self.history.get_holders(stage)]
+
+    def _create_executor(self, process: Process, stage: int) -> HashExecutor:
+        def add_time(duration_s: float) -> None:
+            process.compute_s += duration_s * process.node.compute_slowdown
+
+        executor = self.executors[process.node.name] = HashExecutor(self.settings.shape, stage, add_time)
+        executor.on_capture = lambda image: self.on_capture(process.node, image)
+        return executor
+
+    def _poll_exit(self, process: Process) -> None:
+        if process.machine.should_exit:
+            self.scheduler.log_event(process.node.name, "simulator.exit")
+            process.node.kill()
+        else:
+            process.call_later(EXIT_POLL_S, self._poll_exit, process)
+
+
+def _build_manifest(settings: Settings, reference: ReferenceExecution) -> JobManifest:
+    shape = settings.shape
+    config = JobConfig(
+        name="simulation",
+        model="simulation:HashModel",
+        stage_count=shape.stage_count,
+        microbatch_count=settings.microbatch_count,
+        holders_per_stage=settings.holders_per_stage,
+        max_lag_steps=settings.max_lag_steps,
+    )
+    activation_bytes = shape.activation_bytes * settings.microbatch_count
+    return JobManifest(
+        job_id="simulation",
+        config=config,
+        numerics_profile="hash",
+        fingerprint={},
+        batch_schema={},
+        stages=tuple(
+            StageManifest(digest, shape.state_bytes, activation_bytes)
+            for digest in reference.state_digests[0]
+        ),
+    )

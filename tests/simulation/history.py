@@ -1,0 +1,113 @@
+"""Everything that the metadata store has held, decoded as each transaction applies."""
+
+from collections.abc import Callable
+
+import msgspec
+
+from livestage.coordinator import schema
+from livestage.coordinator.schema import Member
+from livestage.protocol.messages import Role
+from livestage.protocol.metadata import Transaction
+from livestage.protocol.records import BatchRecord, CommitRecord
+from tests.simulation.scheduler import Scheduler, Violation
+from tests.simulation.store import VirtualStore
+
+_decode_members = msgspec.msgpack.Decoder(tuple[Member, ...]).decode
+_decode_commit = msgspec.msgpack.Decoder(CommitRecord).decode
+_decode_batch = msgspec.msgpack.Decoder(BatchRecord).decode
+
+
+class History:
+    """A listener sees the history as it was before its record."""
+
+    def __init__(self, store: VirtualStore, scheduler: Scheduler) -> None:
+        self.leader = ""
+        self.term = self.generation = self.head = 0
+        self.batches: dict[int, BatchRecord] = {}
+        self.commits: dict[int, CommitRecord] = {}
+        self.members: dict[str, Member] = {}
+        self.start_times: dict[int, float] = {}
+        """Each worker incarnation's start."""
+        self.batch_listeners: list[Callable[[BatchRecord], None]] = []
+        self.commit_listeners: list[Callable[[CommitRecord], None]] = []
+        self.promotion_listeners: list[Callable[[str, int], None]] = []
+        self._scheduler = scheduler
+        self._holders: dict[int, list[str]] = {}
+        store.on_apply = self._record_transaction
+
+    def get_holders(self, stage: int) -> list[str]:
+        return self._holders.get(stage, [])
+
+    def get_holder(self, name: str, stage: int) -> tuple[int, int] | None:
+        """Return the incarnation and the epoch with which `name` is a holder of `stage`."""
+        member = self.members.get(name)
+        return (member.incarnation, member.epoch) if name in self.get_holders(stage) else None
+
+    def get_members(self, stage: int) -> list[str]:
+        return [name for name, member in self.members.items() if member.stage == stage]
+
+    def get_learners(self) -> list[str]:
+        return [name for name, member in self.members.items() if member.role is Role.LEARNER]
+
+    def get_cordoned(self) -> list[str]:
+        return [name for name, member in self.members.items() if member.drain is not None]
+
+    def get_process_start(self, name: str) -> float:
+        """Return when the worker's registered incarnation started."""
+        return self.start_times[self.members[name].incarnation]
+
+    def _record_transaction(self, sender: str, transaction: Transaction) -> None:
+        puts = transaction.puts
+        if schema.TERM_KEY in puts:
+            leadership = schema.decode_leadership(puts)
+            if leadership.term != self.term + 1:
+                raise Violation("stale_term", f"{sender} stored term {leadership.term} after {self.term}")
+            self.term, self.leader = leadership.term, leadership.leader
+        keys = sorted(key for key in puts if key.startswith(schema.DATA_PREFIX))
+        if not keys:
+            return
+        if sender != self.leader:
+            raise Violation("stale_term", f"{sender} wrote {keys}, but {self.leader} leads term {self.term}")
+        for key in keys:
+            if key.startswith(schema.BATCH_PREFIX):
+                self._record_batch(_decode_batch(puts[key]))
+            elif key.startswith(schema.COMMIT_PREFIX):
+                self._record_commit(_decode_commit(puts[key]))
+        self.generation = schema.decode_value(puts, schema.GENERATION_KEY, int, self.generation)
+        if schema.MEMBERSHIP_KEY in puts:
+            self._record_membership(_decode_members(puts[schema.MEMBERSHIP_KEY]))
+
+    def _record_batch(self, record: BatchRecord) -> None:
+        for listener in self.batch_listeners:
+            listener(record)
+        self.batches[record.step] = record
+
+    def _record_commit(self, record: CommitRecord) -> None:
+        self._scheduler.log_event("store", "simulator.commit", step=record.step, voters=record.voters)
+        for listener in self.commit_listeners:
+            listener(record)
+        self.commits[record.step], self.head = record, record.step
+
+    def _record_membership(self, members: tuple[Member, ...]) -> None:
+        holders: dict[int, list[str]] = {}
+        promoted = []
+        for member in sorted(members, key=lambda member: member.replica_index):
+            if member.role is Role.HOLDER:
+                holders.setdefault(member.stage, []).append(member.name)
+                if self.get_holder(member.name, member.stage) != (member.incarnation, member.epoch):
+                    promoted.append(member)
+        if self._scheduler.trace is not None:
+            self._trace_changes(members)
+        self._holders, self.members = holders, {member.name: member for member in members}
+        for member in promoted:
+            for listener in self.promotion_listeners:
+                listener(member.name, member.stage)
+
+    def _trace_changes(self, members: tuple[Member, ...]) -> None:
+        def describe_member(member: Member) -> str:
+            drain = f" drain={member.drain.value}" if member.drain else ""
+            return f"{member.name}: {member.role.value} stage={member.stage} epoch={member.epoch}{drain}"
+
+        previous = set(map(describe_member, self.members.values()))
+        if changes := [text for text in map(describe_member, members) if text not in previous]:
+            self._scheduler.trace(f"{self._scheduler.now:9.4f} store    membership {'; '.join(changes)}")

@@ -1,0 +1,64 @@
+"""What operators and producers do during a run: drains, commands, retries and unusual batches."""
+
+from collections.abc import Callable
+
+from livestage.protocol.records import ControlKind
+from tests.simulation.executor import NON_FINITE_BATCH, RAISING_BATCH
+from tests.simulation.node import Node
+from tests.simulation.simulation import Simulation
+
+
+class Operations:
+    """Each `perform_*` method is one kind of operation."""
+
+    def __init__(self, simulation: Simulation) -> None:
+        self._simulation = simulation
+        self._cluster = simulation.cluster
+        self._random = simulation.cluster.create_generator("operations")
+
+    def list_operations(self) -> list[Callable[[], None]]:
+        return [getattr(self, name) for name in dir(self) if name.startswith("perform_")]
+
+    def drain_worker(self, node: Node, timeout_s: float, is_signal: bool) -> None:
+        """Drain by SIGTERM or through the API."""
+        self._cluster.scheduler.log_event(node.name, "simulator.drain", timeout_s=timeout_s, signal=is_signal)
+        if not is_signal:
+            self._simulation.api.call(
+                lambda machine, respond: machine.drain_workers([node.name], timeout_s, False, respond),
+                lambda result: None,
+            )
+        elif node.process is not None:
+            node.process.run(node.process.machine.start_drain, (timeout_s,))
+
+    def uncordon_workers(self, nodes: list[Node]) -> None:
+        names = [node.name for node in nodes if node.name in self._cluster.history.members]
+        self._simulation.api.call(
+            lambda machine, respond: machine.uncordon_workers(names, respond), lambda result: None
+        )
+
+    def perform_drain(self) -> None:
+        workers = self._cluster.workers
+        for node in self._random.sample(workers, self._random.randint(1, max(1, len(workers) // 6))):
+            self.drain_worker(node, self._random.choice((0, 1, 5, 20)), self._random.random() < 0.6)
+
+    def perform_uncordon(self) -> None:
+        self.uncordon_workers([self._random.choice(self._cluster.workers)])
+
+    def perform_pause_or_resume(self) -> None:
+        self._simulation.apply_control(
+            ControlKind.RESUME if self._simulation.is_paused else ControlKind.PAUSE
+        )
+
+    def perform_learning_rate_change(self) -> None:
+        self._simulation.apply_control(ControlKind.SCALE_LEARNING_RATE, self._random.random())
+
+    def perform_raising_batch(self) -> None:
+        self._simulation.producers[0].next_kind = RAISING_BATCH
+
+    def perform_non_finite_batch(self) -> None:
+        self._simulation.producers[0].next_kind = NON_FINITE_BATCH
+
+    def perform_resubmission(self) -> None:
+        producer = self._random.choice(self._simulation.producers)
+        producer.api.loss_probability = 0.2
+        producer.resubmit_batch()

@@ -1,0 +1,234 @@
+"""The kinds of run. A seed chooses one, along with the fleet, the model and the faults."""
+
+import gc
+import random
+import statistics
+import time
+import traceback
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from livestage.protocol.status import HaltReason, JobState
+from tests.simulation.node import Node
+from tests.simulation.operations import Operations
+from tests.simulation.recovery import offer_recovered_state
+from tests.simulation.resources import check_resources
+from tests.simulation.scheduler import Violation
+from tests.simulation.settings import draw_settings
+from tests.simulation.simulation import RESUME_LIMIT_S, STALL_LIMIT_S, Simulation, create_simulation
+
+RESOURCE_CHECK_PROBABILITY = 0.1
+DRAIN_NOTICE_S = 60.0
+
+
+@dataclass(frozen=True)
+class RunResult:
+    seed: int
+    profile: str
+    violation: tuple[str, str] | None
+    """The kind and the detail."""
+    commit_count: int
+    event_count: int
+    virtual_s: float
+    cpu_s: float
+    coverage: dict[str, int]
+    durations: dict[str, float]
+
+
+def disturb_cluster(simulation: Simulation, duration_s: float) -> None:
+    """Inject a random subset of the kinds of fault, so that no kind always masks another."""
+    generator, scheduler = simulation.random, simulation.scheduler
+    actions = simulation.faults.list_faults() + Operations(simulation).list_operations()
+    actions = generator.sample(actions, generator.choice((2, 4, 8, len(actions))))
+    mean_gap_s, end_s = generator.choice((0.3, 1.0, 2.5)), scheduler.now + duration_s
+    while scheduler.now < end_s:
+        generator.choice(actions)()
+        scheduler.run_for(min(generator.expovariate(1 / mean_gap_s), duration_s))
+
+
+def heal_and_require_progress(simulation: Simulation, cause: str) -> None:
+    cluster, operations = simulation.cluster, Operations(simulation)
+    is_active = True
+
+    def return_workers() -> None:
+        """Drains and quarantines that began during the faults can end after them."""
+        if is_active:
+            cluster.start_stopped_nodes()
+            if cordoned := cluster.history.get_cordoned():
+                operations.uncordon_workers([cluster.get_node(name) for name in cordoned])
+            simulation.scheduler.call_later(1.0, return_workers)
+
+    simulation.heal()
+    return_workers()
+    simulation.require_progress(cause)
+    simulation.require_full_stages()
+    simulation.finish()
+    if simulation.random.random() < RESOURCE_CHECK_PROBABILITY:
+        check_resources(cluster)
+    is_active = False
+
+
+def run_chaos(simulation: Simulation) -> None:
+    """Overlapping faults of every kind, sometimes from the first instant on."""
+    if simulation.random.random() < 0.1:
+        simulation.start()
+    else:
+        simulation.warm_up()
+    disturb_cluster(simulation, simulation.random.uniform(5, 25))
+    heal_and_require_progress(simulation, "faults")
+
+
+def destroy_all_but(simulation: Simulation, survivors: list[Node], has_power_loss: bool) -> None:
+    cluster = simulation.cluster
+    simulation.scheduler.log_event("faults", "simulator.one_holder_left", nodes=survivors)
+    for node in cluster.workers:
+        if node not in survivors:
+            cluster.replace_disk(node)
+    if has_power_loss:
+        for node in cluster.coordinators + survivors:
+            cluster.kill_node(node, is_power_loss=True)
+
+
+def run_one_survivor(simulation: Simulation) -> None:
+    """P1: any one holder per stage is enough, at any moment, also after a power loss."""
+    generator = simulation.random
+    simulation.warm_up()
+    for _ in range(generator.choice((0, 1, 3))):
+        simulation.faults.inject_lagging_holder()
+    disturb_cluster(simulation, generator.uniform(1, 12))
+    stages = range(simulation.settings.shape.stage_count)
+    candidates = [simulation.faults.list_intact_holders(stage) for stage in stages]
+    if all(candidates):
+        # Half of the runs choose the holders that are furthest behind.
+        choose = generator.choice((generator.choice, lambda nodes: min(nodes, key=_get_version)))
+        destroy_all_but(simulation, [choose(nodes) for nodes in candidates], generator.random() < 0.5)
+    heal_and_require_progress(simulation, "one_survivor")
+
+
+def _get_version(node: Node) -> int:
+    session = node.process and node.process.machine.session
+    return session.stepper.version if session else -1
+
+
+def run_single_fault(simulation: Simulation) -> None:
+    """P4: training resumes within 30 s of a crash, a freeze or a link drop that never ends."""
+    cluster, generator = simulation.cluster, simulation.random
+    simulation.warm_up()
+    cluster.add_worker()
+    cluster.start_stopped_nodes()
+    simulation.scheduler.run_for(generator.uniform(1, 6))
+    holders = cluster.get_holders(generator.randrange(simulation.settings.shape.stage_count))
+    is_leader_fault = len(cluster.coordinators) > 1 and generator.random() < 0.3
+    node = cluster.get_node(cluster.history.leader) if is_leader_fault else generator.choice(holders)
+    simulation.faults.start_permanent_fault(node)
+    simulation.require_progress("one_fault")
+    heal_and_require_progress(simulation, "faults")
+
+
+def run_planned_changes(simulation: Simulation) -> None:
+    """P4: joins and leaves with notice stall no step for more than 5 s."""
+    cluster, generator, operations = simulation.cluster, simulation.random, Operations(simulation)
+    simulation.warm_up()
+    baseline_s = statistics.median(simulation.service_times_s[1:])
+    simulation.service_times_s.clear()
+    leavers = generator.sample(cluster.workers, generator.randint(1, max(2, len(cluster.workers) // 6)))
+    if generator.random() < 0.3:
+        leavers = cluster.get_holders(generator.randrange(simulation.settings.shape.stage_count))
+    for node in leavers:
+        if generator.random() < 0.5 or len(cluster.workers) - len(leavers) < 2 * len(cluster.manifest.stages):
+            cluster.start_node(cluster.add_worker())
+        operations.drain_worker(node, DRAIN_NOTICE_S, is_signal=True)
+        simulation.scheduler.run_for(generator.uniform(0, min(1.0, 10 / len(leavers))))
+    start_s = simulation.scheduler.now
+    simulation.wait_until(
+        lambda: not any(node.process for node in leavers), DRAIN_NOTICE_S + 2, "drain", "the leavers' exit"
+    )
+    simulation.record_duration("drain_s", simulation.scheduler.now - start_s)
+    simulation.require_progress("leaves")
+    heal_and_require_progress(simulation, "joins")
+    stall_s = max(simulation.service_times_s) - baseline_s
+    simulation.record_duration("planned_stall_s", stall_s)
+    if stall_s > STALL_LIMIT_S:
+        raise Violation("P4", f"planned changes stalled a step for {stall_s:.1f} s")
+
+
+def run_stage_loss(simulation: Simulation) -> None:
+    """P5: with only old copies of a stage, training halts and says so. A recovery offer resumes it."""
+    cluster, generator, history = simulation.cluster, simulation.random, simulation.history
+    simulation.warm_up()
+    stage = generator.randrange(simulation.settings.shape.stage_count)
+    simulation.scheduler.run_for(generator.uniform(0, 5))
+    members = [cluster.get_node(name) for name in history.get_members(stage)]
+    disks = [node.disk for node in members]
+    for node in members:
+        cluster.replace_disk(node)
+        if generator.random() < 0.5:
+            cluster.start_node(node)
+    last_possible_step = history.head + 1
+
+    def is_halt_reported() -> bool:
+        status = simulation.get_status()
+        halt = status.halt if status and status.state is JobState.HALTED else None
+        expected = (HaltReason.STAGE_LOST, (stage,), history.head)
+        return halt is not None and (halt.reason, halt.stages, halt.last_committed_step) == expected
+
+    simulation.wait_until(is_halt_reported, RESUME_LIMIT_S, "P5", f"a halt that names stage {stage}")
+    simulation.scheduler.run_for(generator.uniform(0, 8))
+    if history.head > last_possible_step:
+        raise Violation("P5", f"step {history.head} was committed without a copy of stage {stage}")
+    if generator.random() < 0.4:
+        for node, disk in zip(members, disks, strict=True):
+            disk.lose_power(generator)
+            cluster.replace_disk(node, disk)
+    else:
+        cluster.start_stopped_nodes()
+        offer_recovered_state(simulation, stage)
+    heal_and_require_progress(simulation, "stage_loss")
+
+
+PROFILES: dict[str, tuple[int, Callable[[Simulation], None]]] = {
+    "chaos": (50, run_chaos),
+    "one_survivor": (26, run_one_survivor),
+    "single_fault": (9, run_single_fault),
+    "planned": (9, run_planned_changes),
+    "stage_loss": (6, run_stage_loss),
+}
+"""Name to percentage of seeds, and function."""
+
+
+def run_seed(
+    seed: int,
+    server_count: int | None = None,
+    profile: str | None = None,
+    trace: Callable[[str], None] | None = None,
+    traced_messages: tuple[str, ...] = (),
+) -> RunResult:
+    start_s, generator = time.process_time(), random.Random(seed)
+    drawn_profile = generator.choices(list(PROFILES), [weight for weight, _ in PROFILES.values()])[0]
+    profile, settings, violation = profile or drawn_profile, draw_settings(generator, server_count), None
+    if trace is not None:
+        trace(f"seed {seed}, {profile}, {settings}")
+    gc.set_threshold(100_000)
+    with create_simulation(seed, settings, trace) as simulation:
+        simulation.cluster.network.traced_types = traced_messages
+        try:
+            PROFILES[profile][1](simulation)
+        except Violation as error:
+            violation = (error.kind, error.detail)
+        except Exception as error:
+            frame = traceback.extract_tb(error.__traceback__)[-1]
+            violation = ("exception", f"{error!r} in {frame.name}, line {frame.lineno}")
+            if trace is not None:
+                trace(traceback.format_exc())
+    scheduler = simulation.scheduler
+    return RunResult(
+        seed,
+        profile,
+        violation,
+        simulation.history.head,
+        scheduler.event_count,
+        scheduler.now,
+        time.process_time() - start_s,
+        dict(scheduler.coverage),
+        simulation.durations,
+    )

@@ -1,0 +1,84 @@
+"""The size and speed of a simulated fleet, drawn from the seed."""
+
+import contextlib
+import random
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
+import pytest
+
+from livestage.storage import log_format
+from livestage.worker import checkpointer
+from livestage.worker.record_store import RecordStore
+from tests.simulation.executor import ModelShape
+
+LARGE_FLEET_STAGE_COUNTS = {240: 24, 1000: 96}
+
+
+@dataclass(frozen=True)
+class Settings:
+    """The defaults are those of directed scenarios."""
+
+    shape: ModelShape = field(default_factory=lambda: ModelShape(2, 3, False, 64, 0.05, 0))
+    server_count: int = 7
+    coordinator_count: int = 3
+    holders_per_stage: int = 3
+    max_lag_steps: int = 4
+    microbatch_count: int = 2
+    zone_count: int = 1
+    step_period_s: float = 0.5
+    producer_count: int = 1
+    link_bytes_per_s: tuple[float, ...] = (1e6,)
+    """Each server draws one rate. A stage's state is scaled down, and so are the links."""
+    max_latency_s: float = 0.002
+    checkpoint_interval_steps: int = 6
+    retained_record_bytes: int = 4096
+    steps_per_segment: int = 8
+
+
+@contextlib.contextmanager
+def scale_down_limits(settings: Settings) -> Iterator[None]:
+    """Shrink the product's size limits, so that a run of 50 small steps checkpoints and prunes."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(checkpointer, "MAX_REPLAY_STEPS", settings.checkpoint_interval_steps)
+        patch.setattr(log_format, "STEPS_PER_SEGMENT", settings.steps_per_segment)
+        patch.setattr(RecordStore, "catch_up_limit_bytes", settings.retained_record_bytes)
+        yield
+
+
+def draw_settings(generator: random.Random, server_count: int | None = None) -> Settings:
+    choose = generator.choice
+    if server_count is None:
+        stage_count = choose((1, 2, 2, 2, 3, 3, 4))
+        holders_per_stage = choose((2, 2, 3, 3, 4, 5) if stage_count <= 2 else (2, 2, 3))
+        server_count = stage_count * holders_per_stage + choose((0, 1, 1, 2, 3))
+        step_period_s = choose((0.25, 0.5, 1.0, 1.0, 2.0, 2.0))
+        step_compute_s = step_period_s * choose((0.05, 0.2, 0.5, 0.8)) / stage_count
+    else:
+        stage_count = LARGE_FLEET_STAGE_COUNTS.get(server_count, max(1, server_count // 10))
+        holders_per_stage, step_period_s = 5, 2.0
+        step_compute_s = choose((0.4, 0.8)) / stage_count
+    is_small = server_count < 50
+    return Settings(
+        shape=ModelShape(
+            stage_count=stage_count,
+            chunk_count=choose((2, 3, 5, 8) if is_small else (2, 3)),
+            is_sparse=generator.random() < 0.35,
+            activation_bytes=choose((32, 256, 2048) if is_small else (32, 256)),
+            step_compute_s=step_compute_s,
+            raising_stage=generator.randrange(stage_count),
+        ),
+        server_count=server_count,
+        coordinator_count=choose((1, 3, 3, 3)) if is_small else 3,
+        holders_per_stage=holders_per_stage,
+        max_lag_steps=choose((1, 2, 4, 4)),
+        microbatch_count=choose((1, 2, 2, 3)),
+        zone_count=choose((1, 2, 3)),
+        step_period_s=step_period_s,
+        producer_count=choose((1, 1, 2)),
+        link_bytes_per_s=choose(((2e5, 5e5, 2e6), (1e6,), (1e7,)) if is_small else ((1e6, 1e7),)),
+        max_latency_s=choose((0.0005, 0.002, 0.01) if is_small else (0.0005, 0.002)),
+        checkpoint_interval_steps=choose((2, 5, 12, 1000)),
+        retained_record_bytes=choose((2048, 16384, 8 << 20)),
+        steps_per_segment=choose((4, 16, 256)),
+    )

@@ -1,0 +1,62 @@
+"""The import rules that let the simulator run production code."""
+
+import ast
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+REPOSITORY = Path(__file__).parents[2]
+SOURCE = REPOSITORY / "src" / "livestage"
+IMPURE_MODULES = {"asyncio", "socket", "time", "torch", "threading", "datetime", "secrets", "uuid"}
+PROTOCOL_PACKAGES = ("protocol", "transfer", "worker", "coordinator")
+PROCESS_SHELLS = ("process", "api", "dashboard", "stores")
+"""Modules of the protocol packages that connect them to the real environment."""
+
+
+def list_imports(path: Path) -> list[str]:
+    modules = []
+    for node in ast.walk(ast.parse(path.read_text())):
+        if isinstance(node, ast.Import):
+            modules += [alias.name for alias in node.names]
+        elif isinstance(node, ast.ImportFrom):
+            assert node.level == 0, f"{path} has a relative import"
+            modules += [f"{node.module}.{alias.name}" for alias in node.names]
+    return modules
+
+
+def read_package_order() -> list[str]:
+    layout = (REPOSITORY / "docs" / "architecture.md").read_text().partition("## Code layout")[2]
+    return re.findall(r"^\| `(\w+)` \|", layout, re.MULTILINE)
+
+
+@pytest.mark.parametrize("package", PROTOCOL_PACKAGES)
+def test_protocol_logic_imports_no_clock_socket_thread_or_torch(package: str) -> None:
+    paths = [path for path in (SOURCE / package).glob("*.py") if path.stem not in PROCESS_SHELLS]
+    assert len(paths) > 1
+    imports = [(path.name, module) for path in paths for module in list_imports(path)]
+    assert [item for item in imports if item[1].partition(".")[0] in IMPURE_MODULES] == []
+
+
+def test_simulator_loads_no_event_loop_or_torch() -> None:
+    program = "import sys, tests.simulation.profiles; print(*sys.modules)"
+    output = subprocess.check_output([sys.executable, "-c", program], cwd=REPOSITORY, text=True)
+    assert "livestage.worker.machine" in output.split()
+    assert {"asyncio", "torch", "numpy", "aiohttp"}.intersection(output.split()) == set()
+
+
+def test_imports_point_up_the_package_table() -> None:
+    order = read_package_order()
+    assert sorted(order) == sorted(path.parent.name for path in SOURCE.glob("*/__init__.py"))
+    forbidden = []
+    for index, package in enumerate(order):
+        allowed = set(order[: index + 1]) - ({"worker"} if package == "coordinator" else set())
+        for path in (SOURCE / package).rglob("*.py"):
+            for module in list_imports(path):
+                root, _, rest = module.partition(".")
+                target = rest.partition(".")[0]
+                if root == "livestage" and target in order and target not in allowed:
+                    forbidden.append((str(path.relative_to(SOURCE)), module))
+    assert forbidden == []
