@@ -1,4 +1,4 @@
-"""Matrix products with a fixed summation order."""
+"""Matrix products with a fixed summation order. `native/matmul.h` defines the order."""
 
 import torch
 
@@ -8,9 +8,13 @@ def multiply_matrices(
 ) -> torch.Tensor:
     """Return `a @ b` for matrices of any strides, stored in `out` or, with `accumulate`, added to it.
 
-    Autograd does not record the product.
+    Under the active profile, each output is one FMA chain over the inner dimension, starting from 0 or from
+    `out`. Accumulating consecutive slices of that dimension therefore gives the bits of one whole product.
+    Releases the GIL, uses up to `core_count` threads, and is not recorded by autograd.
     """
+    if accumulate and out is None:
+        raise ValueError("accumulate=True needs out, got out=None")
     with torch.no_grad():
-        if out is None:
-            return torch.mm(a, b)
-        return out.addmm_(a, b) if accumulate else torch.mm(a, b, out=out)
+        if out is not None and accumulate:
+            return out.addmm_(a, b)
+        return torch.mm(a, b, out=out)

@@ -1,0 +1,30 @@
+"""Builds the native kernels. All other packaging metadata is in pyproject.toml."""
+
+from glob import glob
+
+from setuptools import Extension, setup
+
+SOURCE_DIRECTORY = "src/livestage/compute/numerics/native"
+
+setup(
+    ext_modules=[
+        Extension(
+            "livestage.compute.numerics._native",
+            sources=sorted(glob(f"{SOURCE_DIRECTORY}/*.cpp")),
+            depends=sorted(glob(f"{SOURCE_DIRECTORY}/*.h")),
+            # The last two flags keep the compiler, and any CFLAGS, from changing how results are rounded.
+            extra_compile_args=[
+                "-std=c++17",
+                "-O3",
+                "-g0",
+                "-fvisibility=hidden",
+                "-fno-fast-math",
+                "-ffp-contract=off",
+            ],
+            libraries=["dl", "pthread"],
+            define_macros=[("Py_LIMITED_API", "0x030B0000")],
+            py_limited_api=True,
+        )
+    ],
+    options={"bdist_wheel": {"py_limited_api": "cp311"}},
+)

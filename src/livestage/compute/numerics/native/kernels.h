@@ -1,0 +1,69 @@
+// The interface between the blocking loops and the kernels of one instruction set (a "form").
+#pragma once
+
+#include <cstdint>
+
+namespace livestage {
+
+constexpr int MAX_TILE_VECTORS = 4;
+constexpr int MAX_TILE_ROWS = 12;
+
+// One register tile of C = A B or C += A B. Rows of B and C are contiguous. Strides count elements.
+template <typename T>
+struct Tile {
+  int64_t depth;
+  const T* a;
+  int64_t a_row_stride;
+  int64_t a_depth_stride;
+  const T* b;
+  int64_t b_row_stride;
+  T* c;
+  int64_t c_row_stride;
+  int last_lane_count;  // Columns in the last vector of each row.
+  bool accumulate;
+  // Iteration k prefetches `prefetch_address + k * prefetch_stride_bytes`, which need not be mapped.
+  uintptr_t prefetch_address;
+  int64_t prefetch_stride_bytes;
+};
+
+template <typename T>
+using TileFunction = void (*)(const Tile<T>&);
+
+// Sets target[j * target_stride + i] = source[i * source_stride + j] for i < row_count, j < column_count.
+template <typename T>
+using TransposeFunction = void (*)(const T* source, int64_t source_stride, T* target, int64_t target_stride,
+                                   int64_t row_count, int64_t column_count);
+
+template <typename T>
+struct Kernels {
+  int lane_count;
+  int max_vector_count;
+  int max_row_count[MAX_TILE_VECTORS + 1];                            // By vector count.
+  TileFunction<T> tiles[MAX_TILE_VECTORS + 1][MAX_TILE_ROWS + 1][2];  // By vector count, row count, partial.
+  TransposeFunction<T> transpose;
+};
+
+struct KernelForm {
+  const char* name;
+  Kernels<float> float32;
+  Kernels<double> float64;
+  // Runs independent register-only FMA chains, and returns the number of float32 operations.
+  double (*run_fma_loop)(int64_t iteration_count);
+};
+
+KernelForm create_avx512_form();
+KernelForm create_avx2_form();
+KernelForm create_portable_form();
+
+template <typename T>
+void transpose_elements(const T* source, int64_t source_stride, T* target, int64_t target_stride,
+                        int64_t row_count, int64_t column_count) {
+  for (int64_t i = 0; i < row_count; ++i) {
+    for (int64_t j = 0; j < column_count; ++j) target[j * target_stride + i] = source[i * source_stride + j];
+  }
+}
+
+void transpose_avx2(const float* source, int64_t source_stride, float* target, int64_t target_stride,
+                    int64_t row_count, int64_t column_count);
+
+}  // namespace livestage

@@ -1,0 +1,337 @@
+// Blocking, packing and threading around the register tiles.
+//
+// A tile broadcasts elements of A, which may have any strides, and loads vectors from rows of B. A is never
+// packed when its rows are contiguous, and B is not packed when few rows of A use it. So a product of a
+// few tokens and a large weight reads the weight once, in place, in either orientation.
+#include "matmul.h"
+
+#include <immintrin.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <cstdlib>
+#include <cstring>
+#include <new>
+#include <type_traits>
+
+#include "thread_pool.h"
+
+namespace livestage {
+namespace {
+
+constexpr int64_t CACHE_LINE_BYTES = 64;
+constexpr unsigned IEEE_CONTROL_REGISTER = 0x1F80;  // Round to nearest; keep denormals; mask exceptions.
+constexpr double MIN_MULTIPLY_ADDS_PER_TASK = 1 << 20;
+constexpr int64_t TASK_ALIGNMENT = 16;
+int64_t T_(const char* n, int64_t d) { const char* v = getenv(n); return v ? atol(v) : d; }
+const int64_t MAX_UNPACKED_ROW_COUNT = T_("UR", 32);     // With more rows of A, packing B repays its cost.
+const int64_t MAX_RESIDENT_BYTES = T_("RB", 32 << 10);   // An operand of this size stays in the L1 cache.
+const int64_t STREAMED_DEPTH = T_("SD", 16);             // Rows of an unpacked B that are read side by side.
+const int64_t PACKED_DEPTH = T_("PD", 384);
+const int64_t STRIP_ROW_COUNT = T_("SR", 48);            // A multiple of every tile height.
+const int64_t MAX_STAGED_BYTES = T_("SB", 4 << 20);
+
+// Half of the L2 cache holds the packed block of B.
+const int64_t PACKED_BLOCK_BYTES = T_("PB", std::clamp<int64_t>(sysconf(_SC_LEVEL2_CACHE_SIZE) / 2, 128 << 10, 1 << 20));
+
+std::atomic<const KernelForm*> selected_form{&get_supported_forms().front()};
+
+int64_t divide_up(int64_t value, int64_t divisor) { return (value + divisor - 1) / divisor; }
+int64_t round_up(int64_t value, int64_t multiple) { return divide_up(value, multiple) * multiple; }
+
+// The size of near-equal blocks of about `limit` or less that cover `total`.
+int64_t choose_block_size(int64_t total, int64_t limit, int64_t multiple) {
+  return total <= limit ? total : round_up(divide_up(total, divide_up(total, limit)), multiple);
+}
+
+class ScratchBuffer {
+ public:
+  ~ScratchBuffer() { operator delete(data_, ALIGNMENT); }
+
+  template <typename T>
+  T* reserve(int64_t element_count) {
+    const size_t size = element_count * sizeof(T);
+    if (size > size_) {
+      void* data = operator new(size, ALIGNMENT);
+      operator delete(data_, ALIGNMENT);
+      data_ = data;
+      size_ = size;
+    }
+    return static_cast<T*>(data_);
+  }
+
+ private:
+  static constexpr std::align_val_t ALIGNMENT{CACHE_LINE_BYTES};
+  void* data_ = nullptr;
+  size_t size_ = 0;
+};
+
+thread_local ScratchBuffer a_buffer, b_buffer, c_buffer;
+
+// Model code may have changed the calling thread's denormal flags, which pool threads would not share.
+class IeeeModeGuard {
+ public:
+  IeeeModeGuard() { _mm_setcsr(IEEE_CONTROL_REGISTER); }
+  ~IeeeModeGuard() { _mm_setcsr(saved_register_); }
+
+ private:
+  const unsigned saved_register_ = _mm_getcsr();
+};
+
+template <typename T>
+const Kernels<T>& get_kernels() {
+  if constexpr (std::is_same_v<T, float>) {
+    return get_selected_form().float32;
+  } else {
+    return get_selected_form().float64;
+  }
+}
+
+template <typename T>
+Product<T> transpose_product(const Product<T>& p) {
+  return {p.column_count, p.row_count, p.depth, p.alpha, p.beta, p.b.transpose(), p.a.transpose(), p.c.transpose()};
+}
+
+template <typename T>
+Product<T> slice_rows(Product<T> p, int64_t first_row, int64_t max_row_count) {
+  p.row_count = std::min(max_row_count, p.row_count - first_row);
+  p.a = p.a.offset(first_row, 0);
+  p.c = p.c.offset(first_row, 0);
+  return p;
+}
+
+template <typename T>
+Product<T> slice_columns(const Product<T>& p, int64_t first_column, int64_t max_column_count) {
+  return transpose_product(slice_rows(transpose_product(p), first_column, max_column_count));
+}
+
+// Copies `source` into contiguous rows that are `target_stride` apart.
+template <typename T, typename Source>
+void copy_matrix(Matrix<Source> source, T* target, int64_t target_stride, int64_t row_count, int64_t column_count) {
+  if (source.column_stride != 1) {
+    get_kernels<T>().transpose(source.data, source.column_stride, target, target_stride, column_count, row_count);
+    return;
+  }
+  for (int64_t i = 0; i < row_count; ++i) {
+    std::memcpy(target + i * target_stride, source.data + i * source.row_stride, column_count * sizeof(T));
+  }
+}
+
+// Packs B into panels of `panel_width` columns, each contiguous.
+template <typename T>
+void pack_panels(const Product<T>& p, T* target, int64_t panel_width) {
+  const int64_t depth_step = p.b.column_stride == 1 ? 8 : p.depth;  // Reads follow the source's layout.
+  for (int64_t k = 0; k < p.depth; k += depth_step) {
+    for (int64_t j = 0; j < p.column_count; j += panel_width) {
+      copy_matrix(p.b.offset(k, j), target + j * p.depth + k * panel_width, panel_width,
+                  std::min(depth_step, p.depth - k), std::min(panel_width, p.column_count - j));
+    }
+  }
+}
+
+// Memory that later tiles will read. The tiles of one block prefetch it at an even rate.
+struct PrefetchRange {
+  const void* start;
+  int64_t size_bytes;
+};
+
+// Runs the tiles of one block. Column j of B, the first of a panel, is at `p.b.data + j * panel_scale`.
+template <typename T>
+void multiply_block(const Product<T>& p, int vector_count, int64_t panel_scale, PrefetchRange prefetch) {
+  const Kernels<T>& kernels = get_kernels<T>();
+  const int64_t panel_width = vector_count * kernels.lane_count;
+  const int64_t panel_count = divide_up(p.column_count, panel_width);
+  const int64_t last_width = p.column_count - (panel_count - 1) * panel_width;
+  const int last_vector_count = divide_up(last_width, kernels.lane_count);
+  const int last_lane_count = last_width - (last_vector_count - 1) * kernels.lane_count;
+  const int64_t tile_height = choose_block_size(p.row_count, kernels.max_row_count[vector_count], 1);
+  const int64_t iteration_count = divide_up(p.row_count, tile_height) * panel_count * p.depth;
+
+  Tile<T> tile{p.depth, nullptr, p.a.row_stride, p.a.column_stride, nullptr, p.b.row_stride, nullptr,
+               p.c.row_stride, last_lane_count, p.beta != 0, reinterpret_cast<uintptr_t>(prefetch.start),
+               divide_up(prefetch.size_bytes, iteration_count)};
+  for (int64_t i = 0; i < p.row_count; i += tile_height) {
+    const int64_t height = std::min(tile_height, p.row_count - i);
+    tile.a = p.a.offset(i, 0).data;
+    for (int64_t j = 0; j < p.column_count; j += panel_width) {
+      tile.b = p.b.data + j * panel_scale;
+      tile.c = p.c.offset(i, j).data;
+      if (j + panel_width < p.column_count) {
+        kernels.tiles[vector_count][height][false](tile);
+      } else {
+        kernels.tiles[last_vector_count][height][last_lane_count < kernels.lane_count](tile);
+      }
+      tile.prefetch_address += tile.prefetch_stride_bytes * p.depth;
+    }
+  }
+}
+
+template <typename T>
+Product<T> slice_depth(Product<T> p, int64_t first_index, int64_t max_depth) {
+  p.depth = std::min(max_depth, p.depth - first_index);
+  p.a = p.a.offset(0, first_index);
+  p.b = p.b.offset(first_index, 0);
+  if (first_index > 0) p.beta = 1;  // The chain continues from the value stored in C.
+  return p;
+}
+
+// The `row_count` rows from `first_row`, if they are adjacent in memory.
+template <typename T>
+PrefetchRange find_prefetch_range(Matrix<const T> matrix, int64_t first_row, int64_t row_count, int64_t column_count) {
+  if (row_count <= 0 || matrix.column_stride != 1 || matrix.row_stride != column_count) return {matrix.data, 0};
+  return {matrix.offset(first_row, 0).data, static_cast<int64_t>(row_count * column_count * sizeof(T))};
+}
+
+// Reads B in place, a few rows at a time, while C stays in the cache.
+template <typename T>
+void multiply_unpacked(const Product<T>& p, int vector_count) {
+  const bool is_resident = p.depth * p.column_count * int64_t{sizeof(T)} <= MAX_RESIDENT_BYTES;
+  const int64_t depth_step = is_resident ? p.depth : STREAMED_DEPTH;
+  for (int64_t k = 0; k < p.depth; k += depth_step) {
+    const int64_t next_depth = std::min(depth_step, p.depth - k - depth_step);
+    multiply_block(slice_depth(p, k, depth_step), vector_count, 1,
+                   find_prefetch_range(p.b, k + depth_step, next_depth, p.column_count));
+  }
+}
+
+// Packs one block of B into the L2 cache and passes all rows of A over it.
+template <typename T>
+void multiply_packed_block(Product<T> p, int vector_count) {
+  const Kernels<T>& kernels = get_kernels<T>();
+  const int64_t panel_width = vector_count * kernels.lane_count;
+  T* packed_b = b_buffer.reserve<T>(round_up(p.column_count, panel_width) * p.depth);
+  pack_panels(p, packed_b, panel_width);
+  p.b = {packed_b, panel_width, 1};
+
+  const bool should_pack_a = p.a.column_stride != 1 && p.column_count > panel_width;
+  const int64_t strip_height = should_pack_a ? STRIP_ROW_COUNT : kernels.max_row_count[vector_count];
+  for (int64_t i = 0; i < p.row_count; i += strip_height) {
+    Product<T> strip = slice_rows(p, i, strip_height);
+    if (should_pack_a) {
+      T* packed_a = a_buffer.reserve<T>(strip_height * p.depth);
+      copy_matrix(strip.a.transpose(), packed_a, strip_height, p.depth, strip.row_count);
+      strip.a = {packed_a, 1, strip_height};
+    }
+    const int64_t next_height = std::min(strip_height, p.row_count - i - strip_height);
+    multiply_block(strip, vector_count, p.depth, find_prefetch_range(p.a, i + strip_height, next_height, p.depth));
+  }
+}
+
+// Requires contiguous rows in C, alpha = 1, beta = 0 or 1, and depth > 0.
+template <typename T>
+void multiply_into_rows(const Product<T>& p) {
+  const Kernels<T>& kernels = get_kernels<T>();
+  const int vector_count = std::min<int64_t>(kernels.max_vector_count, divide_up(p.column_count, kernels.lane_count));
+  if (p.b.column_stride == 1 && p.row_count <= MAX_UNPACKED_ROW_COUNT) return multiply_unpacked(p, vector_count);
+
+  const int64_t panel_width = vector_count * kernels.lane_count;
+  const int64_t block_element_count = PACKED_BLOCK_BYTES / sizeof(T);
+  const int64_t max_depth = std::max(PACKED_DEPTH, block_element_count / round_up(p.column_count, panel_width));
+  const int64_t depth_step = choose_block_size(p.depth, max_depth, 16);
+  const int64_t max_width = std::max(panel_width, block_element_count / depth_step);
+  const int64_t width = choose_block_size(p.column_count, max_width, panel_width);
+  for (int64_t j = 0; j < p.column_count; j += width) {
+    for (int64_t k = 0; k < p.depth; k += depth_step) {
+      multiply_packed_block(slice_depth(slice_columns(p, j, width), k, depth_step), vector_count);
+    }
+  }
+}
+
+// Replaces each element c[i][j] with `function(c[i][j], i, j)`.
+template <typename T, typename Function>
+void update_output(const Product<T>& p, Function function) {
+  for (int64_t i = 0; i < p.row_count; ++i) {
+    for (int64_t j = 0; j < p.column_count; ++j) {
+      T& element = *p.c.offset(i, j).data;
+      element = function(element, i, j);
+    }
+  }
+}
+
+// Computes the chains in a scratch buffer, for an alpha other than 1 or a C with contiguous columns.
+template <typename T>
+void multiply_staged(const Product<T>& p) {
+  const int64_t stride = round_up(p.column_count, CACHE_LINE_BYTES / sizeof(T));
+  Product<T> staged = p;
+  staged.c = {c_buffer.reserve<T>(p.row_count * stride), stride, 1};
+  if (p.alpha != 1) {
+    staged.beta = 0;
+    multiply_into_rows(staged);
+    update_output(p, [&](T element, int64_t i, int64_t j) {
+      const T sum = p.alpha * staged.c.data[i * stride + j] + (p.beta == 0 ? 0 : element);
+      return sum == sum ? sum : T(__builtin_nan(""));
+    });
+    return;
+  }
+  if (p.beta != 0) copy_matrix(p.c, staged.c.data, stride, p.row_count, p.column_count);
+  multiply_into_rows(staged);
+  copy_matrix(staged.c.transpose(), p.c.data, p.c.column_stride, p.column_count, p.row_count);
+}
+
+template <typename T>
+void multiply_on_thread(Product<T> p) {
+  const IeeeModeGuard guard;
+  const bool has_terms = p.depth > 0 && p.alpha != 0;
+  if (p.beta != 1 && (p.beta != 0 || !has_terms)) {
+    update_output(p, [&](T element, int64_t, int64_t) { return p.beta == 0 ? 0 : p.beta * element; });
+    p.beta = 1;
+  }
+  if (!has_terms) return;
+  if (p.alpha == 1 && p.c.column_stride == 1) return multiply_into_rows(p);
+  const int64_t max_height = std::max(STRIP_ROW_COUNT, MAX_STAGED_BYTES / int64_t{sizeof(T)} / p.column_count);
+  const int64_t height = choose_block_size(p.row_count, max_height, STRIP_ROW_COUNT);
+  for (int64_t i = 0; i < p.row_count; i += height) multiply_staged(slice_rows(p, i, height));
+}
+
+// The approximate cycle count of `p` in this orientation: vector FMAs, plus the elements to transpose.
+template <typename T>
+double estimate_cost(const Product<T>& p) {
+  double cost = 0.5 * p.row_count * p.depth * divide_up(p.column_count, get_kernels<T>().lane_count);
+  if (p.b.column_stride != 1) cost += 0.5 * p.depth * p.column_count;
+  if (p.c.column_stride != 1) cost += 1.0 * p.row_count * p.column_count;
+  return cost;
+}
+
+}  // namespace
+
+template <typename T>
+void compute_product(Product<T> p) {
+  if (p.row_count == 0 || p.column_count == 0) return;
+  if (estimate_cost(transpose_product(p)) < estimate_cost(p)) p = transpose_product(p);
+
+  // A vector FMA costs the same with one row or one lane in use, as does the memory traffic.
+  const int task_count = choose_task_count(1.0 * round_up(p.row_count, 8) * round_up(p.column_count, 8) * p.depth);
+  if (task_count == 1) return multiply_on_thread(p);
+  const bool should_split_rows = p.row_count > p.column_count;
+  const int64_t total = should_split_rows ? p.row_count : p.column_count;
+  const int64_t size = round_up(divide_up(total, task_count), TASK_ALIGNMENT);
+  run_tasks(divide_up(total, size), [&](int index) {
+    multiply_on_thread(should_split_rows ? slice_rows(p, index * size, size) : slice_columns(p, index * size, size));
+  });
+}
+
+template void compute_product(Product<float>);
+template void compute_product(Product<double>);
+
+int choose_task_count(double multiply_add_count) {
+  return std::clamp<double>(multiply_add_count / MIN_MULTIPLY_ADDS_PER_TASK, 1, get_thread_count());
+}
+
+const std::vector<KernelForm>& get_supported_forms() {
+  static const std::vector<KernelForm> forms = [] {
+    __builtin_cpu_init();
+    std::vector<KernelForm> supported;
+    if (__builtin_cpu_supports("avx512f")) supported.push_back(create_avx512_form());
+    if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma")) supported.push_back(create_avx2_form());
+    supported.push_back(create_portable_form());
+    return supported;
+  }();
+  return forms;
+}
+
+const KernelForm& get_selected_form() { return *selected_form; }
+
+void select_form(const KernelForm& form) { selected_form = &form; }
+
+}  // namespace livestage

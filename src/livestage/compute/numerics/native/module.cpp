@@ -1,0 +1,77 @@
+// The Python module `_native`. `_native.pyi` documents its functions.
+#include <Python.h>
+#include <dlfcn.h>
+
+#include <cstring>
+#include <stdexcept>
+
+#include "matmul.h"
+#include "replacements.h"
+#include "thread_pool.h"
+
+namespace {
+
+PyObject* replace_mkl_functions(PyObject*, PyObject*) {
+  void* library = dlopen("libtorch_cpu.so", RTLD_NOW | RTLD_NOLOAD);
+  if (library == nullptr) return PyErr_Format(PyExc_RuntimeError, "the library is not loaded");
+  try {
+    livestage::Replacements replacements;
+    livestage::add_blas_replacements(replacements);
+    livestage::add_vector_math_replacements(replacements, library);
+    livestage::rebind_functions(library, replacements);
+  } catch (const std::exception& error) {
+    return PyErr_Format(PyExc_RuntimeError, "%s", error.what());
+  }
+  Py_RETURN_NONE;
+}
+
+PyObject* set_thread_count(PyObject*, PyObject* arguments) {
+  int thread_count;
+  if (!PyArg_ParseTuple(arguments, "i", &thread_count)) return nullptr;
+  if (thread_count < 1) return PyErr_Format(PyExc_ValueError, "thread_count must be positive, got %d", thread_count);
+  livestage::set_thread_count(thread_count);
+  Py_RETURN_NONE;
+}
+
+PyObject* list_kernel_forms(PyObject*, PyObject*) {
+  const auto& forms = livestage::get_supported_forms();
+  PyObject* names = PyList_New(forms.size());
+  for (size_t i = 0; names != nullptr && i < forms.size(); ++i) {
+    PyObject* name = PyUnicode_FromString(forms[i].name);
+    if (name == nullptr || PyList_SetItem(names, i, name) != 0) Py_CLEAR(names);
+  }
+  return names;
+}
+
+PyObject* select_kernel_form(PyObject*, PyObject* arguments) {
+  const char* name;
+  if (!PyArg_ParseTuple(arguments, "s", &name)) return nullptr;
+  for (const auto& form : livestage::get_supported_forms()) {
+    if (std::strcmp(form.name, name) == 0) {
+      livestage::select_form(form);
+      Py_RETURN_NONE;
+    }
+  }
+  return PyErr_Format(PyExc_ValueError, "this CPU does not support kernel form '%s'", name);
+}
+
+PyObject* run_fma_loop(PyObject*, PyObject* arguments) {
+  long long iteration_count;
+  if (!PyArg_ParseTuple(arguments, "L", &iteration_count)) return nullptr;
+  return PyFloat_FromDouble(livestage::get_selected_form().run_fma_loop(iteration_count));
+}
+
+PyMethodDef methods[] = {
+    {"replace_mkl_functions", replace_mkl_functions, METH_NOARGS, nullptr},
+    {"set_thread_count", set_thread_count, METH_VARARGS, nullptr},
+    {"list_kernel_forms", list_kernel_forms, METH_NOARGS, nullptr},
+    {"select_kernel_form", select_kernel_form, METH_VARARGS, nullptr},
+    {"run_fma_loop", run_fma_loop, METH_VARARGS, nullptr},
+    {},
+};
+
+PyModuleDef module = {PyModuleDef_HEAD_INIT, "_native", nullptr, -1, methods, nullptr, nullptr, nullptr, nullptr};
+
+}  // namespace
+
+PyMODINIT_FUNC PyInit__native() { return PyModule_Create(&module); }

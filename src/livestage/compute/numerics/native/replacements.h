@@ -1,0 +1,22 @@
+// Replacements for the Intel MKL functions that PyTorch calls. MKL chooses its code by CPU model, and its
+// vector math uses approximate-reciprocal instructions whose results differ between CPU vendors.
+#pragma once
+
+#include <map>
+#include <string>
+
+namespace livestage {
+
+// Function addresses by symbol name.
+using Replacements = std::map<std::string, void*>;
+
+void add_blas_replacements(Replacements& replacements);
+
+// `library` is the `dlopen` handle of libtorch_cpu.so, which exports SLEEF.
+void add_vector_math_replacements(Replacements& replacements, void* library);
+
+// Redirects the calls that `library` makes to the named functions. No other library is affected.
+// Throws `std::runtime_error`, with nothing changed, if `library` does not call one through its linkage table.
+void rebind_functions(void* library, const Replacements& replacements);
+
+}  // namespace livestage
