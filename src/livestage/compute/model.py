@@ -75,12 +75,14 @@ class PipelineModel(abc.ABC):
 
 
 class StageSequential(nn.Sequential):
-    """An `nn.Sequential` that unpacks a tuple into the next layer's positional arguments."""
+    """An `nn.Sequential` that takes several arguments, and by default unpacks tuples between its layers."""
+
+    unpacks_tuples = True
 
     def forward(self, *inputs: Any) -> Any:
-        output: Any = inputs
+        output = inputs[0] if len(inputs) == 1 else inputs
         for layer in self:
-            output = layer(*output) if isinstance(output, tuple) else layer(output)
+            output = layer(*output) if self.unpacks_tuples and isinstance(output, tuple) else layer(output)
         return output
 
 
@@ -91,7 +93,8 @@ def split_sequential(
 
     `layers` is an `nn.Sequential`, or a list or dict of functions that each build a layer. Only this
     stage's functions are called. `boundaries` lists the index of the first layer of stages 1 and up;
-    by default the stages have equal layer counts.
+    by default the stages have equal layer counts. A layer from a function receives a tuple as separate
+    arguments; a layer of an `nn.Sequential` receives it as one, as in the unsplit model.
     """
     named_layers: list[tuple[str, Any]]
     if isinstance(layers, nn.Sequential):
@@ -116,7 +119,9 @@ def split_sequential(
         (name, layer if isinstance(layer, nn.Module) else layer()) for name, layer in selected
     )
     _check_no_tied_weights(named_layers, modules)
-    return StageSequential(modules)
+    module = StageSequential(modules)
+    module.unpacks_tuples = not isinstance(layers, nn.Sequential)
+    return module
 
 
 def _check_no_tied_weights(named_layers: list[tuple[str, Any]], modules: Mapping[str, nn.Module]) -> None:

@@ -1,0 +1,145 @@
+"""Weight gradients, with those of linear layers deferred to one product per step.
+
+The backward pass of a microbatch then computes only what the previous stage waits for. One product
+over all rows also writes the gradient once, where autograd reads and writes it once per microbatch.
+"""
+
+import functools
+from typing import Any
+
+import torch
+from torch import nn
+
+from livestage.compute.numerics import multiply_matrices, run_parallel
+from livestage.storage.files import allocate_buffer
+
+NORM_BLOCK_ELEMENT_COUNT = 1 << 18
+
+
+class StageGradients:
+    """Replaces the `forward` of each `nn.Linear` in `module`. Other layers use autograd's accumulation."""
+
+    def __init__(self, module: nn.Module) -> None:
+        self.is_deferring = False
+        """True during the pipeline's backward pass, and false during one that model code starts."""
+        self._parameters = list(module.parameters())
+        self._layers = [_DeferredLinear(layer, self) for layer in module.modules() if _is_deferrable(layer)]
+
+    def reserve_memory(self) -> None:
+        for layer in self._layers:
+            layer.weight_gradient.zero_()
+
+    def clear(self) -> None:
+        for parameter in self._parameters:
+            parameter.grad = None
+        for layer in self._layers:
+            layer.inputs.clear()
+            layer.output_gradients.clear()
+
+    def finish(self) -> float:
+        """Complete every parameter's `grad`, and return the sum of their squares."""
+        for layer in self._layers:
+            layer.compute_gradients()
+        blocks: list[torch.Tensor] = []
+        for parameter in self._parameters:
+            if (gradient := parameter.grad) is not None:
+                if gradient.is_sparse:
+                    parameter.grad = gradient.coalesce()
+                    gradient = parameter.grad.values()
+                blocks.extend(torch.split(gradient.reshape(-1), NORM_BLOCK_ELEMENT_COUNT))
+        return sum(run_parallel([functools.partial(_compute_squared_norm, block) for block in blocks]), 0.0)
+
+
+def _compute_squared_norm(values: torch.Tensor) -> float:
+    dtype = torch.promote_types(values.dtype, torch.float32)
+    norm: float = torch.linalg.vector_norm(values, dtype=dtype).item()
+    return norm * norm
+
+
+def _is_deferrable(layer: nn.Module) -> bool:
+    return (
+        type(layer) is nn.Linear
+        and "forward" not in vars(layer)
+        and all(
+            isinstance(parameter, nn.Parameter)
+            and parameter.requires_grad
+            and parameter.dtype is torch.float32
+            and parameter.numel() > 0
+            and not parameter._backward_hooks
+            for parameter in (layer.weight, layer.bias)
+            if parameter is not None
+        )
+    )
+
+
+class _DeferredLinear:
+    def __init__(self, layer: Any, owner: StageGradients) -> None:
+        self.owner = owner
+        self.inputs: list[torch.Tensor] = []
+        self.output_gradients: list[torch.Tensor] = []
+        self._layer = layer
+        self._weight: nn.Parameter = layer.weight
+        self._bias: nn.Parameter | None = layer.bias
+        memory = allocate_buffer(self._weight.nbytes)
+        self.weight_gradient = torch.frombuffer(memory, dtype=torch.float32).view(self._weight.shape)
+        layer.forward = self.forward
+
+    def forward(self, input: torch.Tensor) -> torch.Tensor:
+        weight, bias = self._layer.weight, self._layer.bias
+        if (
+            weight is not self._weight
+            or bias is not self._bias
+            or input.dtype is not torch.float32
+            or input.layout != torch.strided
+            or input.shape[-1:] != weight.shape[1:]
+            or torch.is_autocast_enabled("cpu")
+            or torch._C._are_functorch_transforms_active()
+        ):
+            return nn.functional.linear(input, weight, bias)
+        output: torch.Tensor = _LinearFunction.apply(input, weight, bias, self)  # type: ignore[no-untyped-call]
+        return output
+
+    def compute_gradients(self) -> None:
+        if not self.inputs:
+            return
+        inputs, output_gradients = torch.cat(self.inputs), torch.cat(self.output_gradients)
+        self.inputs.clear()
+        self.output_gradients.clear()
+        if self._weight.grad is None:
+            multiply_matrices(output_gradients.T, inputs, out=self.weight_gradient)
+            self._weight.grad = self.weight_gradient
+        else:  # The weight is tied to another layer.
+            self._weight.grad = self._weight.grad.to_dense().contiguous()
+            multiply_matrices(output_gradients.T, inputs, out=self._weight.grad, accumulate=True)
+        if self._bias is not None:
+            gradient = output_gradients.sum(0)
+            self._bias.grad = gradient if self._bias.grad is None else gradient + self._bias.grad
+
+
+class _LinearFunction(torch.autograd.Function):
+    @staticmethod
+    def forward(
+        context: Any, input: torch.Tensor, weight: torch.Tensor, bias: torch.Tensor | None, layer: Any
+    ) -> torch.Tensor:
+        context.save_for_backward(input, weight)
+        context.layer = layer
+        output_width, input_width = weight.shape
+        # Autograd forbids in-place operators on a view that a Function returns, so allocate the final shape.
+        output = torch.empty((*input.shape[:-1], output_width))
+        multiply_matrices(input.reshape(-1, input_width), weight.T, out=output.view(-1, output_width))
+        return output if bias is None else output.add_(bias)
+
+    @staticmethod
+    def backward(context: Any, *gradients: torch.Tensor) -> tuple[torch.Tensor | None, ...]:
+        input, weight = context.saved_tensors
+        output_width, input_width = weight.shape
+        rows, gradient = input.reshape(-1, input_width), gradients[0].reshape(-1, output_width)
+        layer = context.layer
+        if not layer.owner.is_deferring:
+            bias_gradient = gradient.sum(0) if context.needs_input_grad[2] else None
+            return (gradient @ weight).view(input.shape), gradient.T @ rows, bias_gradient, None
+        layer.inputs.append(rows.detach())
+        layer.output_gradients.append(gradient)
+        if not context.needs_input_grad[0]:
+            return None, None, None, None
+        return multiply_matrices(gradient, weight).view(input.shape), None, None, None

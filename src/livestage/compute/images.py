@@ -1,0 +1,115 @@
+"""The memory of state images: tensor views of an image, and a pool that reuses unreferenced images.
+
+The first write to a page costs several times as much as copying it, so a step allocates no image.
+"""
+
+import functools
+import mmap
+import weakref
+
+import numpy as np
+import torch
+
+from livestage.compute.numerics import get_core_count, run_parallel
+from livestage.compute.tensors import TORCH_DTYPES
+from livestage.protocol.digests import compute_digest
+from livestage.protocol.state import StateDescriptor, StateImage, choose_chunk_size
+from livestage.storage.files import allocate_buffer
+from livestage.storage.state_layout import TENSOR_ALIGNMENT, StateLayout, TensorEntry
+
+MAX_POOLED_IMAGE_COUNT = 3
+"""The current version, the next one, and one that a transfer or a checkpoint has pinned."""
+
+
+class ImageBuffer:
+    """The memory of one image, as bytes and as tensors."""
+
+    def __init__(self, layout: StateLayout, memory: memoryview) -> None:
+        self.layout = layout
+        self.bytes = np.frombuffer(memory, np.uint8)
+        # Unlike from_numpy, DLPack accepts read-only memory. A published image is never written.
+        self._storage = torch.utils.dlpack.from_dlpack(self.bytes)
+        self.floats = self._storage.view(torch.float32)
+        self._tensors: dict[TensorEntry, torch.Tensor] = {}
+        self._export: weakref.ref[np.ndarray] | None = None
+
+    @classmethod
+    def allocate(cls, layout: StateLayout, size: int) -> "ImageBuffer":
+        memory = allocate_buffer(size + TENSOR_ALIGNMENT)
+        start = -_get_address(memory) % TENSOR_ALIGNMENT
+        return cls(layout, memory[start : start + size])
+
+    @classmethod
+    def wrap(cls, layout: StateLayout, data: memoryview) -> "ImageBuffer":
+        """View an existing image. It is copied only if unaligned, because alignment can select kernels."""
+        if _get_address(data) % TENSOR_ALIGNMENT == 0:
+            return cls(layout, data)
+        buffer = cls.allocate(layout, len(data))
+        buffer.bytes.data[:] = data
+        return buffer
+
+    @property
+    def is_referenced(self) -> bool:
+        return self._export is not None and self._export() is not None
+
+    def get_tensor(self, entry: TensorEntry) -> torch.Tensor:
+        tensor = self._tensors.get(entry)
+        if tensor is None:
+            tensor = self._storage[self.layout.ranges[entry]].view(TORCH_DTYPES[entry.dtype])
+            tensor = self._tensors[entry] = tensor.view(entry.shape)
+        return tensor
+
+    def touch_pages(self) -> None:
+        """Fault in the pages of a new buffer."""
+        self.bytes[:: mmap.PAGESIZE] = 0
+
+    def hash_chunk(self, index: int) -> bytes:
+        chunk_size = choose_chunk_size(len(self.bytes))
+        return compute_digest(self.bytes.data[index * chunk_size : (index + 1) * chunk_size])
+
+    def publish(self, known_digests: dict[int, bytes]) -> StateImage:
+        """Hash the chunks that `known_digests` lacks. The buffer is immutable until the image is released."""
+        size = len(self.bytes)
+        indices = range(-(-size // choose_chunk_size(size)))
+        missing = [index for index in indices if index not in known_digests]
+        digests = dict(known_digests)
+
+        def hash_chunks(part: list[int]) -> None:
+            digests.update({index: self.hash_chunk(index) for index in part})
+
+        core_count = get_core_count()
+        run_parallel([functools.partial(hash_chunks, missing[at::core_count]) for at in range(core_count)])
+        # Every memoryview and slice of `export` references it, so it dies with the last of them.
+        export = self.bytes.view()
+        self._export = weakref.ref(export)
+        descriptor = StateDescriptor(size, b"".join(digests[index] for index in indices))
+        return StateImage(descriptor, export.data.toreadonly())
+
+
+def _get_address(memory: memoryview) -> int:
+    return int(np.frombuffer(memory, np.uint8).ctypes.data)
+
+
+class ImagePool:
+    """Buffers of one layout and size. The padding between tensors is never written, so it stays zero."""
+
+    def __init__(self) -> None:
+        self._buffers: list[ImageBuffer] = []
+
+    def acquire(self, layout: StateLayout, size: int) -> ImageBuffer:
+        """Return an unreferenced buffer. It counts as unreferenced until it is published."""
+        self._buffers = [
+            buffer for buffer in self._buffers if buffer.layout is layout and len(buffer.bytes) == size
+        ]
+        self.trim(MAX_POOLED_IMAGE_COUNT)
+        buffer = next((buffer for buffer in self._buffers if not buffer.is_referenced), None)
+        if buffer is None:
+            buffer = ImageBuffer.allocate(layout, size)
+            self._buffers.append(buffer)
+        return buffer
+
+    def trim(self, max_count: int) -> None:
+        """Free unreferenced buffers, except one, while the pool has more than `max_count`."""
+        spares = [buffer for buffer in self._buffers if not buffer.is_referenced]
+        while len(spares) > 1 and len(self._buffers) > max_count:
+            self._buffers.remove(spares.pop())

@@ -1,0 +1,96 @@
+"""A module's parameters and buffers as entries of a state image.
+
+Parameters are views of the current image, so the model must not write them. Buffers, which the forward
+pass may write, have their own memory and are copied to and from images.
+"""
+
+import torch
+from torch import nn
+
+from livestage.compute.images import ImageBuffer
+from livestage.compute.tensors import get_dtype_name
+from livestage.protocol.errors import InvalidInputError
+from livestage.storage.state_layout import TensorEntry, TensorKind
+
+
+class ModuleState:
+    def __init__(self, module: nn.Module) -> None:
+        tensors = {id(tensor): tensor for tensor in (*module.parameters(), *module.buffers())}
+        names: dict[int, list[str]] = {key: [] for key in tensors}
+        for name, value in module.state_dict(keep_vars=True).items():
+            if id(value) not in tensors or nn.parameter.is_lazy(value):
+                raise InvalidInputError(
+                    f"state_dict entry {name!r} is not an initialized parameter or buffer; "
+                    "lazy modules, extra state and state_dict hooks are not supported"
+                )
+            names[id(value)].append(name)
+        entries: dict[int, TensorEntry] = {}
+        for attribute, tensor in (*module.named_parameters(), *module.named_buffers()):
+            name, *aliases = names[id(tensor)] or [attribute]
+            kind = TensorKind.WEIGHT if names[id(tensor)] else TensorKind.BUFFER
+            dtype = get_dtype_name(tensor, repr(name))
+            entries[id(tensor)] = TensorEntry(kind, name, dtype, tuple(tensor.shape), tuple(aliases))
+        _check_no_shared_memory({entries[key].name: tensor for key, tensor in tensors.items()})
+        self.entries = tuple(entries.values())
+        self.parameters = {entries[id(parameter)]: parameter for parameter in module.parameters()}
+        self._buffers = {entries[id(buffer)]: buffer for buffer in module.buffers()}
+        self._attributes = [
+            (owner, name, None if buffer is None else entries[id(buffer)])
+            for owner in module.modules()
+            for name, buffer in owner._buffers.items()
+        ]
+        self._versions: list[int] = []
+
+    def bind_parameters(self, image: ImageBuffer) -> None:
+        for entry, parameter in self.parameters.items():
+            parameter.data = image.get_tensor(entry)
+        self._versions = [parameter._version for parameter in self.parameters.values()]
+
+    def check_parameters_unchanged(self) -> None:
+        for (entry, parameter), version in zip(self.parameters.items(), self._versions, strict=True):
+            if parameter._version != version:
+                raise InvalidInputError(
+                    f"the forward or backward pass wrote parameter {entry.name!r}; only the optimizer may"
+                )
+
+    def load_buffers(self, image: ImageBuffer) -> None:
+        for entry, buffer in self._buffers.items():
+            buffer.detach().copy_(image.get_tensor(entry))
+        for owner, name, own_entry in self._attributes:
+            owner._buffers[name] = None if own_entry is None else self._buffers[own_entry]
+
+    def get_buffers(self) -> dict[TensorEntry, torch.Tensor]:
+        """Return the buffers' current values. The forward pass may have assigned other tensors to them."""
+        values = {}
+        for owner, name, entry in self._attributes:
+            value = owner._buffers[name]
+            actual = None if value is None else (get_dtype_name(value, repr(name)), tuple(value.shape))
+            expected = None if entry is None else (entry.dtype, entry.shape)
+            if actual != expected:
+                raise InvalidInputError(
+                    f"buffer {name!r} of {type(owner).__name__} changed from {expected} to {actual}; "
+                    "a buffer must keep its dtype and shape"
+                )
+            if entry is not None and value is not None:
+                values[entry] = value.detach()
+        return values
+
+    def has_overflowed_buffer(self, previous: ImageBuffer) -> bool:
+        """Return whether an element of a buffer is no longer finite, such as a running variance."""
+        return any(
+            value.is_floating_point()
+            and not value.isfinite().all()
+            and bool((previous.get_tensor(entry).isfinite() & ~value.isfinite()).any())
+            for entry, value in self.get_buffers().items()
+        )
+
+
+def _check_no_shared_memory(tensors: dict[str, torch.Tensor]) -> None:
+    """Refuse distinct tensors that start at one address: an image would give each its own copy."""
+    names: dict[int, str] = {}
+    for name, tensor in tensors.items():
+        if tensor.numel() and (other := names.setdefault(tensor.data_ptr(), name)) != name:
+            raise InvalidInputError(
+                f"{other!r} and {name!r} are different tensors that share memory; "
+                "tie weights by assigning the same Parameter to both"
+            )

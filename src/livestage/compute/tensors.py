@@ -1,0 +1,103 @@
+"""Conversion between PyTorch tensors and bytes, and the payloads that cross a stage boundary."""
+
+import math
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+import torch
+from msgspec import Struct
+
+from livestage.protocol.digests import Buffer
+from livestage.protocol.errors import CorruptDataError, InvalidInputError
+from livestage.storage.state_layout import DTYPE_SIZES, Shape
+
+TORCH_DTYPES = {
+    "F64": torch.float64,
+    "F32": torch.float32,
+    "F16": torch.float16,
+    "BF16": torch.bfloat16,
+    "I64": torch.int64,
+    "I32": torch.int32,
+    "I16": torch.int16,
+    "I8": torch.int8,
+    "U64": torch.uint64,
+    "U32": torch.uint32,
+    "U16": torch.uint16,
+    "U8": torch.uint8,
+    "BOOL": torch.bool,
+}
+_DTYPE_NAMES = {dtype: name for name, dtype in TORCH_DTYPES.items()}
+
+
+class _EncodedTensor(Struct, array_like=True, gc=False):
+    dtype: str
+    shape: Shape
+    requires_grad: bool
+    data: memoryview
+
+
+_PAYLOAD_ENCODER = msgspec.msgpack.Encoder()
+_PAYLOAD_DECODER = msgspec.msgpack.Decoder(list[_EncodedTensor | None])
+
+
+def get_dtype_name(tensor: torch.Tensor, description: str) -> str:
+    """Return the safetensors name of the tensor's dtype. `description` names the tensor in an error."""
+    if tensor.dtype not in _DTYPE_NAMES or tensor.layout != torch.strided:
+        raise InvalidInputError(
+            f"{description} has dtype {tensor.dtype} and layout {tensor.layout}; "
+            f"expected a dense tensor of one of {sorted(TORCH_DTYPES)}"
+        )
+    return _DTYPE_NAMES[tensor.dtype]
+
+
+def _view_bytes(tensor: torch.Tensor) -> memoryview:
+    """Return the memory of a contiguous tensor that does not require a gradient."""
+    if not tensor.numel():
+        return memoryview(bytearray())
+    if tensor.dtype is torch.bfloat16:  # NumPy has no such dtype.
+        tensor = tensor.view(torch.int16)
+    return tensor.numpy().reshape(-1).view(np.uint8).data
+
+
+def encode_payload(tensors: Sequence[torch.Tensor | None]) -> bytes:
+    """Serialize activations or gradients. Equal values give equal bytes, whatever their strides."""
+    return _PAYLOAD_ENCODER.encode([None if tensor is None else _encode_tensor(tensor) for tensor in tensors])
+
+
+def _encode_tensor(tensor: torch.Tensor) -> _EncodedTensor:
+    if not isinstance(tensor, torch.Tensor):
+        raise InvalidInputError(
+            f"a stage returned a {type(tensor).__name__}; expected a tensor, or a tuple of tensors and None"
+        )
+    dtype = get_dtype_name(tensor, "a boundary tensor")
+    values = tensor.detach()
+    if values.is_floating_point():
+        # The sign and payload of a NaN depend on the instruction that produced it, so all become one NaN.
+        values = values.nan_to_num(math.nan, math.inf, -math.inf)
+    return _EncodedTensor(dtype, tuple(tensor.shape), tensor.requires_grad, _view_bytes(values.contiguous()))
+
+
+def decode_payload(payload: Buffer) -> list[torch.Tensor | None]:
+    """Return aligned copies of the tensors in `payload`, or raise `CorruptDataError`."""
+    try:
+        encoded_tensors = _PAYLOAD_DECODER.decode(payload)
+    except msgspec.DecodeError as error:
+        raise CorruptDataError(f"tensor payload of {len(payload)} bytes is malformed: {error}") from error
+    return [None if encoded is None else _decode_tensor(encoded) for encoded in encoded_tensors]
+
+
+def _decode_tensor(encoded: _EncodedTensor) -> torch.Tensor:
+    dtype = TORCH_DTYPES.get(encoded.dtype)
+    if (
+        dtype is None
+        or math.prod(encoded.shape) * DTYPE_SIZES[encoded.dtype] != len(encoded.data)
+        or (encoded.requires_grad and not dtype.is_floating_point)
+    ):
+        raise CorruptDataError(
+            f"tensor payload is inconsistent: dtype {encoded.dtype!r}, shape {list(encoded.shape)}, "
+            f"requires_grad {encoded.requires_grad}, {len(encoded.data)} bytes"
+        )
+    tensor = torch.empty(encoded.shape, dtype=dtype)
+    _view_bytes(tensor)[:] = encoded.data
+    return tensor.requires_grad_(encoded.requires_grad)

@@ -1,0 +1,66 @@
+"""The choice of the version from which a replay starts."""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+from livestage.compute.executor import TorchStageExecutor
+from livestage.compute.manifest import create_initial_executor
+from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.job import JobManifest
+from livestage.replay.verification import ReplayMismatchError
+from livestage.storage.log import BASE_SNAPSHOT_FILE, LogReader
+from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE, SnapshotReader
+
+
+@dataclass(frozen=True)
+class Origin:
+    step: int
+    snapshot: Path | None
+    """For step 0, the job's initial snapshot, if it has one. Otherwise a full-state snapshot."""
+
+    def create_executor(self, manifest: JobManifest, stage: int) -> TorchStageExecutor:
+        if self.step == 0 or self.snapshot is None:
+            return create_initial_executor(manifest, stage, self.snapshot)
+        executor = TorchStageExecutor(manifest.config, stage)
+        with SnapshotReader(self.snapshot) as reader:
+            executor.load(reader.read_image(stage))
+        return executor
+
+
+def choose_origin(log: LogReader, log_directory: Path, from_snapshot: Path | None) -> Origin:
+    """Return `from_snapshot`'s version or, by default, the oldest version that is available."""
+    if from_snapshot is not None:
+        return _identify_snapshot(log, from_snapshot)
+    initial_snapshot = log.manifest.config.initial_snapshot
+    if log.first_step == 1:
+        if initial_snapshot is None:
+            return Origin(0, None)
+        for path in (log_directory / INITIAL_SNAPSHOT_FILE, Path(initial_snapshot)):
+            if path.is_file():
+                return Origin(0, path)
+    if log.has_base_snapshot:
+        return _identify_snapshot(log, log_directory / BASE_SNAPSHOT_FILE)
+    missing = BASE_SNAPSHOT_FILE if log.first_step > 1 else f"{INITIAL_SNAPSHOT_FILE} ({initial_snapshot!r})"
+    raise InvalidInputError(
+        f"the log starts at step {log.first_step} and lacks {missing}; pass a snapshot with --from-snapshot"
+    )
+
+
+def _identify_snapshot(log: LogReader, path: Path) -> Origin:
+    with SnapshotReader(path) as reader:
+        step, digests = reader.step, reader.get_state_digests()
+    manifest = log.manifest
+    # The initial snapshot of a successor job has the step number of the previous job.
+    is_initial = digests == [stage.initial_digest for stage in manifest.stages]
+    if log.first_step == 1 and (is_initial or (not digests and manifest.config.initial_snapshot is not None)):
+        return Origin(0, path)
+    if step is None or len(digests) != len(manifest.stages):
+        raise InvalidInputError(
+            f"snapshot {str(path)!r} has optimizer state for {len(digests)} stages, "
+            f"but replay needs a full-state export of the job's {len(manifest.stages)} stages"
+        )
+    for stage, (digest, result) in enumerate(zip(digests, log.read_record(step).results, strict=True)):
+        if digest != result.state_digest:
+            name = f"the state digest of snapshot {str(path)!r}"
+            raise ReplayMismatchError(step, stage, name, digest.hex(), result.state_digest.hex())
+    return Origin(step, path)

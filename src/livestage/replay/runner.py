@@ -1,0 +1,160 @@
+"""Replays a log in one process per core, and checks every step against its commit record."""
+
+import contextlib
+import mmap
+import multiprocessing
+import multiprocessing.connection
+import os
+from collections.abc import Callable
+from dataclasses import dataclass
+from multiprocessing.connection import Connection
+from pathlib import Path
+
+from livestage.compute.manifest import find_refusal
+from livestage.protocol.errors import InvalidInputError, LivestageError
+from livestage.protocol.state import StateDescriptor, StateImage
+from livestage.replay.origin import choose_origin
+from livestage.replay.stages import ReplayPlan, StageFailure, StageFinished, run_stages
+from livestage.replay.verification import StageReport, verify_step
+from livestage.storage.log import LogDamageError, LogReader
+from livestage.storage.snapshots import write_snapshot
+
+ProgressCallback = Callable[[int, int], None]
+"""Receives each verified step and the last step."""
+
+MIN_STATE_BYTES_PER_THREAD = 32 << 20
+"""A smaller stage loses more to thread hand-offs than it gains."""
+
+
+@dataclass(frozen=True)
+class ReplayResult:
+    origin_step: int
+    """The version from which the replay started."""
+    step: int
+    images: list[StateImage]
+    """Each stage's state at `step`, with the digest that the log records."""
+
+
+def replay_log(
+    log_directory: Path,
+    output: Path,
+    until_step: int | None = None,
+    from_snapshot: Path | None = None,
+    *,
+    full_state: bool = False,
+    core_count: int | None = None,
+    on_progress: ProgressCallback | None = None,
+) -> ReplayResult:
+    """Run `replay_states`, and write the final weights, or the full state, to the snapshot `output`."""
+    output = Path(output)
+    if output.is_dir() or not os.access(output.parent, os.W_OK):
+        raise InvalidInputError(f"output {str(output)!r} is not a file in an existing, writable directory")
+    result = replay_states(
+        log_directory, until_step, from_snapshot, core_count=core_count, on_progress=on_progress
+    )
+    write_snapshot(output, result.step, result.images, full_state)
+    return result
+
+
+def replay_states(
+    log_directory: Path,
+    until_step: int | None = None,
+    from_snapshot: Path | None = None,
+    *,
+    core_count: int | None = None,
+    on_progress: ProgressCallback | None = None,
+) -> ReplayResult:
+    """Recompute the steps up to `until_step`, by default the log's last. Forks, and blocks until done.
+
+    Raises `ReplayMismatchError` for the first step and stage that differ from the log, and
+    `LogDamageError` for a wrong checksum, batch digest or hash chain.
+    """
+    log_directory = Path(log_directory)
+    log = LogReader.open_directory(log_directory)
+    if (refusal := find_refusal(log.manifest)) is not None:
+        raise InvalidInputError(f"this installation cannot replay the job: {refusal}")
+    origin = choose_origin(log, log_directory, None if from_snapshot is None else Path(from_snapshot))
+    last_step = log.last_step if until_step is None else until_step
+    if not origin.step <= last_step <= log.last_step:
+        raise InvalidInputError(f"until_step is {last_step}; expected {origin.step} to {log.last_step}")
+    core_count = len(os.sched_getaffinity(0)) if core_count is None else core_count
+    if core_count < 1:
+        raise InvalidInputError(f"core_count is {core_count}; expected at least 1")
+    stages = log.manifest.stages
+    process_count = min(core_count, len(stages))
+    useful_thread_count = max(stage.state_bytes for stage in stages) // MIN_STATE_BYTES_PER_THREAD
+    context = multiprocessing.get_context("fork")
+    with contextlib.ExitStack() as stack:
+        files = [stack.enter_context(open(os.memfd_create("image"), "rb")) for _ in stages]
+        plan = ReplayPlan(
+            log_directory,
+            origin,
+            last_step,
+            inboxes=[context.Queue() for _ in range(process_count)],
+            image_descriptors=[file.fileno() for file in files],
+            thread_count=max(1, min(core_count // process_count, useful_thread_count)),
+            parent_pid=os.getpid(),
+        )
+        collector = _ReportCollector([_start_process(stack, plan, index) for index in range(process_count)])
+        for record, _ in log.iterate_entries(origin.step + 1, last_step):
+            if len(record.results) != len(stages) or record.spec.batch_digest != record.batch.batch_digest:
+                raise LogDamageError(
+                    record.step, "the stage count or the step's batch_digest is inconsistent"
+                )
+            verify_step(record, collector.wait_for_step(record.step, len(stages)))
+            if on_progress is not None:
+                on_progress(record.step, last_step)
+        descriptors = collector.wait_for_images(last_step, len(stages))
+        images = [
+            StateImage(descriptor, memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)))
+            for descriptor, file in zip(descriptors, files, strict=True)
+        ]
+    return ReplayResult(origin.step, last_step, images)
+
+
+def _start_process(stack: contextlib.ExitStack, plan: ReplayPlan, index: int) -> Connection:
+    receiver, sender = multiprocessing.Pipe(duplex=False)
+    stack.enter_context(receiver)
+    with sender:
+        process = multiprocessing.get_context("fork").Process(target=run_stages, args=(plan, index, sender))
+        process.start()
+    stack.callback(process.join)
+    stack.callback(process.kill)
+    return receiver
+
+
+class _ReportCollector:
+    def __init__(self, connections: list[Connection]) -> None:
+        self._connections = connections
+        self._reports: dict[int, dict[int, StageReport]] = {}
+        self._failures: list[StageFailure] = []
+        self._descriptors: dict[int, StateDescriptor] = {}
+
+    def wait_for_step(self, step: int, stage_count: int) -> list[StageReport]:
+        while len(self._reports.get(step, ())) < stage_count:
+            self._receive(step)
+        reports = self._reports.pop(step)
+        return [reports[stage] for stage in range(stage_count)]
+
+    def wait_for_images(self, step: int, stage_count: int) -> list[StateDescriptor]:
+        while len(self._descriptors) < stage_count:
+            self._receive(step)
+        return [self._descriptors[stage] for stage in range(stage_count)]
+
+    def _receive(self, step: int) -> None:
+        if self._failures and (failure := min(self._failures)).step <= step:
+            raise LivestageError(f"step {failure.step}, stage {failure.stage}: {failure.message}")
+        ready = multiprocessing.connection.wait(self._connections)
+        for index, connection in enumerate(self._connections):
+            try:
+                message = connection.recv() if connection in ready else None
+            except EOFError:
+                raise LivestageError(
+                    f"step {step}: the replay process of stage {index} exited; the host may be out of memory"
+                ) from None
+            if isinstance(message, StageReport):
+                self._reports.setdefault(message.step, {})[message.stage] = message
+            elif isinstance(message, StageFailure):
+                self._failures.append(message)
+            elif isinstance(message, StageFinished):
+                self._descriptors[message.stage] = message.descriptor

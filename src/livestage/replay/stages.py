@@ -1,0 +1,172 @@
+"""One replay process. It runs every `process_count`-th stage, which keeps the pipeline's bubble short.
+
+A stage applies the total that the log records, and the parent checks that total afterwards. So no
+stage waits for it, and weight gradients and updates run whenever the process has no tensor to work on.
+"""
+
+import contextlib
+import os
+import queue
+import signal
+import traceback
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from multiprocessing.connection import Connection
+from multiprocessing.queues import Queue
+from pathlib import Path
+from typing import NamedTuple
+
+from livestage.compute.numerics import activate_profile
+from livestage.protocol.digests import Buffer, compute_digest
+from livestage.protocol.errors import LivestageError
+from livestage.protocol.records import Reduction
+from livestage.protocol.state import StateDescriptor
+from livestage.replay.origin import Origin
+from livestage.replay.verification import StageReport
+from livestage.storage.log import LogReader
+
+PARENT_CHECK_INTERVAL_S = 1.0
+
+
+class Transfer(NamedTuple):
+    stage: int
+    is_forward: bool
+    payload: Buffer
+
+
+class StageFailure(NamedTuple):
+    step: int
+    stage: int
+    message: str
+
+
+class StageFinished(NamedTuple):
+    """The stage's final image is in its file."""
+
+    stage: int
+    descriptor: StateDescriptor
+
+
+@dataclass(frozen=True)
+class ReplayPlan:
+    log_directory: Path
+    origin: Origin
+    last_step: int
+    inboxes: Sequence["Queue[Transfer]"]
+    image_descriptors: Sequence[int]
+    """One file descriptor per stage."""
+    thread_count: int
+    parent_pid: int
+
+
+class _StageReplay:
+    def __init__(self, plan: ReplayPlan, log: LogReader, stage: int, reports: Connection) -> None:
+        self.stage = stage
+        self.step = plan.origin.step
+        self.has_ended = False
+        self.needs_update = False
+        self._plan = plan
+        self._log = log
+        self._reports = reports
+        self._is_last = stage == len(log.manifest.stages) - 1
+
+    @contextlib.contextmanager
+    def report_failure(self) -> Iterator[None]:
+        """The other stages go on, because a mismatch in an earlier step may be the failure's cause."""
+        try:
+            yield
+        except Exception as error:
+            message = str(error) if isinstance(error, LivestageError) else traceback.format_exc()
+            self._reports.send(StageFailure(self.step, self.stage, message))
+            self.has_ended, self.needs_update = True, False
+
+    def start(self) -> None:
+        self._executor = self._plan.origin.create_executor(self._log.manifest, self.stage)
+        self._begin_next_step()
+
+    def _begin_next_step(self) -> None:
+        while self.step < self._plan.last_step:
+            self.step += 1
+            if self.stage == 0 or self._is_last:
+                self._record, batch = self._log.read_entry(self.step)
+            else:
+                self._record, batch = self._log.read_record(self.step), b""
+            self._report = StageReport(self.step, self.stage)
+            self._executor.begin_step(self._record.spec, batch)
+            if not self._record.spec.is_skipped:
+                for _ in range(self._record.spec.microbatch_count if self.stage == 0 else 0):
+                    self._run_forward(b"")
+                return
+            self._apply(Reduction())
+        image = self._executor.capture()
+        with open(self._plan.image_descriptors[self.stage], "wb", closefd=False) as file:
+            file.write(image.data)
+        self._reports.send(StageFinished(self.stage, image.descriptor))
+        self.has_ended = True
+        del self._executor
+
+    def handle_transfer(self, transfer: Transfer) -> None:
+        if self.needs_update:
+            self.update()
+        if transfer.is_forward:
+            self._run_forward(transfer.payload)
+        else:
+            self._run_backward(transfer.payload)
+
+    def _run_forward(self, payload: Buffer) -> None:
+        activation = self._executor.forward(len(self._report.activations), payload)
+        self._report.activations.append(compute_digest(activation))
+        if self._is_last:
+            self._run_backward(b"")
+        else:
+            self._send(Transfer(self.stage + 1, True, activation))
+
+    def _run_backward(self, payload: Buffer) -> None:
+        gradient = self._executor.backward(len(self._report.gradients), payload)
+        self._report.gradients.append(compute_digest(gradient))
+        if self.stage > 0:
+            self._send(Transfer(self.stage - 1, False, gradient))
+        self.needs_update = len(self._report.gradients) == self._record.spec.microbatch_count
+
+    def _send(self, transfer: Transfer) -> None:
+        self._plan.inboxes[transfer.stage % len(self._plan.inboxes)].put(transfer)
+
+    def update(self) -> None:
+        self.needs_update = False
+        self._report.reduction = self._executor.finish_backward()
+        self._apply(self._record.reduction)
+        self._begin_next_step()
+
+    def _apply(self, total: Reduction) -> None:
+        self._report.state_digest = self._executor.apply(total)
+        self._reports.send(self._report)
+
+
+def run_stages(plan: ReplayPlan, process_index: int, reports: Connection) -> None:
+    """Replay this process's stages until the parent kills the process or has exited."""
+    signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent handles Ctrl-C.
+    activate_profile(plan.thread_count)
+    log = LogReader.open_directory(plan.log_directory)
+    indices = range(process_index, len(log.manifest.stages), len(plan.inboxes))
+    stages = {index: _StageReplay(plan, log, index, reports) for index in indices}
+    for stage in stages.values():
+        with stage.report_failure():
+            stage.start()
+    while os.getppid() == plan.parent_pid:
+        # The lowest stage is the first that the next step needs.
+        due = next((stage for stage in stages.values() if stage.needs_update), None)
+        try:
+            is_urgent = due is not None and due.stage == 0
+            transfer = (
+                None if is_urgent else plan.inboxes[process_index].get(due is None, PARENT_CHECK_INTERVAL_S)
+            )
+        except queue.Empty:
+            transfer = None
+        if transfer is not None:
+            if not (stage := stages[transfer.stage]).has_ended:
+                with stage.report_failure():
+                    stage.handle_transfer(transfer)
+        elif due is not None:
+            with due.report_failure():
+                due.update()
+    os._exit(1)  # A normal exit would wait for queues that nobody reads.

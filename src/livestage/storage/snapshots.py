@@ -1,0 +1,192 @@
+"""Conversion between state images and safetensors snapshots. Imports no PyTorch.
+
+A snapshot holds the unsplit model's `state_dict`. A full-state snapshot also holds each stage's other
+tensors under `livestage/KIND/NAME` and its trailer in the metadata, and rebuilds the identical images.
+
+The safetensors library cannot write a file piece by piece, and orders the metadata randomly, so this
+module writes the header itself. The library validates every file that is read.
+"""
+
+import json
+import os
+import secrets
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import Any, Self
+
+import msgspec
+import safetensors
+from msgspec import Struct
+
+from livestage.protocol.digests import Buffer
+from livestage.protocol.errors import CorruptDataError, InvalidInputError, check_invariant
+from livestage.protocol.state import StateImage, describe_state
+from livestage.storage.files import TEMPORARY_SUFFIX, LocalFileSystem, allocate_buffer, publish_file
+from livestage.storage.state_layout import (
+    DTYPE_SIZES,
+    StateLayout,
+    StateTrailer,
+    TensorEntry,
+    TensorKind,
+    read_trailer,
+)
+
+SNAPSHOT_FORMAT_VERSION = 1
+INITIAL_SNAPSHOT_FILE = "initial.safetensors"
+"""The name, in a log directory, of the copy of a job's `initial_snapshot`."""
+_VERSION_KEY = "livestage_format_version"
+_STAGES_KEY = "livestage_stages"
+_LENGTH_SIZE = 8
+
+
+class _StageMetadata(Struct, frozen=True):
+    tensors: tuple[TensorEntry, ...]
+    values: str
+    state_digest: str
+
+
+def _get_tensor_names(entry: TensorEntry) -> tuple[str, ...]:
+    if entry.kind is TensorKind.WEIGHT:
+        return (entry.name, *entry.aliases)
+    return (f"livestage/{entry.kind.value}/{entry.name}",)
+
+
+def write_snapshot(path: Path, step: int, images: Sequence[StateImage], full_state: bool = False) -> None:
+    """Durably replace `path` with a snapshot of `images`, which has one image per stage.
+
+    Equal arguments give equal bytes. Tensors go from the images to the file without a copy, so the
+    images can be memory-mapped files that exceed the memory. After a failure `path` is unchanged.
+    """
+    trailers = [read_trailer(image.data) for image in images]
+    metadata = {"format": "pt", "step": str(step), _VERSION_KEY: str(SNAPSHOT_FORMAT_VERSION)}
+    if full_state:
+        stages = [
+            _StageMetadata(
+                trailer.layout.entries, trailer.values, image.descriptor.compute_state_digest().hex()
+            )
+            for image, trailer in zip(images, trailers, strict=True)
+        ]
+        metadata[_STAGES_KEY] = msgspec.json.encode(stages).decode()
+    # Descending element size aligns every tensor, because safetensors allows no padding.
+    tensors = sorted(
+        _iterate_tensors(images, trailers, full_state), key=lambda tensor: -DTYPE_SIZES[tensor[1].dtype]
+    )
+    header: dict[str, Any] = {"__metadata__": metadata}
+    offset = 0
+    for name, entry, data in tensors:
+        check_invariant(name not in header, f"tensor name {name!r} occurs in two stages")
+        offsets = [offset, offset + len(data)]
+        header[name] = {"dtype": entry.dtype, "shape": entry.shape, "data_offsets": offsets}
+        offset += len(data)
+    encoded = msgspec.json.encode(header)
+    encoded += b" " * (-len(encoded) % _LENGTH_SIZE)
+    length = len(encoded).to_bytes(_LENGTH_SIZE, "little")
+    _write_file(path, [length, encoded, *(data for _, _, data in tensors)])
+
+
+def _iterate_tensors(
+    images: Sequence[StateImage], trailers: Sequence[StateTrailer], full_state: bool
+) -> Iterator[tuple[str, TensorEntry, memoryview]]:
+    for image, trailer in zip(images, trailers, strict=True):
+        for entry, byte_range in trailer.layout.ranges.items():
+            if full_state or entry.kind is TensorKind.WEIGHT:
+                yield from ((name, entry, image.data[byte_range]) for name in _get_tensor_names(entry))
+
+
+def _write_file(path: Path, parts: Sequence[Buffer]) -> None:
+    file_system = LocalFileSystem(path.absolute().parent)
+    # A random name keeps two concurrent exports to one path from writing into the same file.
+    temporary_name = f".{path.name}.{secrets.token_hex(4)}{TEMPORARY_SUFFIX}"
+    try:
+        file_system.write(temporary_name, 0, parts)
+        publish_file(file_system, temporary_name, path.name)
+    finally:
+        file_system.delete(temporary_name)
+
+
+class SnapshotReader:
+    """Reads a snapshot, or any other safetensors file, one tensor or one stage at a time."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        try:
+            with safetensors.safe_open(path, framework="numpy") as validated:
+                metadata: dict[str, str] = validated.metadata() or {}
+            self.step = int(metadata["step"]) if _VERSION_KEY in metadata else None
+            """`None` for a file that another program wrote."""
+            version = metadata.get(_VERSION_KEY, str(SNAPSHOT_FORMAT_VERSION))
+            if version != str(SNAPSHOT_FORMAT_VERSION):
+                raise ValueError(f"format version is {version}, expected {SNAPSHOT_FORMAT_VERSION}")
+            self._stages = msgspec.json.decode(metadata.get(_STAGES_KEY, "[]"), type=list[_StageMetadata])
+            self._file = path.open("rb")
+        except (OSError, safetensors.SafetensorError, KeyError, ValueError, msgspec.DecodeError) as error:
+            raise InvalidInputError(f"snapshot {str(path)!r} cannot be read: {error}") from error
+        header_length = int.from_bytes(self._file.read(_LENGTH_SIZE), "little")
+        self._tensors: dict[str, Any] = json.loads(self._file.read(header_length))
+        self._tensors.pop("__metadata__", None)
+        self._data_offset = _LENGTH_SIZE + header_length
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self._file.close()
+
+    @property
+    def is_full_state(self) -> bool:
+        return bool(self._stages)
+
+    @property
+    def stage_count(self) -> int:
+        """0 unless the snapshot is full-state."""
+        return len(self._stages)
+
+    @property
+    def tensor_names(self) -> list[str]:
+        return list(self._tensors)
+
+    def get_state_digests(self) -> list[bytes]:
+        """Return the state digest that the metadata records for each stage. `read_image` checks it."""
+        return [bytes.fromhex(stage.state_digest) for stage in self._stages]
+
+    def read_tensor(self, entry: TensorEntry, target: memoryview) -> None:
+        """Fill `target` with the tensor that `entry` describes."""
+        names = _get_tensor_names(entry)
+        name = next((name for name in names if name in self._tensors), None)
+        if name is None:
+            raise InvalidInputError(f"snapshot {str(self.path)!r} has no tensor {names[0]!r}")
+        stored = self._tensors[name]
+        if (stored["dtype"], tuple(stored["shape"])) != (entry.dtype, entry.shape):
+            raise InvalidInputError(
+                f"snapshot {str(self.path)!r}: tensor {name!r} is {stored['dtype']} {stored['shape']}, "
+                f"expected {entry.dtype} {list(entry.shape)}"
+            )
+        self._file.seek(self._data_offset + stored["data_offsets"][0], os.SEEK_SET)
+        if self._file.readinto(target) != len(target):
+            raise CorruptDataError(f"snapshot {str(self.path)!r} ends inside tensor {name!r}")
+
+    def read_image(self, stage: int) -> StateImage:
+        """Rebuild one stage's image from a full-state snapshot, and check its digest."""
+        if stage >= self.stage_count:
+            raise InvalidInputError(
+                f"snapshot {str(self.path)!r} has optimizer state for {self.stage_count} stages, so none for "
+                f"stage {stage}; a full-state export of the same job is required"
+            )
+        metadata = self._stages[stage]
+        if any(entry.dtype not in DTYPE_SIZES for entry in metadata.tensors):
+            raise CorruptDataError(f"snapshot {str(self.path)!r}: stage {stage} lists an unknown dtype")
+        layout = StateLayout(metadata.tensors)
+        if sum(entry.size for entry in layout.entries) > os.fstat(self._file.fileno()).st_size:
+            raise CorruptDataError(f"snapshot {str(self.path)!r}: stage {stage} is larger than the file")
+        trailer = layout.encode_trailer(metadata.values)
+        data = allocate_buffer(layout.trailer_offset + len(trailer))
+        for entry, byte_range in layout.ranges.items():
+            self.read_tensor(entry, data[byte_range])
+        data[layout.trailer_offset :] = trailer
+        descriptor = describe_state(data)
+        if (digest := descriptor.compute_state_digest().hex()) != metadata.state_digest:
+            raise CorruptDataError(
+                f"snapshot {str(self.path)!r}: stage {stage} has state digest {digest}, "
+                f"but the metadata records {metadata.state_digest}"
+            )
+        return StateImage(descriptor, data)
