@@ -72,13 +72,15 @@ class LocalCluster:
         zone_count: int | None = None,
         store: StoreKind = "sqlite",
         link_mbps: float | Sequence[float] | None = None,
+        is_loopback: bool = False,
         worker_settings: WorkerSettings | None = None,
         log_directory: Path | None = None,
         stopped_nodes: Sequence[str] = (),
     ) -> None:
         """By default there are three coordinators with etcd and one with SQLite, and a zone per server.
 
-        `link_mbps` is one rate, or one per server. `stopped_nodes` are configured but not started.
+        `link_mbps` is one rate, or one per server. With `is_loopback`, the workers' own bandwidth cap applies
+        it, and there are no namespaces. `stopped_nodes` are configured but not started.
         """
         if store == "etcd" and shutil.which("etcd") is None:
             raise ClusterError("`etcd` was not found: install etcd-server, or use --store sqlite")
@@ -93,6 +95,7 @@ class LocalCluster:
         self.zone_count = zone_count or worker_count
         self._job = job
         self._link_mbps = [link_mbps] * worker_count if isinstance(link_mbps, int | float) else link_mbps
+        self._is_loopback = is_loopback or link_mbps is None
         self._worker_settings = worker_settings or WorkerSettings()
         self._stopped_nodes = set(stopped_nodes)
         self._network: ShapedNetwork | None = None
@@ -126,7 +129,7 @@ class LocalCluster:
         config = self._job if isinstance(self._job, JobConfig) else self._job.config
         self._launcher = ProcessLauncher(config.model, self.log_directory / "fork-server.log")
         self._cleanup.callback(self._launcher.close)
-        if self._link_mbps is not None:
+        if self._link_mbps is not None and not self._is_loopback:
             rates = [COORDINATOR_LINK_MBPS] * len(self.coordinator_names) + list(self._link_mbps)
             self._network = ShapedNetwork(dict(zip(self.node_names, rates, strict=True)))
             self._cleanup.callback(self._network.close)
@@ -186,6 +189,7 @@ class LocalCluster:
                 host=get_host(name),
                 port=_FIRST_WORKER_PORT + index,
                 zone=str(index % self.zone_count),
+                max_bandwidth_mbps=self._link_mbps[index] if self._link_mbps and self._is_loopback else None,
             )
             for index, name in enumerate(self.worker_names)
         )
@@ -201,7 +205,7 @@ class LocalCluster:
     @property
     def network(self) -> ShapedNetwork:
         if self._network is None:
-            raise InvalidInputError("link_mbps = None: a cluster on loopback has no network faults")
+            raise InvalidInputError("a cluster on loopback has no network faults: set link_mbps")
         return self._network
 
     @property
@@ -241,7 +245,7 @@ class LocalCluster:
     def is_running(self, name: str) -> bool:
         return name in self._processes and self.get_process(name).is_running
 
-    def _get_host_processes(self, name: str) -> list[NodeProcess]:
+    def get_host_processes(self, name: str) -> list[NodeProcess]:
         return [self.get_process(key) for key in (name, f"{name}-etcd") if key in self._processes]
 
     def start_node(self, name: str, disk: disks.DiskMode = "keep") -> None:
@@ -277,7 +281,7 @@ class LocalCluster:
         disks.copy_disk(self.get_data_directory(name), self.directory / "images" / name)
 
     def send_signal(self, name: str, number: signal.Signals) -> None:
-        for process in self._get_host_processes(name):
+        for process in self.get_host_processes(name):
             process.send_signal(number)
 
     def kill_nodes(self, names: Sequence[str]) -> None:
@@ -285,7 +289,7 @@ class LocalCluster:
         for name in names:
             self.send_signal(name, signal.SIGKILL)
         for name in names:
-            for process in self._get_host_processes(name):
+            for process in self.get_host_processes(name):
                 process.exited.wait(DEFAULT_TIMEOUT_S)
 
     def kill_node(self, name: str) -> None:
@@ -314,6 +318,13 @@ class LocalCluster:
         return [
             process for starts in list(self._processes.values()) for process in starts if process.has_failed
         ]
+
+    def pop_failed_processes(self) -> list[NodeProcess]:
+        """Return the failed processes, whose exits then count as expected."""
+        failed = self.get_failed_processes()
+        for process in failed:
+            process.expected_exit_codes.add(process.exit_code or 0)
+        return failed
 
     def check_processes(self) -> None:
         if failed := self.get_failed_processes():

@@ -48,10 +48,13 @@ def _preload(model: str) -> None:
     numerics.activate_profile()
     import torch
 
-    for module in ("compute.executor", "compute.manifest", "worker.process", "coordinator.process"):
-        importlib.import_module(f"livestage.{module}")
-    with contextlib.suppress(ImportError):  # Each worker reports a model that it cannot import.
-        importlib.import_module(model.partition(":")[0])
+    from livestage.compute.manifest import compute_code_digest
+
+    importlib.import_module("livestage.worker.process")
+    importlib.import_module("livestage.coordinator.process")
+    module_name, _, class_name = model.partition(":")
+    with contextlib.suppress(Exception):  # Each worker reports a model that it cannot load.
+        compute_code_digest(getattr(importlib.import_module(module_name), class_name))
     numerics.compute_fingerprint()
     # The first optimizer step imports torch._dynamo, which takes over a second.
     parameter = torch.nn.Parameter(torch.zeros(1))
@@ -69,12 +72,12 @@ def _run_node(request: SpawnRequest) -> int:
     from livestage.protocol.nodes import CoordinatorConfig, WorkerConfig
     from livestage.worker.process import run_worker
 
+    if request.kind == "etcd":
+        os.chdir(os.path.dirname(request.config_path))
+        os.execvp("etcd", ["etcd", "--config-file", request.config_path])
     if request.kind == "worker":
         return run_worker(load_config(request.config_path, WorkerConfig))
-    if request.kind == "coordinator":
-        return run_coordinator(load_config(request.config_path, CoordinatorConfig))
-    os.chdir(os.path.dirname(request.config_path))
-    os.execvp("etcd", ["etcd", "--config-file", request.config_path])
+    return run_coordinator(load_config(request.config_path, CoordinatorConfig))
 
 
 def _run_child(request: SpawnRequest, parent_pid: int, parent_descriptors: tuple[int, ...]) -> NoReturn:

@@ -1,0 +1,52 @@
+"""Reads stopped nodes' data directories. It shares the file decoders with the product, and no decision."""
+
+import contextlib
+import mmap
+from pathlib import Path
+
+from livestage.protocol.digests import compute_stream_digest
+from livestage.protocol.errors import LivestageError
+from livestage.protocol.state import describe_state
+from livestage.storage import checkpoints, step_records, worker_disk
+from livestage.storage.files import LocalFileSystem
+from livestage.storage.log_format import LOG_DIRECTORY
+from livestage.storage.log_reader import LogReader
+from livestage.testbed.history import StoredCheckpoint, StoredRecord, WorkerDisk
+
+
+def inspect_worker_disk(node: str, data_directory: Path, time_s: float) -> WorkerDisk:
+    """Hash every checkpoint and step record, and leave out those that cannot be decoded."""
+    disk = WorkerDisk(node=node, time_s=time_s, checkpoints=[], records=[])
+    for path in sorted((data_directory / worker_disk.CHECKPOINT_DIRECTORY).glob("*.checkpoint")):
+        with contextlib.suppress(LivestageError):
+            disk.checkpoints.append(_inspect_checkpoint(path))
+    for path in sorted((data_directory / worker_disk.RECORD_DIRECTORY).glob("*.record")):
+        with contextlib.suppress(LivestageError):
+            disk.records.append(_inspect_record(path))
+    return disk
+
+
+def _inspect_checkpoint(path: Path) -> StoredCheckpoint:
+    header = checkpoints.read_checkpoint_header(LocalFileSystem(path.parent), path.name)
+    offset = checkpoints.get_image_offset(header.descriptor)
+    with path.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as mapping:
+        descriptor = describe_state(memoryview(mapping)[offset : offset + header.descriptor.size])
+    return StoredCheckpoint(header.stage, header.version, descriptor.compute_state_digest().hex())
+
+
+def _inspect_record(path: Path) -> StoredRecord:
+    record = step_records.decode_step_record(memoryview(path.read_bytes()), path.name)
+    forward = compute_stream_digest(record.forward.payloads[: record.spec.microbatch_count])
+    backward = compute_stream_digest(record.backward.payloads)
+    return StoredRecord(record.stage, record.spec.step, forward.hex(), backward.hex())
+
+
+def inspect_coordinator_log(data_directory: Path) -> dict[int, str]:
+    """Return the record hash of every step that can be read."""
+    hashes: dict[int, str] = {}
+    with contextlib.suppress(LivestageError, OSError):
+        reader = LogReader.open_directory(data_directory / LOG_DIRECTORY)
+        for step in range(reader.first_step, reader.last_step + 1):
+            with contextlib.suppress(LivestageError, OSError):
+                hashes[step] = reader.read_record(step).compute_hash().hex()
+    return hashes

@@ -1,0 +1,83 @@
+"""Reads a run's log, and replays it to judge the run's snapshots."""
+
+import filecmp
+import os
+import subprocess
+import sys
+import tempfile
+from dataclasses import dataclass, field
+from functools import partial
+from pathlib import Path
+
+import blake3
+
+from livestage.protocol.errors import LivestageError
+from livestage.protocol.job import JobManifest
+from livestage.protocol.records import CommitRecord
+from livestage.storage.log_reader import LogReader
+from livestage.testbed import linux
+from livestage.testbed.history import History
+
+LOG_DIRECTORY = "log"
+
+
+@dataclass
+class Evidence:
+    manifest: JobManifest | None = None
+    records: list[CommitRecord] = field(default_factory=list)
+    """In the order of the log."""
+    batch_digests: list[str] = field(default_factory=list)
+    """Computed from the batches that the log holds."""
+    log_error: str | None = None
+    replay_error: str | None = None
+    is_snapshot_equal: dict[str, bool] = field(default_factory=dict)
+    """By path: whether the file has the same bytes as the replay up to the step that its export returned."""
+
+
+def collect_evidence(directory: Path, history: History) -> Evidence:
+    evidence = Evidence()
+    try:
+        reader = LogReader.open_directory(directory / LOG_DIRECTORY)
+        evidence.manifest = reader.manifest
+        for step in range(reader.first_step, reader.last_step + 1):
+            record, batch = reader.read_entry(step)
+            evidence.records.append(record)
+            evidence.batch_digests.append(blake3.blake3(batch).hexdigest())
+    except (LivestageError, OSError) as error:
+        evidence.log_error = str(error)
+    if evidence.records:
+        _compare_with_replays(directory, history, evidence)
+    return evidence
+
+
+def _compare_with_replays(directory: Path, history: History, evidence: Evidence) -> None:
+    exports = [export for export in (*history.exports, history.final_export) if export is not None]
+    last_step = evidence.records[-1].step
+    steps = {export.step for export in exports if export.step is not None and export.step <= last_step}
+    with tempfile.TemporaryDirectory(dir=directory, prefix=".replay-") as scratch_directory:
+        output = Path(scratch_directory, "replayed.safetensors")
+        for step in sorted(steps | {last_step}):
+            evidence.replay_error = _replay_log(directory / LOG_DIRECTORY, output, step)
+            if evidence.replay_error is not None:
+                return
+            for export in exports:
+                if export.step == step:
+                    path = directory / export.path
+                    is_equal = path.is_file() and filecmp.cmp(path, output, shallow=False)
+                    evidence.is_snapshot_equal[export.path] = is_equal
+
+
+def _replay_log(log_directory: Path, output: Path, step: int) -> str | None:
+    """Run the public command, and return its error message if it fails."""
+    arguments = ["replay", str(log_directory), "--output", str(output), "--until-step", str(step)]
+    result = subprocess.run(
+        [sys.executable, "-m", "livestage", *arguments],
+        stdin=subprocess.DEVNULL,
+        capture_output=True,
+        text=True,
+        env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)},
+        preexec_fn=partial(linux.exit_with_parent, os.getpid()),
+    )
+    return (
+        None if result.returncode == 0 else f"exit code {result.returncode}: {result.stderr.strip()[-2000:]}"
+    )

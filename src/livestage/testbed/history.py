@@ -1,0 +1,130 @@
+"""What clients observed, what was injected and what disks held: the input of the history checker.
+
+Times are seconds from time 0 on one observer's clock. Any harness can write this as `history.json`.
+"""
+
+import math
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+from msgspec import Struct
+
+from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.status import CommitSummary, Halt, JobState, StageStatus
+
+HISTORY_FORMAT_VERSION = 1
+HISTORY_FILE = "history.json"
+
+
+class Submission(Struct, kw_only=True):
+    producer: str
+    sequence: int
+    batch_digest: str | None = None
+    """BLAKE3 in hex. `None` for a batch that was due, and never sent because an earlier one got no answer."""
+    due_s: float
+    step: int | None = None
+    """From the acknowledgement, if one arrived."""
+
+
+class ObservedCommit(Struct, kw_only=True):
+    observed_s: float
+    summary: CommitSummary
+
+
+class StatusSample(Struct, kw_only=True):
+    """Valid until the next sample."""
+
+    time_s: float
+    state: JobState
+    halt: Halt | None
+    leader: str
+    term: int
+    stages: tuple[StageStatus, ...]
+
+
+class Fault(Struct, kw_only=True):
+    """An unplanned event on one node. A drain that ends with a release is not a fault."""
+
+    node: str
+    kind: Literal["crash", "unreachable", "slow"]
+    start_s: float
+    end_s: float | None = None
+    """For a crash, the restart."""
+    disk: Literal["keep", "empty", "stale", "corrupt"] = "keep"
+    """What a crashed node restarted with."""
+
+    def get_end_s(self) -> float:
+        return math.inf if self.end_s is None else self.end_s
+
+
+class Export(Struct, kw_only=True):
+    path: str
+    """Relative to the history file."""
+    requested_s: float
+    ended_s: float | None = None
+    step: int | None = None
+    error: str | None = None
+
+
+class StoredCheckpoint(Struct, frozen=True):
+    stage: int
+    version: int
+    state_digest: str
+    """Computed from the stored state, and not copied from a header."""
+
+
+class StoredRecord(Struct, frozen=True):
+    stage: int
+    step: int
+    forward_digest: str
+    backward_digest: str
+    """Stream digests, computed from the stored payloads."""
+
+
+class WorkerDisk(Struct, kw_only=True):
+    """The intact contents of a stopped worker's data directory."""
+
+    node: str
+    time_s: float
+    checkpoints: list[StoredCheckpoint]
+    records: list[StoredRecord]
+
+
+class History(Struct, kw_only=True):
+    format_version: int = HISTORY_FORMAT_VERSION
+    coordinators: list[str]
+    warmup_step_count: int
+    end_s: float = 0.0
+    """When waiting for commits ended."""
+    final_tail: int | None = None
+    """The last step with an acknowledged batch, according to the leader after `end_s`."""
+    submissions: list[Submission] = []
+    commits: list[ObservedCommit] = []
+    samples: list[StatusSample] = []
+    faults: list[Fault] = []
+    exports: list[Export] = []
+    final_export: Export | None = None
+    crash_disks: list[WorkerDisk] = []
+    """Each as a crash left it."""
+    final_disks: list[WorkerDisk] = []
+    """Of all workers, after they were killed."""
+    coordinator_logs: dict[str, dict[int, str]] = {}
+    """The record hash of each readable step on each coordinator's disk."""
+
+
+def save_history(directory: Path, history: History) -> None:
+    (directory / HISTORY_FILE).write_bytes(msgspec.json.encode(history))
+
+
+def load_history(directory: Path) -> History:
+    path = directory / HISTORY_FILE
+    try:
+        history = msgspec.json.decode(path.read_bytes(), type=History)
+    except (OSError, msgspec.DecodeError) as error:
+        raise InvalidInputError(f"{path}: {error}") from error
+    if history.format_version != HISTORY_FORMAT_VERSION:
+        raise InvalidInputError(
+            f"{path}: format_version = {history.format_version}: expected {HISTORY_FORMAT_VERSION}"
+        )
+    return history
