@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterator
+from itertools import pairwise
 
 import blake3
 import msgspec
@@ -138,7 +139,7 @@ def _check_log_order(evidence: Evidence) -> Iterator[str]:
         if record.previous_hash != previous_hash:
             yield f"previous_hash of step {record.step} is not the hash of the entry before it"
         previous_hash = _hash_record(record)
-        for stage, (result, following) in enumerate(zip(record.results, record.results[1:], strict=False)):
+        for stage, (result, following) in enumerate(pairwise(record.results)):
             if (result.forward_output, result.backward_input) != (
                 following.forward_input,
                 following.backward_output,
@@ -249,6 +250,6 @@ def _check_batches(history: History, evidence: Evidence) -> Iterator[str]:
     last_step = evidence.records[-1].step if evidence.records else 0
     for key, step in acknowledged.items():
         if (step <= last_step or key in logged_steps) and logged_steps.get(key) != step:
-            yield f"batch {key} was acknowledged as step {step}, but the log has it at {logged_steps.get(key)}"
+            yield f"batch {key} was acknowledged as step {step}, but logged as {logged_steps.get(key)}"
         elif history.final_tail is not None and step > history.final_tail:
             yield f"batch {key} was acknowledged as step {step}, but the tail is {history.final_tail}"

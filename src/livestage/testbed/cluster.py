@@ -10,7 +10,6 @@ With `link_mbps`, each node has its own network namespace, and the caller must b
 """
 
 import contextlib
-import fcntl
 import random
 import shutil
 import signal
@@ -29,6 +28,7 @@ from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig, JobManifest
 from livestage.protocol.nodes import WorkerConfig
 from livestage.protocol.status import ClusterStatus
+from livestage.storage.files import lock_directory
 from livestage.testbed import disks, linux
 from livestage.testbed.fork_server import ProcessKind, SpawnRequest
 from livestage.testbed.network import ShapedNetwork
@@ -121,11 +121,7 @@ class LocalCluster:
         linux.raise_descriptor_limit()
         self.directory.mkdir(parents=True, exist_ok=True)
         self.log_directory.mkdir(parents=True, exist_ok=True)
-        lock_file = self._cleanup.enter_context((self.directory / "cluster.lock").open("w"))
-        try:
-            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise ClusterError(f"a cluster is already running in {self.directory}") from None
+        self._cleanup.enter_context(lock_directory(self.directory))
         config = self._job if isinstance(self._job, JobConfig) else self._job.config
         self._launcher = ProcessLauncher(config.model, self.log_directory / "fork-server.log")
         self._cleanup.callback(self._launcher.close)
@@ -156,7 +152,7 @@ class LocalCluster:
     def _reopen_fleet(self, config: JobConfig) -> None:
         self.manifest = load_manifest(self.directory / fleet_files.MANIFEST_NAME)
         previous = load_config(self.directory / fleet_files.FLEET_NAME, FleetConfig)
-        previous_values = msgspec.to_builtins(self.manifest.config)
+        previous_values = msgspec.json.decode(msgspec.json.encode(self.manifest.config))
         previous_values |= {"store": previous.store, "coordinator_count": len(previous.coordinators)}
         values = msgspec.json.decode(msgspec.json.encode(config))
         values |= {"store": self.store, "coordinator_count": len(self.coordinator_names)}

@@ -5,6 +5,7 @@ import math
 import statistics
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from itertools import pairwise
 from typing import Any, Self
 
 from livestage.protocol.messages import Role
@@ -88,7 +89,7 @@ def compute_step_figures(scenario: Scenario, timeline: Timeline) -> dict[str, An
         "seconds_without_live_copy": measure_union(timeline.no_copy_intervals, bounds),
         "term_changes": [
             {"at_s": sample.time_s, "term": sample.term, "leader": sample.leader}
-            for previous, sample in zip(history.samples, history.samples[1:], strict=False)
+            for previous, sample in pairwise(history.samples)
             if sample.term != previous.term
         ],
     }

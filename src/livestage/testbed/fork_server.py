@@ -59,7 +59,7 @@ def _preload(model: str) -> None:
     # The first optimizer step imports torch._dynamo, which takes over a second.
     parameter = torch.nn.Parameter(torch.zeros(1))
     optimizer = torch.optim.AdamW([parameter])
-    (parameter * 2).backward(torch.ones(1))
+    torch.autograd.backward(parameter * 2, torch.ones(1))
     optimizer.step()
     # A collection in a child would otherwise write to, and so copy, every page that has an object header.
     gc.collect()

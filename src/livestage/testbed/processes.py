@@ -85,7 +85,7 @@ class ProcessLauncher:
             # In its own session, so that a terminal's Ctrl-C reaches only the caller.
             self._server = subprocess.Popen(
                 [sys.executable, "-u", "-m", "livestage.testbed.fork_server", model],
-                stdin=server_socket,
+                stdin=server_socket.fileno(),
                 stdout=log_file,
                 stderr=log_file,
                 env=os.environ | variables,

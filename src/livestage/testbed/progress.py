@@ -12,6 +12,11 @@ from livestage.testbed.recorder import Recorder
 
 _MAX_STAGE_LINES = 8
 _REFRESH_INTERVAL_S = 0.25
+_REPLAY_RESULTS = {
+    True: "matches the cluster's final weights, byte for byte",
+    False: "DIFFERS from the cluster's final weights",
+    None: "not compared with final weights",
+}
 
 
 class ProgressDisplay:
@@ -55,7 +60,7 @@ class ProgressDisplay:
         lines = [line]
         for stage in status.stages if len(status.stages) <= _MAX_STAGE_LINES else ():
             learners = [
-                f"{item.learner} (copying, {item.received_bytes / 1e6:.1f} of {item.state_bytes / 1e6:.1f} MB)"
+                f"{item.learner} ({item.received_bytes / 1e6:.1f} of {item.state_bytes / 1e6:.1f} MB)"
                 for item in running
                 if item.stage == stage.stage
             ]
@@ -70,8 +75,9 @@ def format_summary(report: dict[str, Any]) -> str:
         f"{report['name']}: {'passed' if report['passed'] else 'FAILED'}",
         f"  outcome        {report['outcome']} (expected: {report['expected_outcome']})",
         f"  steps          {report['committed_step_count']}, goodput {report['goodput']:.1%}",
-        f"  longest stall  {report['max_stall_s']:.3f} s, over a baseline of {report['baseline_step_s']:.3f} s",
+        f"  longest stall  {report['max_stall_s']:.3f} s (baseline: {report['baseline_step_s']:.3f} s)",
         f"  migrations     {sum(item['completed'] for item in migrations)} of {len(migrations)} completed",
+        f"  replay         {_REPLAY_RESULTS[report['replay_matches']]}",
         f"  violations     {len(report['violations'])}",
     ]
     lines += [f"    {item['promise']}: {item['message']}" for item in report["violations"]]

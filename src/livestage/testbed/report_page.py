@@ -14,7 +14,7 @@ from livestage.testbed.injector import InjectedEvent
 from livestage.testbed.timeline import Timeline
 
 _STYLE = """
-body { font: 15px/1.45 system-ui, sans-serif; max-width: 1080px; margin: 2em auto; padding: 0 1em; color: #222 }
+body { font: 15px/1.45 system-ui, sans-serif; max-width: 1080px; margin: 2em auto; padding: 0 1em }
 table { border-collapse: collapse } td, th { border-bottom: 1px solid #ddd; padding: 3px 12px 3px 0;
 text-align: left; vertical-align: top; white-space: pre-wrap } svg { width: 100%; height: auto }
 .passed { color: #17692c } .failed { color: #b3261e }
@@ -37,7 +37,7 @@ def render_report(report: dict[str, Any], timeline: Timeline, events: Sequence[I
         f'<!doctype html><html lang="en"><meta charset="utf-8"><title>{title}</title><style>{_STYLE}</style>',
         f'<h1>{title}: <span class="{verdict}">{verdict}</span></h1>',
         f"<p>Outcome: {report['outcome']} (expected: {report['expected_outcome']}). "
-        f"Longest stall: {report['max_stall_s']:.3f} s over a baseline of {report['baseline_step_s']:.3f} s.</p>",
+        f"Longest stall: {report['max_stall_s']:.3f} s.</p>",
         _render_records("Violations", report["violations"]),
         _render_plots(report, timeline, events),
         "<h2>Figures</h2>" + _render_table(("figure", "value"), scalars),

@@ -19,6 +19,7 @@ from livestage.forecasting.jobs import create_sized_job, iterate_batches
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.job import JobConfig
 from livestage.protocol.status import JobState
+from livestage.storage.files import lock_directory
 from livestage.storage.log_format import LOG_DIRECTORY
 from livestage.testbed import disks, figures
 from livestage.testbed.checker import Violation, check_history
@@ -63,8 +64,6 @@ class RunOptions:
     is_loopback: bool = False
     """Replace the kernel's shaping by the workers' own bandwidth cap."""
     core_count: int = 1
-    job: JobConfig | None = None
-    """A forecaster job that replaces the sized one."""
 
 
 class ScenarioRunner:
@@ -95,9 +94,15 @@ class ScenarioRunner:
     def run(self) -> dict[str, Any]:
         """Return the contents of `report.json`."""
         scenario, options = self._scenario, self._options
-        job = options.job or self._create_job()
+        job = self._create_job()
         batches = iterate_batches(job, options.data_path, scenario.seed)
-        self._prepare_output()
+        self._output.mkdir(parents=True, exist_ok=True)
+        with lock_directory(self._output):
+            self._prepare_output()
+            return self._run_job(job, batches)
+
+    def _run_job(self, job: JobConfig, batches: Iterator[bytes]) -> dict[str, Any]:
+        scenario = self._scenario
         self._on_message(f"Starting {scenario.fleet.server_count} servers for {job.stage_count} stages")
         with (
             self._create_work_directory() as work_directory,
@@ -136,11 +141,9 @@ class ScenarioRunner:
 
     def _prepare_output(self) -> None:
         output = self._output
-        if output.exists() and any(output.iterdir()) and not (output / _SCENARIO_FILE).is_file():
-            if existing := [name for name in _OUTPUT_FILES + _OUTPUT_DIRECTORIES if (output / name).exists()]:
-                raise InvalidInputError(
-                    f"output = {str(output)!r}: it has {existing}, which no scenario wrote"
-                )
+        existing = [name for name in _OUTPUT_FILES + _OUTPUT_DIRECTORIES if (output / name).exists()]
+        if existing and not (output / _SCENARIO_FILE).is_file():
+            raise InvalidInputError(f"output = {str(output)!r}: it has {existing}, which no scenario wrote")
         for name in _OUTPUT_FILES:
             (output / name).unlink(missing_ok=True)
         for name in _OUTPUT_DIRECTORIES:
@@ -302,7 +305,8 @@ class ScenarioRunner:
         _write_lines(self._output / "commits.jsonl", figures.iterate_commit_lines(timeline))
         _write_lines(self._output / "events.jsonl", events)
         self._on_message(f"Replaying {len(history.commits)} steps and checking the history")
-        violations = check_history(history, collect_evidence(self._output, history))
+        evidence = collect_evidence(self._output, history)
+        violations = check_history(history, evidence)
         errors = [*self._errors, *recorder.errors, *injector.errors]
         for export in history.exports:
             if export.step is None and not (timeline.no_copy_intervals or timeline.find_quorum_losses()):
@@ -313,6 +317,7 @@ class ScenarioRunner:
             "seed": self._scenario.seed,
             "passed": not violations and measured["outcome"] == measured["expected_outcome"],
             "violations": msgspec.to_builtins(violations),
+            "replay_matches": evidence.is_snapshot_equal.get(FINAL_SNAPSHOT_FILE),
             **measured,
             "exports": msgspec.to_builtins(history.exports),
         }

@@ -64,7 +64,7 @@ def _match_selector(selector: str, status: ClusterStatus, running: Collection[st
 
 
 def describe_role(name: str, status: ClusterStatus) -> str:
-    """Return `leader`, `coordinator`, `spare`, `released`, or `owner`, `holder` or `learner` with `:STAGE`."""
+    """Return `leader`, `coordinator`, `spare`, `released`, `owner:N`, `holder:N` or `learner:N`."""
     worker = next((worker for worker in status.workers if worker.name == name), None)
     if worker is None:
         return "leader" if name == status.leader else "coordinator"

@@ -5,6 +5,7 @@ import math
 import statistics
 from collections import defaultdict
 from collections.abc import Iterable
+from itertools import pairwise
 from typing import NamedTuple
 
 from livestage.protocol.status import JobState
@@ -141,7 +142,7 @@ class Timeline:
         times = {0.0, self.history.end_s, *self._sample_times}
         times |= {time_s for fault in faults for time_s in (fault.start_s, fault.get_end_s())}
         bounds = sorted(time_s for time_s in times if 0 <= time_s <= self.history.end_s)
-        return [Interval(start_s, end_s) for start_s, end_s in zip(bounds, bounds[1:], strict=False)]
+        return [Interval(start_s, end_s) for start_s, end_s in pairwise(bounds)]
 
     def count_holders(self, time_s: float) -> list[int]:
         """Return the number of each stage's holders that are up, without waiting for the leader to notice."""
