@@ -13,7 +13,6 @@ from torch import nn
 
 from livestage.compute.images import ImageBuffer
 from livestage.compute.numerics import get_core_count, run_parallel
-from livestage.protocol.state import choose_chunk_size
 from livestage.storage.state_layout import StateLayout, TensorEntry, TensorKind
 
 BLOCK_ELEMENT_COUNT = 1 << 17
@@ -106,7 +105,7 @@ class BlockwiseAdam:
                 _update_block(block, source, target, gradients, groups[block.group_index], divisor)
                 digests.update({index: target.hash_chunk(index) for index in completed_chunks})
 
-        key = (choose_chunk_size(len(target.bytes)), get_core_count())
+        key = (target.chunk_size, get_core_count())
         if key not in self._plans:
             self._plans[key] = self._plan_threads(*key)
         run_parallel([functools.partial(update_blocks, blocks) for blocks in self._plans[key]])

@@ -11,6 +11,7 @@ import torch
 from torch import nn
 
 from livestage.compute.gradients import StageGradients
+from livestage.compute.images import retain_heap_memory
 from livestage.compute.model import PipelineModel, load_model
 from livestage.compute.numerics import activate_profile, get_core_count
 from livestage.compute.stage_state import StageState
@@ -62,13 +63,18 @@ class TorchStageExecutor:
     _state: StageState
     _gradients: StageGradients
 
-    def __init__(self, config: JobConfig, stage: int, model: PipelineModel | None = None) -> None:
+    def __init__(
+        self, config: JobConfig, stage: int, model: PipelineModel | None = None, *, expects_pins: bool = True
+    ) -> None:
+        """With `expects_pins`, memory for one more image is kept ready."""
         check_invariant(0 <= stage < config.stage_count, f"stage {stage} is not below {config.stage_count}")
         self._config = config
         self._stage = stage
+        self._expects_pins = expects_pins
         self._is_first = stage == 0
         self._is_last = stage == config.stage_count - 1
         activate_profile(get_core_count())
+        retain_heap_memory()
         self._model = model or load_model(config)
         self._is_built = False
         self._has_version = False
@@ -84,7 +90,7 @@ class TorchStageExecutor:
             self.module = self._model.build_stage(self._stage, self._config.stage_count)
             if not isinstance(self.module, nn.Module):
                 raise InvalidInputError(f"build_stage returned {self.module!r}; expected an nn.Module")
-            self._state = StageState(self._model, self.module)
+            self._state = StageState(self._model, self.module, self._expects_pins)
         self._gradients = StageGradients(self.module)
         self._is_built, self._has_version, self._step = True, False, None
 
@@ -98,7 +104,7 @@ class TorchStageExecutor:
     def prepare(self) -> None:
         if not self._is_built:
             self._build()
-            self._state.reserve_image()
+            self._state.reserve_images()
             self._gradients.reserve_memory()
 
     def initialize(self) -> bytes:

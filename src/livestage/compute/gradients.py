@@ -91,7 +91,6 @@ class _DeferredLinear:
             or bias is not self._bias
             or input.dtype is not torch.float32
             or input.layout != torch.strided
-            or input.shape[-1:] != weight.shape[1:]
             or torch.is_autocast_enabled("cpu")
             or torch._C._are_functorch_transforms_active()
         ):
@@ -102,7 +101,7 @@ class _DeferredLinear:
     def compute_gradients(self) -> None:
         if not self.inputs:
             return
-        inputs, output_gradients = torch.cat(self.inputs), torch.cat(self.output_gradients)
+        inputs, output_gradients = _concatenate_rows(self.inputs), _concatenate_rows(self.output_gradients)
         self.inputs.clear()
         self.output_gradients.clear()
         if self._weight.grad is None:
@@ -123,23 +122,23 @@ class _LinearFunction(torch.autograd.Function):
     ) -> torch.Tensor:
         context.save_for_backward(input, weight)
         context.layer = layer
-        output_width, input_width = weight.shape
-        # Autograd forbids in-place operators on a view that a Function returns, so allocate the final shape.
-        output = torch.empty((*input.shape[:-1], output_width))
-        multiply_matrices(input.reshape(-1, input_width), weight.T, out=output.view(-1, output_width))
-        return output if bias is None else output.add_(bias)
+        # Autograd forbids in-place operators on a view that a Function returns, and linear can return one.
+        return nn.functional.linear(input, weight, bias).detach()
 
     @staticmethod
     def backward(context: Any, *gradients: torch.Tensor) -> tuple[torch.Tensor | None, ...]:
-        input, weight = context.saved_tensors
-        output_width, input_width = weight.shape
-        rows, gradient = input.reshape(-1, input_width), gradients[0].reshape(-1, output_width)
-        layer = context.layer
-        if not layer.owner.is_deferring:
-            bias_gradient = gradient.sum(0) if context.needs_input_grad[2] else None
-            return (gradient @ weight).view(input.shape), gradient.T @ rows, bias_gradient, None
-        layer.inputs.append(rows.detach())
-        layer.output_gradients.append(gradient)
-        if not context.needs_input_grad[0]:
-            return None, None, None, None
-        return multiply_matrices(gradient, weight).view(input.shape), None, None, None
+        (input, weight), (gradient,), layer = context.saved_tensors, gradients, context.layer
+        input_gradient = gradient.matmul(weight) if context.needs_input_grad[0] else None
+        if layer.owner.is_deferring:
+            layer.inputs.append(input.detach())
+            layer.output_gradients.append(gradient)
+            return input_gradient, None, None, None
+        rows = _concatenate_rows([gradient])
+        bias_gradient = rows.sum(0) if context.needs_input_grad[2] else None
+        return input_gradient, rows.T @ _concatenate_rows([input]), bias_gradient, None
+
+
+def _concatenate_rows(tensors: list[torch.Tensor]) -> torch.Tensor:
+    if len({tensor.shape[1:] for tensor in tensors}) > 1 or tensors[0].ndim < 2:
+        tensors = [tensor.reshape(-1, tensor.shape[-1]) for tensor in tensors]
+    return torch.cat(tensors).flatten(end_dim=-2)

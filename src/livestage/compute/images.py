@@ -3,8 +3,10 @@
 The first write to a page costs several times as much as copying it, so a step allocates no image.
 """
 
+import ctypes
 import functools
 import mmap
+import threading
 import weakref
 
 import numpy as np
@@ -19,6 +21,17 @@ from livestage.storage.state_layout import TENSOR_ALIGNMENT, StateLayout, Tensor
 
 MAX_POOLED_IMAGE_COUNT = 3
 """The current version, the next one, and one that a transfer or a checkpoint has pinned."""
+_MALLOC_OPTIONS = {
+    "M_TRIM_THRESHOLD": (-1, 1 << 30),
+    "M_TOP_PAD": (-2, 64 << 20),
+    "M_MMAP_THRESHOLD": (-3, 32 << 20),
+}
+
+
+def retain_heap_memory() -> None:
+    """Make glibc keep freed activations for the next step, which then causes no page faults."""
+    for option, value in _MALLOC_OPTIONS.values():
+        ctypes.CDLL(None).mallopt(option, value)
 
 
 class ImageBuffer:
@@ -26,11 +39,14 @@ class ImageBuffer:
 
     def __init__(self, layout: StateLayout, memory: memoryview) -> None:
         self.layout = layout
+        self.memory = memory
+        self.chunk_size = choose_chunk_size(len(memory))
         self.bytes = np.frombuffer(memory, np.uint8)
         # Unlike from_numpy, DLPack accepts read-only memory. A published image is never written.
         self._storage = torch.utils.dlpack.from_dlpack(self.bytes)
         self.floats = self._storage.view(torch.float32)
         self._tensors: dict[TensorEntry, torch.Tensor] = {}
+        self.page_toucher: threading.Thread | None = None
         self._export: weakref.ref[np.ndarray] | None = None
 
     @classmethod
@@ -45,7 +61,7 @@ class ImageBuffer:
         if _get_address(data) % TENSOR_ALIGNMENT == 0:
             return cls(layout, data)
         buffer = cls.allocate(layout, len(data))
-        buffer.bytes.data[:] = data
+        buffer.memory[:] = data
         return buffer
 
     @property
@@ -59,18 +75,13 @@ class ImageBuffer:
             tensor = self._tensors[entry] = tensor.view(entry.shape)
         return tensor
 
-    def touch_pages(self) -> None:
-        """Fault in the pages of a new buffer."""
-        self.bytes[:: mmap.PAGESIZE] = 0
-
     def hash_chunk(self, index: int) -> bytes:
-        chunk_size = choose_chunk_size(len(self.bytes))
-        return compute_digest(self.bytes.data[index * chunk_size : (index + 1) * chunk_size])
+        return compute_digest(self.memory[index * self.chunk_size : (index + 1) * self.chunk_size])
 
     def publish(self, known_digests: dict[int, bytes]) -> StateImage:
         """Hash the chunks that `known_digests` lacks. The buffer is immutable until the image is released."""
         size = len(self.bytes)
-        indices = range(-(-size // choose_chunk_size(size)))
+        indices = range(-(-size // self.chunk_size))
         missing = [index for index in indices if index not in known_digests]
         digests = dict(known_digests)
 
@@ -84,6 +95,10 @@ class ImageBuffer:
         self._export = weakref.ref(export)
         descriptor = StateDescriptor(size, b"".join(digests[index] for index in indices))
         return StateImage(descriptor, export.data.toreadonly())
+
+
+def _touch_pages(buffer: ImageBuffer) -> None:
+    buffer.floats[:: mmap.PAGESIZE // buffer.floats.element_size()].zero_()  # Releases the GIL.
 
 
 def _get_address(memory: memoryview) -> int:
@@ -106,7 +121,17 @@ class ImagePool:
         if buffer is None:
             buffer = ImageBuffer.allocate(layout, size)
             self._buffers.append(buffer)
+        elif buffer.page_toucher is not None:
+            buffer.page_toucher.join()
         return buffer
+
+    def reserve(self, layout: StateLayout, size: int, count: int) -> None:
+        """Grow the pool to `count` buffers, and fault in the new ones in the background."""
+        while len(self._buffers) < count:
+            buffer = ImageBuffer.allocate(layout, size)
+            buffer.page_toucher = threading.Thread(target=_touch_pages, args=(buffer,))
+            buffer.page_toucher.start()
+            self._buffers.append(buffer)
 
     def trim(self, max_count: int) -> None:
         """Free unreferenced buffers, except one, while the pool has more than `max_count`."""

@@ -86,7 +86,7 @@ def _try_stage(
     inputs: list[Buffer],
     registry: TensorRegistry,
 ) -> tuple[StageManifest, list[Buffer]]:
-    executor = TorchStageExecutor(config, stage, model)
+    executor = TorchStageExecutor(config, stage, model, expects_pins=False)
     with find_unportable_operators() as unportable:
         with registry.record_parameters():
             initial_digest = executor.initialize()
@@ -124,7 +124,7 @@ def create_initial_executor(manifest: JobManifest, stage: int, snapshot: Path | 
     config = manifest.config
     if snapshot is not None:
         config = msgspec.structs.replace(config, initial_snapshot=str(snapshot))
-    executor = TorchStageExecutor(config, stage)
+    executor = TorchStageExecutor(config, stage, expects_pins=False)
     digest, expected = executor.initialize(), manifest.stages[stage].initial_digest
     if digest != expected:
         raise InvalidInputError(

@@ -3,7 +3,7 @@
 import contextlib
 import itertools
 import weakref
-from collections.abc import Iterator
+from collections.abc import Iterator, MutableMapping
 
 import torch
 from torch import nn
@@ -21,6 +21,7 @@ class TensorRegistry:
     def __init__(self) -> None:
         self.stages_by_name: dict[str, int] = {}
         self._names = WeakIdKeyDictionary()
+        self._assignments: MutableMapping[torch.Tensor, dict[int, weakref.ref[nn.Module]]]
         self._assignments = WeakIdKeyDictionary()
         self._split_ties: dict[tuple[int, ...], tuple[set[int], str]] = {}
 

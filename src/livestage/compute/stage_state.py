@@ -3,13 +3,14 @@
 So capturing a version and loading one copy no weights, and a failed update cannot damage its parent.
 """
 
+import weakref
 from typing import Any
 
 import torch
 from torch import nn
 
 from livestage.compute.adam import BlockwiseAdam, create_adam_entries, is_blockwise_adam
-from livestage.compute.images import ImageBuffer, ImagePool
+from livestage.compute.images import MAX_POOLED_IMAGE_COUNT, ImageBuffer, ImagePool
 from livestage.compute.model import PipelineModel
 from livestage.compute.module_state import ModuleState
 from livestage.compute.tensors import get_dtype_name
@@ -25,12 +26,14 @@ class StageState:
 
     image: StateImage
 
-    def __init__(self, model: PipelineModel, module: nn.Module) -> None:
+    def __init__(self, model: PipelineModel, module: nn.Module, fills_pool: bool) -> None:
         self._model = model
         self._module = module
         self.module_state = ModuleState(module)
         self._entries = {parameter: entry for entry, parameter in self.module_state.parameters.items()}
         self._pool = ImagePool()
+        self._fills_pool = fills_pool
+        self._loaded_images: weakref.WeakSet[StateImage] = weakref.WeakSet()
         self._create_optimizer()
         self._layout = StateLayout(self.module_state.entries)
         self._adam: BlockwiseAdam | None = None
@@ -62,10 +65,10 @@ class StageState:
                 if not all(parameter in self._entries for parameter in group["params"]):
                     raise InvalidInputError("create_optimizer used a parameter that is not in its module")
 
-    def reserve_image(self) -> None:
-        """Fault in the memory that the first update will write."""
+    def reserve_images(self) -> None:
+        """Fault in the images that the first updates write, leaving room for a loaded one."""
         size = self._layout.trailer_offset + len(self._layout.encode_trailer(self._encode_values()))
-        self._pool.acquire(self._layout, size).touch_pages()
+        self._pool.reserve(self._layout, size, MAX_POOLED_IMAGE_COUNT - 1)
 
     def initialize(self, weights: SnapshotReader | None) -> None:
         """Make the newly built module the current version, with its `state_dict` read from `weights`."""
@@ -76,7 +79,7 @@ class StageState:
         if weights is not None:
             for entry in self.module_state.entries:
                 if entry.kind is TensorKind.WEIGHT:
-                    weights.read_tensor(entry, target.bytes.data[target.layout.ranges[entry]])
+                    weights.read_tensor(entry, target.memory[target.layout.ranges[entry]])
         self._set_version(target, target.publish({}))
 
     def load(self, image: StateImage) -> None:
@@ -97,10 +100,9 @@ class StageState:
         self.module_state.bind_parameters(buffer)
         self._restore_optimizer(buffer, decode_values(trailer.values))
         self._set_version(buffer, image)
-        self.release_spare_images()
-
-    def release_spare_images(self) -> None:
-        self._pool.trim(0)
+        self._loaded_images.add(image)
+        # A rollback or a demotion may be followed by a download, which needs the memory.
+        self._pool.trim(MAX_POOLED_IMAGE_COUNT - 1)
 
     def restore_buffers(self) -> None:
         self.module_state.load_buffers(self._buffer)
@@ -114,6 +116,9 @@ class StageState:
             self._update_blockwise(self._adam, learning_rate_scale, gradient_divisor)
         else:
             self._update_with_optimizer(learning_rate_scale, gradient_divisor)
+        if self._fills_pool and not self._loaded_images:
+            # Otherwise the first pin, at any later time, would make a step wait for a new image's pages.
+            self._pool.reserve(self._layout, len(self._buffer.memory), MAX_POOLED_IMAGE_COUNT)
 
     def _update_blockwise(self, adam: BlockwiseAdam, learning_rate_scale: float, divisor: float) -> None:
         groups = [{**group, "lr": group["lr"] * learning_rate_scale} for group in self._get_groups()]
@@ -166,7 +171,7 @@ class StageState:
                 self._layout = StateLayout(entries)
         trailer = self._layout.encode_trailer(self._encode_values())
         target = self._pool.acquire(self._layout, self._layout.trailer_offset + len(trailer))
-        target.bytes.data[self._layout.trailer_offset :] = trailer
+        target.memory[self._layout.trailer_offset :] = trailer
         for entry, tensor in tensors.items():
             if (view := target.get_tensor(entry)).data_ptr() != tensor.data_ptr():
                 view.copy_(tensor)

@@ -21,7 +21,7 @@ class Origin:
     def create_executor(self, manifest: JobManifest, stage: int) -> TorchStageExecutor:
         if self.step == 0 or self.snapshot is None:
             return create_initial_executor(manifest, stage, self.snapshot)
-        executor = TorchStageExecutor(manifest.config, stage)
+        executor = TorchStageExecutor(manifest.config, stage, expects_pins=False)
         with SnapshotReader(self.snapshot) as reader:
             executor.load(reader.read_image(stage))
         return executor

@@ -10,7 +10,7 @@ module writes the header itself. The library validates every file that is read.
 import json
 import os
 import secrets
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, Self
 
@@ -58,39 +58,45 @@ def write_snapshot(path: Path, step: int, images: Sequence[StateImage], full_sta
     images can be memory-mapped files that exceed the memory. After a failure `path` is unchanged.
     """
     trailers = [read_trailer(image.data) for image in images]
+    digests = [image.descriptor.compute_state_digest() for image in images]
+    header, ranges = plan_snapshot(step, trailers, digests, full_state)
+    _write_file(path, [header, *(images[stage].data[byte_range] for stage, byte_range in ranges)])
+
+
+def plan_snapshot(
+    step: int, trailers: Sequence[StateTrailer], state_digests: Sequence[bytes], full_state: bool
+) -> tuple[bytes, list[tuple[int, slice]]]:
+    """Return the start of the file, and each following tensor as its stage and its range in that image."""
     metadata = {"format": "pt", "step": str(step), _VERSION_KEY: str(SNAPSHOT_FORMAT_VERSION)}
     if full_state:
         stages = [
-            _StageMetadata(
-                trailer.layout.entries, trailer.values, image.descriptor.compute_state_digest().hex()
-            )
-            for image, trailer in zip(images, trailers, strict=True)
+            _StageMetadata(trailer.layout.entries, trailer.values, digest.hex())
+            for trailer, digest in zip(trailers, state_digests, strict=True)
         ]
         metadata[_STAGES_KEY] = msgspec.json.encode(stages).decode()
+    tensors = [
+        (stage, entry, name)
+        for stage, trailer in enumerate(trailers)
+        for entry in trailer.layout.entries
+        if full_state or entry.kind is TensorKind.WEIGHT
+        for name in _get_tensor_names(entry)
+    ]
     # Descending element size aligns every tensor, because safetensors allows no padding.
-    tensors = sorted(
-        _iterate_tensors(images, trailers, full_state), key=lambda tensor: -DTYPE_SIZES[tensor[1].dtype]
-    )
+    tensors.sort(key=lambda tensor: -DTYPE_SIZES[tensor[1].dtype])
     header: dict[str, Any] = {"__metadata__": metadata}
     offset = 0
-    for name, entry, data in tensors:
+    for _, entry, name in tensors:
         check_invariant(name not in header, f"tensor name {name!r} occurs in two stages")
-        offsets = [offset, offset + len(data)]
-        header[name] = {"dtype": entry.dtype, "shape": entry.shape, "data_offsets": offsets}
-        offset += len(data)
+        header[name] = {
+            "dtype": entry.dtype,
+            "shape": entry.shape,
+            "data_offsets": [offset, offset + entry.size],
+        }
+        offset += entry.size
     encoded = msgspec.json.encode(header)
     encoded += b" " * (-len(encoded) % _LENGTH_SIZE)
-    length = len(encoded).to_bytes(_LENGTH_SIZE, "little")
-    _write_file(path, [length, encoded, *(data for _, _, data in tensors)])
-
-
-def _iterate_tensors(
-    images: Sequence[StateImage], trailers: Sequence[StateTrailer], full_state: bool
-) -> Iterator[tuple[str, TensorEntry, memoryview]]:
-    for image, trailer in zip(images, trailers, strict=True):
-        for entry, byte_range in trailer.layout.ranges.items():
-            if full_state or entry.kind is TensorKind.WEIGHT:
-                yield from ((name, entry, image.data[byte_range]) for name in _get_tensor_names(entry))
+    ranges = [(stage, trailers[stage].layout.ranges[entry]) for stage, entry, _ in tensors]
+    return len(encoded).to_bytes(_LENGTH_SIZE, "little") + encoded, ranges
 
 
 def _write_file(path: Path, parts: Sequence[Buffer]) -> None:

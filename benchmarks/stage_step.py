@@ -1,0 +1,103 @@
+"""Time one middle stage of the dense forecaster through whole steps, phase by phase.
+
+python benchmarks/stage_step.py --width 3232 --tokens 64 --microbatches 4
+python benchmarks/stage_step.py --width 320 --tokens 128 --microbatches 16 --without deferred-gradients
+"""
+
+import argparse
+import itertools
+import json
+import resource
+import statistics
+import time
+from collections import defaultdict
+
+import torch
+
+from livestage.compute import executor, gradients, images, stage_state
+from livestage.compute.model import load_model
+from livestage.compute.numerics import activate_profile
+from livestage.compute.tensors import encode_payload
+from livestage.forecasting.jobs import create_dense_job
+from livestage.protocol.records import StepSpec
+
+WARM_UP_STEPS = 2
+TOKENS_PER_ROW = 8
+
+
+def disable_optimization(name):
+    """Restore the simpler design, to measure the optimization's own gain."""
+    if name == "deferred-gradients":
+        gradients._is_deferrable = lambda layer: False
+    elif name == "blockwise-adam":
+        stage_state.is_blockwise_adam = lambda optimizer: False
+    elif name == "image-pool":
+        acquire = images.ImagePool.acquire
+        images.ImagePool.acquire = lambda self, *arguments: acquire(images.ImagePool(), *arguments)
+    elif name == "heap-retention":
+        executor.retain_heap_memory = lambda: None
+
+
+def measure_steps(arguments):
+    activate_profile(arguments.cores)
+    job = create_dense_job(
+        3, arguments.width, arguments.tokens, arguments.microbatches, tokens_per_row=TOKENS_PER_ROW
+    )
+    stage = executor.TorchStageExecutor(job, 1, load_model(job))
+    started = time.perf_counter()
+    stage.prepare()
+    stage.initialize()
+    startup_s = time.perf_counter() - started
+    row_count = arguments.tokens // TOKENS_PER_ROW
+    values = torch.randn(row_count // arguments.microbatches, TOKENS_PER_ROW, arguments.width)
+    gradient, activation = encode_payload([values]), encode_payload([values.requires_grad_()])
+    phases = defaultdict(list)
+    pinned = None
+    for step in range(1, WARM_UP_STEPS + arguments.steps + 1):
+        times = [time.perf_counter()]
+        stage.begin_step(StepSpec(step, b"", row_count, arguments.microbatches), b"")
+        for index in range(arguments.microbatches):
+            stage.forward(index, activation)
+        times.append(time.perf_counter())
+        for index in range(arguments.microbatches):
+            stage.backward(index, gradient)
+        times.append(time.perf_counter())
+        total = stage.finish_backward()
+        times.append(time.perf_counter())
+        parent = stage.capture()
+        pinned = pinned or parent
+        stage.apply(total)
+        times.append(time.perf_counter())
+        if step > WARM_UP_STEPS:
+            for name, (start, end) in zip(
+                ("forward", "backward", "finish", "apply"), itertools.pairwise(times), strict=True
+            ):
+                phases[name].append(end - start)
+            phases["step"].append(times[-1] - times[0])
+    peak_bytes = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024
+    return {
+        **{f"{name}_ms": round(statistics.median(values) * 1000, 2) for name, values in phases.items()},
+        "max_step_ms": round(max(phases["step"]) * 1000, 2),
+        "startup_s": round(startup_s, 2),
+        "state_mb": round(len(pinned.data) / 1e6),
+        "peak_memory_over_state": round(peak_bytes / len(pinned.data), 2),
+    }
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--width", type=int, default=320)
+    parser.add_argument("--tokens", type=int, default=128)
+    parser.add_argument("--microbatches", type=int, default=16)
+    parser.add_argument("--cores", type=int, default=1)
+    parser.add_argument("--steps", type=int, default=20)
+    parser.add_argument(
+        "--without", choices=["deferred-gradients", "blockwise-adam", "image-pool", "heap-retention"]
+    )
+    arguments = parser.parse_args()
+    disable_optimization(arguments.without)
+    print(json.dumps(measure_steps(arguments)))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,47 @@
+import json
+
+import pytest
+
+from livestage.cli.check import estimate_fleet
+from livestage.cli.main import main
+from livestage.compute.check import JobProfile, StageProfile, profile_job
+from livestage.protocol.config_files import save_config
+from livestage.protocol.errors import InvalidInputError
+from tests.compute.models import create_job
+
+
+def test_command_reports_shapes_sizes_and_estimates(tmp_path, capsys):
+    save_config(tmp_path / "job.toml", create_job("Routed", optimizer="sgd"))
+    with pytest.raises(SystemExit, match="0"):
+        main(["check", str(tmp_path / "job.toml"), "--json", "--step-period-s", "60"])
+    report = json.loads(capsys.readouterr().out)
+    assert report["stages"][0]["output_shapes"][1:4] == ["F32[3, 5, 12]", "I64[3, 5]", "BOOL[3, 5, 1]"]
+    assert report["estimate"]["period_s"] == 60
+    with pytest.raises(SystemExit, match="0"):
+        main(["check", str(tmp_path / "job.toml")])
+    assert "features: F32[rows, any, 4]" in capsys.readouterr().out
+
+
+@pytest.mark.parametrize("fault", ["global_generator", "hidden_state"])
+def test_nondeterministic_model_is_refused(fault):
+    with pytest.raises(InvalidInputError, match=r"stage 1: the model is not deterministic.*activations"):
+        profile_job(create_job("Faulty", fault=fault))
+
+
+def test_estimates_follow_link_rate_and_utilization():
+    stage = StageProfile(
+        output_shapes=[],
+        state_bytes=1_500_000_000,
+        activation_bytes=12_500_000,
+        gradient_bytes=12_500_000,
+        forward_s=0.2,
+        backward_s=0.2,
+        update_s=0.4,
+    )
+    profile = JobProfile(None, 4, 0, 4, [stage] * 3)
+    estimate = estimate_fleet(profile, link_mbps=1000, step_period_s=2)
+    assert estimate.migration_s == pytest.approx(12 / 0.9 / 0.6)
+    assert estimate.disk_bytes_per_day > 25_000_000 * 43_200
+    assert 0.8 < estimate.step_s < 2
+    assert estimate_fleet(profile, link_mbps=10, step_period_s=2).period_s >= 20
+    assert estimate_fleet(JobProfile(None, 4, 1, 1, [stage]), 1e9, 0).migration_s is None
