@@ -28,7 +28,7 @@ class FleetEstimate(Struct, frozen=True):
 
 
 def estimate_fleet(profile: "JobProfile", link_mbps: float, step_period_s: float) -> FleetEstimate:
-    from livestage.worker.checkpointer import _RECORD_BYTES_FACTOR, MAX_REPLAY_S, MAX_REPLAY_STEPS
+    from livestage.worker.checkpointer import MAX_REPLAY_S, MAX_REPLAY_STEPS, RECORD_BYTES_FACTOR
     from livestage.worker.record_store import MIN_RETAINED_BYTES
 
     stages, count = profile.stages, profile.microbatch_count
@@ -56,7 +56,7 @@ def estimate_fleet(profile: "JobProfile", link_mbps: float, step_period_s: float
             migrations_s.append(stage.state_bytes / bytes_per_s / (1 - link_share) / (1 - utilization))
         checkpoint_steps = min(
             MAX_REPLAY_S / stage.compute_s,
-            max(MIN_RETAINED_BYTES, _RECORD_BYTES_FACTOR * stage.state_bytes) / received,
+            max(MIN_RETAINED_BYTES, RECORD_BYTES_FACTOR * stage.state_bytes) / received,
             MAX_REPLAY_STEPS,
         )
         disk_bytes.append(

@@ -25,7 +25,7 @@ from livestage.worker.scope import Scope, ignore_result
 MAX_REPLAY_S = 12.0
 """Compute time between checkpoints. With start-up, loading and the retention lag, a restart fits 30 s."""
 MAX_REPLAY_STEPS = 1000
-_RECORD_BYTES_FACTOR = 2
+RECORD_BYTES_FACTOR = 2
 _OVERDUE_FACTOR = 1.4
 _WRITE_SIZE = 8 << 20
 _RETRY_DELAY_S = 2.0
@@ -63,7 +63,7 @@ class Checkpointer:
         if len(self.versions) != 1 or version <= self.versions[-1]:
             return False
         context = self._context
-        byte_limit = max(MIN_RETAINED_BYTES, _RECORD_BYTES_FACTOR * context.state_bytes)
+        byte_limit = max(MIN_RETAINED_BYTES, RECORD_BYTES_FACTOR * context.state_bytes)
         if context.config.max_disk_mb is not None:
             byte_limit = min(
                 byte_limit, max(1, int(context.config.max_disk_mb * 1e6) - 2 * context.state_bytes) // 2
