@@ -1,0 +1,298 @@
+"""Each check accepts a correct history, and fails on one that is doctored in one way."""
+
+import blake3
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from livestage.protocol.job import JobConfig, JobManifest, StageManifest
+from livestage.protocol.records import BatchRecord, CommitRecord, Reduction, StageResult, StepSpec
+from livestage.protocol.status import CommitSummary, Halt, HaltReason, JobState, StageStatus
+from livestage.testbed import figures
+from livestage.testbed.checker import check_history
+from livestage.testbed.evidence import Evidence
+from livestage.testbed.history import (
+    Export,
+    Fault,
+    History,
+    ObservedCommit,
+    StatusSample,
+    StoredCheckpoint,
+    StoredRecord,
+    Submission,
+    WorkerDisk,
+    load_history,
+    save_history,
+)
+from livestage.testbed.scenario import Scenario, ScenarioFleet, ScenarioJob
+from livestage.testbed.timeline import Timeline
+
+STEP_COUNT = 20
+WARMUP_STEP_COUNT = 10
+SERVICE_S = 0.5
+HOLDERS = (("a", "b"), ("c", "d"))
+SCENARIO = Scenario(
+    name="test",
+    duration_s=10,
+    job=ScenarioJob(stage_count=2, stage_state_mb=1, step_period_s=1),
+    fleet=ScenarioFleet(server_count=4),
+)
+
+
+def digest(*parts):
+    return blake3.blake3(repr(parts).encode()).digest()
+
+
+def create_result(step, stage):
+    forward, backward = (
+        (digest(step, "forward", stage + i) for i in (0, 1)),
+        (digest(step, "back", stage + i) for i in (1, 0)),
+    )
+    return StageResult(*forward, *backward, digest(step, "state", stage))
+
+
+def create_disk(node, stage, time_s, last_step):
+    results = {step: create_result(step, stage) for step in range(6, last_step + 1)}
+    return WorkerDisk(
+        node=node,
+        time_s=time_s,
+        checkpoints=[StoredCheckpoint(stage, 5, digest(5, "state", stage).hex())],
+        records=[
+            StoredRecord(stage, step, result.forward_input.hex(), result.backward_input.hex())
+            for step, result in results.items()
+        ],
+    )
+
+
+def create_sample(time_s, halted_stage=None):
+    halt = Halt(
+        reason=HaltReason.STAGE_LOST,
+        stages=(halted_stage,),
+        last_committed_step=13,
+        last_holders=(),
+        detail="",
+    )
+    return StatusSample(
+        time_s=time_s,
+        state=JobState.RUNNING if halted_stage is None else JobState.HALTED,
+        halt=None if halted_stage is None else halt,
+        leader="coordinator",
+        term=1,
+        stages=tuple(
+            StageStatus(stage=stage, holders=() if stage == halted_stage else names, learners=(), offline=())
+            for stage, names in enumerate(HOLDERS)
+        ),
+    )
+
+
+def create_run():
+    """Step 11 is due at time 0, and one more each second."""
+    manifest = JobManifest(
+        job_id="job",
+        config=JobConfig(name="job", model="model:Model", stage_count=2),
+        numerics_profile="",
+        fingerprint={},
+        batch_schema={},
+        stages=tuple(StageManifest(digest(0, "state", stage), 1, 1) for stage in range(2)),
+    )
+    history = History(coordinators=["coordinator"], warmup_step_count=WARMUP_STEP_COUNT, end_s=10.0)
+    evidence = Evidence(manifest, is_snapshot_equal={"final": True, "export": True})
+    previous_hash = blake3.blake3(b"job").digest()
+    for step in range(1, STEP_COUNT + 1):
+        batch, due_s = digest(step, "batch"), step - WARMUP_STEP_COUNT - 1.0
+        results = (create_result(step, 0), create_result(step, 1))
+        batch_record, spec = BatchRecord(step, batch, 1, "feed", step), StepSpec(step, batch, 1, 1)
+        record = CommitRecord(previous_hash, batch_record, spec, Reduction(), results, HOLDERS, (), 1, 0, 0.0)
+        previous_hash = record.compute_hash()
+        evidence.records.append(record)
+        evidence.batch_digests.append(batch.hex())
+        history.submissions.append(
+            Submission(producer="feed", sequence=step, batch_digest=batch.hex(), due_s=due_s, step=step)
+        )
+        summary = CommitSummary(
+            step=step,
+            producer="feed",
+            sequence=step,
+            batch_digest=batch.hex(),
+            record_hash=previous_hash.hex(),
+            loss=1.0,
+            is_update_applied=True,
+            committed_unix_s=0.0,
+            voters=HOLDERS,
+            state_digests=(),
+        )
+        history.commits.append(ObservedCommit(observed_s=due_s + SERVICE_S, summary=summary))
+    history.samples = [create_sample(-10.0)]
+    history.final_tail = STEP_COUNT
+    history.exports = [Export(path="export", requested_s=2.0, step=13)]
+    history.final_export = Export(path="final", requested_s=10.0, step=STEP_COUNT)
+    history.crash_disks = [create_disk("a", 0, 2.7, 13)]
+    history.final_disks = [
+        create_disk(name, stage, 1000.0, STEP_COUNT) for stage, names in enumerate(HOLDERS) for name in names
+    ]
+    history.coordinator_logs = {"coordinator": {STEP_COUNT: previous_hash.hex()}}
+    return history, evidence
+
+
+def delay_commits(history, first_step, delay_s):
+    for commit in history.commits[first_step - 1 :]:
+        commit.observed_s += delay_s
+    history.end_s += delay_s
+
+
+def change_record(evidence, step, **fields):
+    evidence.records[step - 1] = replace(evidence.records[step - 1], **fields)
+
+
+def change_item(items, index, **fields):
+    items[index] = replace(items[index], **fields)
+
+
+def lose_stage(history, end_s, disk="keep"):
+    history.faults += [
+        Fault(node=name, kind="crash", start_s=2.7, end_s=end_s, disk=disk) for name in HOLDERS[1]
+    ]
+
+
+def crash_and_delay(history, delay_s):
+    history.faults.append(Fault(node="a", kind="crash", start_s=2.7))
+    delay_commits(history, 14, delay_s)
+
+
+def halt_and_resume(history, resume_delay_s=1.0, is_reported=True):
+    lose_stage(history, end_s=53.5)
+    delay_commits(history, 14, 50 + resume_delay_s)
+    if is_reported:
+        history.samples += [create_sample(5.0, halted_stage=1), create_sample(54.0)]
+
+
+DOCTORED = {
+    "one voter": (
+        "P1",
+        "committed with voters",
+        lambda h, e: change_record(e, 20, voters=(("a", "a"), HOLDERS[1])),
+    ),
+    "voter of two stages": (
+        "P1",
+        "for 2 stages",
+        lambda h, e: change_record(e, 20, voters=(HOLDERS[0],) * 2),
+    ),
+    "stage without voters": ("P1", "voters for 1", lambda h, e: change_record(e, 20, voters=HOLDERS[:1])),
+    "vote before the record": ("P1", "only version 12", lambda h, e: h.crash_disks[0].records.pop()),
+    "gap in the records": ("P1", "only version 7", lambda h, e: h.crash_disks[0].records.pop(2)),
+    "wrong record": (
+        "P1",
+        "only version 8",
+        lambda h, e: change_item(h.crash_disks[0].records, 3, forward_digest=""),
+    ),
+    "wrong checkpoint": (
+        "P1",
+        "version -1",
+        lambda h, e: change_item(h.crash_disks[0].checkpoints, 0, state_digest=""),
+    ),
+    "one final copy": ("P1", "on 1 disks", lambda h, e: h.final_disks.pop()),
+    "gap in the log": ("P2", "has step 8", lambda h, e: (e.records.pop(6), e.batch_digests.pop(6))),
+    "broken chain": ("P2", "previous_hash of step 8", lambda h, e: change_record(e, 7, term=2)),
+    "rewritten commit": ("P2", "not the one that a client", lambda h, e: change_record(e, 20, term=2)),
+    "lost commit": ("P2", "not in the log", lambda h, e: (e.records.pop(), e.batch_digests.pop())),
+    "commit seen twice": ("P2", "expected step 21", lambda h, e: h.commits.append(h.commits[-1])),
+    "diverged coordinator": (
+        "P2",
+        "different record",
+        lambda h, e: h.coordinator_logs["coordinator"].update({3: ""}),
+    ),
+    "different boundaries": (
+        "P2",
+        "boundary",
+        lambda h, e: change_record(e, 20, results=(create_result(20, 0),) * 2),
+    ),
+    "unreadable log": ("P2", "cannot be read", lambda h, e: setattr(e, "log_error", "checksum")),
+    "failed replay": ("P2", "replay failed", lambda h, e: setattr(e, "replay_error", "step 3")),
+    "different final weights": ("P2", "final differs", lambda h, e: e.is_snapshot_equal.update(final=False)),
+    "old final weights": ("P2", "not the last step", lambda h, e: setattr(h.final_export, "step", 19)),
+    "mixed export": ("P3", "export differs", lambda h, e: e.is_snapshot_equal.update(export=False)),
+    "uncommitted export": ("P3", "not committed", lambda h, e: setattr(h.exports[0], "step", 21)),
+    "planned stall": ("P4", "step 14 stalled for 5.1", lambda h, e: delay_commits(h, 14, 5.1)),
+    "slow recovery": ("P4", "step 14 was committed 30.5", lambda h, e: crash_and_delay(h, 30)),
+    "slow resume": ("P4", "committed 31.0", lambda h, e: halt_and_resume(h, resume_delay_s=31)),
+    "no commit": ("P4", "step 20 stalled", lambda h, e: (h.commits.pop(), setattr(h, "end_s", 40.0))),
+    "commit without a copy": ("P5", "step 14 committed", lambda h, e: lose_stage(h, end_s=None)),
+    "commit from empty disks": (
+        "P5",
+        "step 20 committed",
+        lambda h, e: lose_stage(h, end_s=2.8, disk="empty"),
+    ),
+    "silent halt": ("P5", "no status reported", lambda h, e: halt_and_resume(h, is_reported=False)),
+    "batch in two steps": (
+        "P6",
+        "steps 19 and 20",
+        lambda h, e: change_record(e, 20, batch=e.records[18].batch),
+    ),
+    "different batch bytes": ("P6", "the bytes", lambda h, e: e.batch_digests.reverse()),
+    "unknown batch": ("P6", "never submitted", lambda h, e: h.submissions.pop(3)),
+    "wrong acknowledgement": ("P6", "but logged as 20", lambda h, e: change_item(h.submissions, 19, step=21)),
+    "shared step": ("P6", "2 batches", lambda h, e: change_item(h.submissions, 19, step=19)),
+    "lost batch": (
+        "P6",
+        "tail is 20",
+        lambda h, e: h.submissions.append(replace(h.submissions[-1], sequence=21, step=21)),
+    ),
+}
+ALLOWED = {
+    "undisturbed": lambda history: None,
+    "planned stall within the limit": lambda history: delay_commits(history, 14, 4.9),
+    "recovery within the limit": lambda history: crash_and_delay(history, 29),
+    "reported halt": halt_and_resume,
+}
+
+
+@pytest.mark.parametrize("case", DOCTORED)
+def test_doctored_history_is_a_violation(case):
+    promise, text, doctor = DOCTORED[case]
+    history, evidence = create_run()
+    doctor(history, evidence)
+    violations = check_history(history, evidence)
+    assert any(item.promise == promise and text in item.message for item in violations), violations
+
+
+@pytest.mark.parametrize("case", ALLOWED)
+def test_correct_history_passes_after_a_round_trip_through_its_file(case, tmp_path):
+    history, evidence = create_run()
+    ALLOWED[case](history)
+    save_history(tmp_path, history)
+    assert check_history(load_history(tmp_path), evidence) == []
+
+
+def test_figures_follow_their_definitions():
+    history, _ = create_run()
+    crash_and_delay(history, 3)
+    report = figures.compute_step_figures(SCENARIO, Timeline(history))
+    assert report["baseline_step_s"] == pytest.approx(SERVICE_S)
+    assert report["max_stall_s"] == report["p99_stall_s"] == pytest.approx(3)
+    assert report["max_commit_latency_s"] == pytest.approx(3.5)
+    assert report["max_backlog_steps"] == 4
+    assert report["goodput"] == pytest.approx(0.7)
+    assert report["seconds_below_two_holders"] == pytest.approx(13 - 2.7)
+    assert figures.determine_outcome(Timeline(history)) == "completes"
+
+
+def test_time_without_a_copy_is_reported_apart_from_the_stall():
+    history, _ = create_run()
+    halt_and_resume(history, resume_delay_s=2)
+    report = figures.compute_step_figures(SCENARIO, Timeline(history))
+    assert report["max_stall_s"] == pytest.approx(2 - SERVICE_S)
+    assert report["seconds_without_live_copy"] == pytest.approx(53.5 - 2.7)
+    assert msgspec.to_builtins(report["halts"]) == [
+        {"stages": [1], "step": 13, "reason": "stage_lost", "start_s": 5.0, "end_s": 54.0}
+    ]
+    assert figures.determine_outcome(Timeline(history)) == "halts_then_resumes"
+
+
+def test_a_step_that_never_commits_counts_until_the_end():
+    history, _ = create_run()
+    del history.commits[18:]
+    history.end_s = 40.0
+    assert figures.compute_step_figures(SCENARIO, Timeline(history))["max_stall_s"] == pytest.approx(31.5)
+    assert figures.determine_outcome(Timeline(history)) == "incomplete"
+    history.samples.append(create_sample(9.0, halted_stage=0))
+    assert figures.determine_outcome(Timeline(history)) == "halts"

@@ -1,0 +1,161 @@
+"""The testbed's commands, on real processes."""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+
+from livestage.client import Client
+from livestage.forecasting.jobs import create_forecaster_job, iterate_batches
+from livestage.protocol.config_files import save_config
+from livestage.testbed.cluster import LocalCluster
+from livestage.testbed.processes import ClusterError
+
+pytestmark = pytest.mark.cluster
+
+QUICK = Path(__file__).parents[2] / "examples" / "scenarios" / "quick.toml"
+COMMAND = [sys.executable, "-m", "livestage"]
+JOB = create_forecaster_job(stage_count=1, holders_per_stage=2)
+
+
+@contextlib.contextmanager
+def start_command(*arguments, cwd=None):
+    command = [*COMMAND, *map(str, arguments)]
+    options = {
+        "stdout": subprocess.PIPE,
+        "stderr": subprocess.STDOUT,
+        "text": True,
+        "start_new_session": True,
+    }
+    with subprocess.Popen(command, cwd=cwd, **options) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def wait_for_line(process, text):
+    lines = []
+    for line in process.stdout:
+        if text in line:
+            return
+        lines.append(line)
+    pytest.fail(f"the output has no {text!r}: {''.join(lines)}")
+
+
+def run_command(*arguments):
+    return subprocess.run([*COMMAND, *map(str, arguments)], capture_output=True, text=True, timeout=300)
+
+
+def read_lines(path):
+    return [json.loads(line) for line in path.read_text().splitlines()]
+
+
+def list_network_namespaces():
+    """Return each live process's network namespace, with its user namespace."""
+    namespaces = {}
+    for directory in Path("/proc").glob("[0-9]*/ns"):
+        with contextlib.suppress(OSError):
+            namespaces[directory.parent.name] = [os.readlink(directory / kind) for kind in ("user", "net")]
+    return namespaces
+
+
+def test_churned_undisturbed_and_replayed_weights_are_identical(tmp_path):
+    undisturbed_file = tmp_path / "undisturbed.toml"
+    undisturbed_file.write_text(QUICK.read_text().partition("[[events]]")[0])
+    churned, undisturbed = tmp_path / "churned", tmp_path / "undisturbed"
+    with (
+        start_command("scenario", "run", QUICK, "--output", churned) as first,
+        start_command(
+            "scenario", "run", undisturbed_file, "--output", undisturbed, "--store", "sqlite", "--loopback"
+        ) as second,
+    ):
+        for process in (first, second):
+            output, _ = process.communicate(timeout=400)
+            assert process.returncode == 0, output
+
+    report = json.loads((churned / "report.json").read_text())
+    assert (report["outcome"], report["violations"], report["events_not_exercised"]) == ("completes", [], [])
+    assert any(
+        item["completed"] and item["sent_bytes"] >= item["state_bytes"] for item in report["migrations"]
+    )
+    assert report["stage_state_bytes"] == pytest.approx(2e6, rel=0.1)
+    assert report["activation_bytes"] == pytest.approx(4e4, rel=0.1)
+    assert report["term_changes"]
+    commits = read_lines(churned / "commits.jsonl")
+    assert [commit["step"] for commit in commits] == list(range(1, 51))
+    assert [commit["due_s"] for commit in commits[10:]] == [index / 2 for index in range(40)]
+    events = read_lines(churned / "events.jsonl")
+    assert [list(event["roles"].values()) for event in events if event["action"] == "kill"] == [
+        ["owner:1"],
+        ["leader"],
+    ]
+    page = (churned / "report.html").read_text()
+    assert "<svg" in page and "src=" not in page and 'href="http' not in page
+
+    replayed = tmp_path / "replayed.safetensors"
+    assert run_command("replay", churned / "log", "--output", replayed).returncode == 0
+    final = churned / "final.safetensors"
+    assert final.read_bytes() == (undisturbed / "final.safetensors").read_bytes() == replayed.read_bytes()
+
+    (export,) = (churned / "exports").iterdir()
+    shutil.copyfile(final, export)
+    result = run_command("scenario", "check", churned, "--json")
+    assert result.returncode == 1
+    assert [violation["promise"] for violation in json.loads(result.stdout)] == ["P3"]
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
+def test_interrupted_run_leaves_no_process_or_namespace(tmp_path, signal_number):
+    with start_command("scenario", "run", QUICK, "--output", tmp_path) as process:
+        wait_for_line(process, "Warming up")
+        user_namespace, _ = list_network_namespaces()[str(process.pid)]
+
+        def list_own_namespaces():
+            return {net for user, net in list_network_namespaces().values() if user == user_namespace}
+
+        assert len(list_own_namespaces()) == 1 + 3 + 8
+        os.killpg(process.pid, signal_number)
+        assert process.wait(60) != 0
+        deadline = time.monotonic() + (10 if signal_number == signal.SIGKILL else 0)
+        while list_own_namespaces() and time.monotonic() < deadline:
+            time.sleep(0.05)
+        assert not list_own_namespaces()
+
+
+def test_cluster_up_continues_the_job_in_its_directory(tmp_path):
+    save_config(tmp_path / "job.toml", JOB)
+    batches = iterate_batches(JOB, None, 0)
+    for step in (1, 2):
+        with start_command("cluster", "up", "job.toml", "--workers", 1 + step, cwd=tmp_path) as process:
+            wait_for_line(process, "is ready")
+            with Client.from_file(tmp_path / "livestage-cluster/operator/client.toml") as client:
+                assert client.submit_batch(next(batches), "test", step) == step
+                assert client.wait_for_commit(step, 60).sequence == step
+            process.send_signal(signal.SIGINT)
+            assert process.wait(60) == 0
+
+    save_config(tmp_path / "job.toml", create_forecaster_job(stage_count=1, holders_per_stage=2, seed=5))
+    result = run_command(
+        "cluster", "up", tmp_path / "job.toml", "--workers", 2, "--directory", tmp_path / "livestage-cluster"
+    )
+    assert result.returncode == 1 and "seed = 5" in result.stderr
+
+
+def test_only_an_unexpected_exit_is_reported(tmp_path):
+    with (
+        pytest.raises(ClusterError, match="server-1 exited unexpectedly"),
+        LocalCluster(tmp_path, JOB, 3) as cluster,
+    ):
+        cluster.wait_for_holders()
+        cluster.kill_node("server-0")
+        cluster.check_processes()
+        os.kill(cluster.get_pid("server-1"), signal.SIGKILL)
+        cluster.wait_until(lambda: False)
