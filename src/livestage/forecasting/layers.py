@@ -14,8 +14,10 @@ ExpertTensors = tuple[torch.Tensor, torch.Tensor]
 class PatchEmbedding(nn.Module):
     """Turns each run of `patch_length` consecutive values into one token."""
 
-    def __init__(self, patch_count: int, patch_length: int, width: int) -> None:
+    def __init__(self, patch_count: int, patch_length: int, width: int, is_log_scale: bool) -> None:
         super().__init__()
+        # Of all options that a forecast depends on, only this one does not follow from a snapshot's shapes.
+        self.register_buffer("is_log_scale", torch.tensor([float(is_log_scale)]))
         self.projection = nn.Linear(patch_length, width)
         self.positions = nn.Parameter(torch.randn(patch_count, width) * POSITION_STANDARD_DEVIATION)
 

@@ -31,7 +31,9 @@ class TrafficForecaster(PipelineModel):
                 "every stage needs a block"
             )
         layers: dict[str, LayerFactory] = {
-            "embedding": partial(PatchEmbedding, options.patch_count, options.patch_length, options.width),
+            "embedding": partial(
+                PatchEmbedding, options.patch_count, options.patch_length, options.width, options.log_scale
+            ),
             **{f"block{index}": partial(self._build_block, index) for index in range(options.block_count)},
             "head": partial(ForecastHead, options.patch_count, options.width, options.horizon),
         }

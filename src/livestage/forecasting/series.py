@@ -47,7 +47,7 @@ class Series:
         return replace(self, values=np.sign(self.values) * np.log1p(np.abs(self.values)))
 
 
-def build_series(name: str, times: FloatArray, values: FloatArray, is_time_in_seconds: bool) -> Series:
+def build_series(name: str, times: FloatArray, values: FloatArray, time_unit_s: float | None) -> Series:
     """Lay observations, in any order, on the grid of their median interval. Values in one slot are averaged."""
     order = np.argsort(times, kind="stable")
     times, values = times[order], values[order]
@@ -65,7 +65,7 @@ def build_series(name: str, times: FloatArray, values: FloatArray, is_time_in_se
         )
     slots, starts, counts = np.unique(offsets.astype(np.int64), return_index=True, return_counts=True)
     means = np.add.reduceat(values, starts) / counts
-    return Series(name, slots, means, interval if is_time_in_seconds else None)
+    return Series(name, slots, means, interval * time_unit_s if time_unit_s else None)
 
 
 def _check_repeated_times(name: str, time_differences: FloatArray, values: FloatArray) -> None:

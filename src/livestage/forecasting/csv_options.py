@@ -1,0 +1,52 @@
+"""What a user can state about CSV input. Whatever is left unset is inferred, or refused if ambiguous."""
+
+import codecs
+import enum
+import re
+
+from msgspec import Struct
+
+from livestage.protocol.errors import InvalidInputError
+
+NO_ID_COLUMN = "none"
+
+
+class DateOrder(enum.Enum):
+    DAY_FIRST = "dmy"
+    MONTH_FIRST = "mdy"
+    YEAR_FIRST = "ymd"
+
+
+class DecimalMark(enum.Enum):
+    POINT = "point"
+    COMMA = "comma"
+
+
+class CsvOptions(Struct, frozen=True, kw_only=True):
+    encoding: str = "utf-8-sig"
+    header_line: int | None = None
+    """Counted from 1."""
+    decimal_mark: DecimalMark | None = None
+    date_order: DateOrder | None = None
+
+    time_column: str | None = None
+    id_columns: tuple[str, ...] = ()
+    value_columns: tuple[str, ...] = ()
+    merge_files: bool = False
+    """Files without an id column are parts of the same series, not one series each."""
+
+    text_columns: tuple[str, ...] = ()
+    """Columns that a user's model receives as text, even if they start with numbers."""
+
+    def __post_init__(self) -> None:
+        try:
+            "".encode(codecs.lookup(self.encoding).name)
+        except LookupError as error:
+            raise InvalidInputError(f"--encoding is {self.encoding!r}, expected a text encoding") from error
+        if self.header_line is not None and self.header_line < 1:
+            raise InvalidInputError(f"--header-line is {self.header_line}, expected at least 1")
+
+
+def normalize_name(name: str) -> str:
+    """Return a column name in snake case: `Square ID` and `square_id` are the same column."""
+    return re.sub(r"[\W_]+", "_", name.casefold()).strip("_")

@@ -1,0 +1,215 @@
+"""Splits a CSV byte stream into a header and records. The result does not depend on how it was chunked."""
+
+import codecs
+import csv
+import io
+import re
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from livestage.forecasting.cells import is_date, is_number
+from livestage.forecasting.csv_options import CsvOptions, normalize_name
+from livestage.protocol.errors import InvalidInputError
+
+DELIMITERS = "\t;|,"
+"""In order of preference. A comma comes last because it also occurs in numbers and names."""
+SAMPLE_RECORD_COUNT = 3
+"""The data records that must follow a line before it is accepted as the header."""
+MAX_PREAMBLE_LINES = 100
+MAX_RECORD_CHARACTERS = 1 << 22
+
+_SUMMARY_LABEL = re.compile(r"(grand |sub)?(totals?|sum|average|mean):?", re.IGNORECASE)
+
+
+class Record(NamedTuple):
+    line_number: int
+    cells: list[str]
+
+
+@dataclass(frozen=True)
+class Header:
+    delimiter: str
+    names: list[str]
+    """Normalized. An unnamed column has the empty name."""
+    sample: list[Record]
+    """The first data records."""
+
+
+class RecordReader:
+    """Skips titles, units, empty rows, comments, repeated headers and totals, and refuses ragged rows."""
+
+    def __init__(self, source_name: str, options: CsvOptions) -> None:
+        self.header: Header | None = None
+        self._source_name = source_name
+        self._options = options
+        text_decoder = codecs.getincrementaldecoder(options.encoding)()
+        self._decoder = io.IncrementalNewlineDecoder(text_decoder, translate=True)
+        self._lines: list[str] = []
+        """Complete lines that are not part of a returned record yet."""
+        self._partial_line = ""
+        self._consumed_line_count = 0
+        self._searched_line_count = 0
+        self._was_last_line_unterminated = False
+
+    def read_records(self, data: bytes, is_end: bool = False) -> list[Record]:
+        """Return the records that `data` completes. With `is_end`, the last line needs no terminator."""
+        self._append_lines(data, is_end)
+        if self.header is None:
+            self._find_header(is_end)
+        if self.header is None:
+            return []
+        records = self._split_records(self.header.delimiter, is_end)
+        return [record for record in records if self._is_data_record(record, self.header)]
+
+    def _append_lines(self, data: bytes, is_end: bool) -> None:
+        try:
+            text = self._decoder.decode(data, final=is_end)
+        except UnicodeError as error:
+            raise InvalidInputError(
+                f"{self._source_name} is not {self._options.encoding} text ({error}); pass --encoding"
+            ) from error
+        if self._was_last_line_unterminated and text:
+            if not text.startswith("\n"):
+                raise self._create_error(
+                    self._consumed_line_count,
+                    "the line was extended after it had been read as the end of the file; "
+                    "use --follow for a file that is being written",
+                )
+            text, self._was_last_line_unterminated = text[1:], False
+        *lines, self._partial_line = (self._partial_line + text).split("\n")
+        if is_end and self._partial_line:
+            lines.append(self._partial_line)
+            self._partial_line, self._was_last_line_unterminated = "", True
+        self._lines += [line + "\n" for line in lines]
+        if len(self._partial_line) > MAX_RECORD_CHARACTERS:
+            line_number = self._consumed_line_count + len(self._lines) + 1
+            raise self._create_error(line_number, f"the line exceeds {MAX_RECORD_CHARACTERS} characters")
+
+    def _find_header(self, is_end: bool) -> None:
+        max_line_count = MAX_PREAMBLE_LINES + (self._options.header_line or 0)
+        # Trying each prefix in turn gives the same header however many lines have arrived.
+        while self.header is None and self._searched_line_count < min(len(self._lines), max_line_count):
+            self._searched_line_count += 1
+            self.header = self._match_header(self._searched_line_count, SAMPLE_RECORD_COUNT)
+        if self.header is None and is_end:
+            for sample_count in range(SAMPLE_RECORD_COUNT - 1, 0, -1):
+                self.header = self.header or self._match_header(self._searched_line_count, sample_count)
+        if self.header is not None:
+            self._consumed_line_count = self.header.sample[0].line_number - 1
+            del self._lines[: self._consumed_line_count]
+            names = [name for name in self.header.names if name]
+            if repeated := sorted({name for name in names if names.count(name) > 1}):
+                raise InvalidInputError(f"{self._source_name}: the header repeats the columns {repeated}")
+            return
+        lines = [line.strip() for line in self._lines if line.strip()]
+        if len(self._lines) >= max_line_count or (is_end and len(lines) > 1):
+            raise InvalidInputError(
+                f"{self._source_name}: found no line of column names above rows of data. The file starts "
+                f"with {[line[:80] for line in lines[:2]]}. Add a header, or pass --header-line. "
+                "The separator must be a comma, semicolon, tab or vertical bar"
+            )
+
+    def _match_header(self, line_count: int, sample_count: int) -> Header | None:
+        header_line = self._options.header_line
+        first_index = (header_line or 1) - 1
+        headers = []
+        for delimiter in DELIMITERS:
+            reader = csv.reader(
+                self._lines[first_index:line_count], delimiter=delimiter, skipinitialspace=True
+            )
+            records, line_number = [], first_index + 1
+            try:
+                for cells in reader:
+                    record = Record(line_number, [cell.strip() for cell in cells])
+                    if line_number == header_line or not _is_filler(record.cells):
+                        records.append(record)
+                    line_number = first_index + reader.line_num + 1
+            except csv.Error:
+                continue
+            if len(records) <= sample_count:
+                continue
+            preamble, sample = records[:-sample_count], records[-sample_count:]
+            names = preamble[0].cells if header_line else _choose_header_cells(preamble, sample)
+            if names is not None and (len(names) > 1 or not set(names[0]) & set(DELIMITERS)):
+                headers.append(Header(delimiter, [normalize_name(name) for name in names], sample))
+        return max(headers, key=lambda header: len(header.names), default=None)
+
+    def _split_records(self, delimiter: str, is_end: bool) -> list[Record]:
+        # The sentinel comes back as its own record unless a quoted cell is still open.
+        reader = csv.reader([*self._lines, "\n"], delimiter=delimiter, skipinitialspace=True)
+        records, line_count = [], 0
+        try:
+            for cells in reader:
+                if reader.line_num > len(self._lines):
+                    break
+                line_number = self._consumed_line_count + line_count + 1
+                records.append(Record(line_number, [cell.strip() for cell in cells]))
+                line_count = reader.line_num
+        except csv.Error as error:
+            raise self._create_error(self._consumed_line_count + line_count + 1, str(error)) from error
+        self._consumed_line_count += line_count
+        del self._lines[:line_count]
+        if is_end and self._lines:
+            raise self._create_error(self._consumed_line_count + 1, "a quoted cell has no closing quote")
+        return records
+
+    def _is_data_record(self, record: Record, header: Header) -> bool:
+        """Also gives `record` exactly one cell per column."""
+        cells, names = record.cells, header.names
+        if _is_filler(cells):
+            return False
+        label_index = next(index for index, cell in enumerate(cells) if cell)
+        if not cells[label_index][0].isdigit():
+            first_cells = header.sample[0].cells
+            is_data_column = label_index < len(first_cells) and _is_data(first_cells[label_index])
+            if is_data_column and _SUMMARY_LABEL.fullmatch(cells[label_index]):
+                return False
+            if [normalize_name(cell) for cell in cells] == names:
+                return False
+        if len(cells) != len(names):
+            if any(cells[len(names) :]) or any(names[len(cells) :]):
+                reason = f"the row has {len(cells)} fields, and the header has {len(names)}"
+                raise self._create_error(
+                    record.line_number, f"{reason}: {header.delimiter.join(cells)[:80]!r}"
+                )
+            cells[:] = (cells + [""] * len(names))[: len(names)]
+        return True
+
+    def _create_error(self, line_number: int, reason: str) -> InvalidInputError:
+        return InvalidInputError(f"{self._source_name}, line {line_number}: {reason}")
+
+
+def _is_filler(cells: Sequence[str]) -> bool:
+    return not any(cells) or cells[0].startswith(("```", "# "))
+
+
+def _is_data(cell: str) -> bool:
+    return is_number(cell) or is_date(cell)
+
+
+def _choose_header_cells(preamble: Sequence[Record], sample: Sequence[Record]) -> list[str] | None:
+    """Return the column names of `sample`: the last preamble record, or the one above a row of units."""
+    *_, last = candidates = [record.cells for record in preamble[-2:]]
+    is_units_row = not any(map(_is_data, last)) and (
+        len(set(last)) < len(last) or not all(cell[:1].isalpha() for cell in last)
+    )
+    if len(candidates) == 2 and is_units_row and _is_header_of(candidates[0], sample):
+        return candidates[0]
+    return last if _is_header_of(last, sample) else None
+
+
+def _is_header_of(names: Sequence[str], sample: Sequence[Record]) -> bool:
+    """Whether `names` covers the columns of the first record, and has text above numbers or dates."""
+    for index, cell in enumerate(sample[0].cells):
+        is_named = index < len(names) and names[index]
+        if cell and not is_named and index > 0:  # pandas leaves the first column, its index, unnamed.
+            return False
+    if any(map(is_date, names)):
+        return False
+    return any(
+        name
+        and not _is_data(name)
+        and all(index < len(record.cells) and _is_data(record.cells[index]) for record in sample)
+        for index, name in enumerate(names)
+    )
