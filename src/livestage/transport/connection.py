@@ -125,7 +125,7 @@ class Connection:
                 buffer = buffer if is_direct else owner.receive_buffer
                 size = self.socket.recv_into(buffer, TLS_RECORD_BYTES)
                 if size == 0:
-                    self.close()
+                    self._close_after_end_of_stream()
                     break
                 total_size += size
                 self.receive_time = time.monotonic()
@@ -140,6 +140,15 @@ class Connection:
             self.close(error)
         if owner.receive_limiter is not None:
             owner.receive_limiter.charge(total_size)
+
+    def _close_after_end_of_stream(self) -> None:
+        # The `ssl` module reports a socket error as an end of stream. Only an error disconnects the socket.
+        try:
+            self.socket.getpeername()
+        except OSError:
+            self.close(ConnectionError("the connection was reset or timed out"))
+        else:
+            self.close()
 
     def _request_write_turn(self) -> None:
         limiter = self._owner.send_limiter

@@ -7,8 +7,6 @@ frame in each direction is a `Hello`.
 
 import enum
 import functools
-import importlib
-import importlib.util
 import mmap
 import operator
 import struct
@@ -18,6 +16,7 @@ from typing import Annotated, Any, NamedTuple
 import msgspec
 from msgspec import Meta, Struct
 
+from livestage.protocol import messages, replication
 from livestage.protocol.config_files import format_value, split_validation_error
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvalidInputError
@@ -63,15 +62,13 @@ class Frame(NamedTuple):
 
 def list_message_types() -> list[type[Message]]:
     """Return every message type that `livestage.protocol` defines."""
-    if importlib.util.find_spec("livestage.protocol.replication"):
-        importlib.import_module("livestage.protocol.replication")
     types = [Message]
     for message_type in types:
         types += message_type.__subclasses__()
     return [
         message_type
         for message_type in types
-        if message_type.__module__.startswith("livestage.protocol.")
+        if message_type.__module__ in (messages.__name__, replication.__name__)
         and message_type not in (Message, BulkMessage)
     ]
 

@@ -1,17 +1,15 @@
 """Which message types each certificate role may send."""
 
-from livestage.protocol import messages
+from livestage.protocol import messages, replication
 from livestage.protocol.messages import Message
 from livestage.transport.frames import list_message_types
 from livestage.transport.identity import CertificateRole
 
-_COORDINATOR_ONLY_TYPES: frozenset[type[Message]] = frozenset(
-    {messages.View, messages.CommitResponse, messages.BatchResponse}
-    | {
-        message_type
-        for message_type in list_message_types()
-        if message_type.__module__ == "livestage.protocol.replication"
-    }
+_COORDINATOR_ONLY_TYPES = frozenset(
+    message_type
+    for message_type in list_message_types()
+    if message_type in (messages.View, messages.CommitResponse, messages.BatchResponse)
+    or message_type.__module__ == replication.__name__
 )
 
 PERMITTED_TYPES: dict[CertificateRole, frozenset[type[Message]]] = {

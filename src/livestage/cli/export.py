@@ -1,0 +1,91 @@
+"""`livestage export`."""
+
+import signal
+import sys
+import time
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from livestage.cli.options import ConfigOption, JsonOption, create_client, print_json
+from livestage.protocol.errors import InvalidInputError, LivestageError
+
+DEFAULT_KEEP_COUNT = 3
+RETRY_DELAY_S = 60.0
+
+app = typer.Typer()
+
+
+@app.command()
+def export_snapshot(
+    output: Annotated[
+        Path, typer.Argument(help="The safetensors file. With --every or --keep, a directory of them.")
+    ],
+    config: ConfigOption = None,
+    full_state: Annotated[
+        bool, typer.Option("--full-state", help="Add the optimizer state, to recover or continue from.")
+    ] = False,
+    every_s: Annotated[
+        float | None,
+        typer.Option("--every", min=1, metavar="SECONDS", help="Keep taking full-state snapshots."),
+    ] = None,
+    keep_count: Annotated[
+        int | None,
+        typer.Option(
+            "--keep",
+            min=1,
+            help=f"Add a full-state snapshot, and keep this many. Default with --every: {DEFAULT_KEEP_COUNT}.",
+        ),
+    ] = None,
+    timeout_s: Annotated[float, typer.Option("--timeout", min=1, help="Seconds without progress.")] = 60.0,
+    is_json: JsonOption = False,
+) -> None:
+    """Write a snapshot of one committed step, while training continues."""
+    from rich.console import Console
+    from rich.progress import DownloadColumn, Progress, TransferSpeedColumn
+
+    from livestage.client import AccessDeniedError, export
+
+    def export_once() -> None:
+        columns = (*Progress.get_default_columns(), DownloadColumn(), TransferSpeedColumn())
+        console = Console(stderr=True)
+        with Progress(*columns, console=console, transient=True, disable=not console.is_terminal) as progress:
+            task = progress.add_task("Exporting", total=None)
+
+            def show_progress(received_bytes: int, total_bytes: int) -> None:
+                progress.update(task, completed=received_bytes, total=total_bytes)
+
+            if every_s is None and keep_count is None:
+                path = output
+                step = export.export_snapshot(
+                    client, output, full_state=full_state, timeout_s=timeout_s, on_progress=show_progress
+                )
+            else:
+                step, path = export.export_with_retention(
+                    client,
+                    output,
+                    keep_count or DEFAULT_KEEP_COUNT,
+                    timeout_s=timeout_s,
+                    on_progress=show_progress,
+                )
+        if is_json:
+            print_json({"step": step, "path": str(path), "bytes": path.stat().st_size})
+        else:
+            print(f"Exported step {step} to {path} ({path.stat().st_size / 1e6:.1f} MB)", flush=True)
+
+    # Unwind on SIGTERM, which deletes the temporary file and releases the pins.
+    signal.signal(signal.SIGTERM, lambda signal_number, _: sys.exit(128 + signal_number))
+    with create_client(config) as client:
+        while True:
+            start_time, delay_s = time.monotonic(), every_s
+            try:
+                export_once()
+            except LivestageError as error:
+                if every_s is None or isinstance(error, InvalidInputError | AccessDeniedError):
+                    raise
+                print(f"error: {error}", file=sys.stderr)
+                delay_s = min(every_s, RETRY_DELAY_S)
+            if delay_s is None:
+                return
+            time.sleep(max(0.0, start_time + delay_s - time.monotonic()))

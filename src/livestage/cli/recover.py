@@ -1,0 +1,57 @@
+"""`livestage recover`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from livestage.cli.options import ConfigOption, JsonOption, create_client, print_json
+
+app = typer.Typer()
+
+
+@app.command()
+def recover_cluster(
+    config: ConfigOption = None,
+    from_snapshot: Annotated[
+        Path | None,
+        typer.Option(help="A full-state export from which to replay. Default: the start of the log."),
+    ] = None,
+    work_directory: Annotated[
+        Path | None,
+        typer.Option(exists=True, file_okay=False, help="Where to put the temporary copy of the log."),
+    ] = None,
+    timeout_s: Annotated[float, typer.Option("--timeout", min=1, help="Seconds without progress.")] = 120.0,
+    is_json: JsonOption = False,
+) -> None:
+    """Rebuild the stages that have no copy left, by replaying the log on this host.
+
+    It also starts a job that has an initial_snapshot.
+    """
+    from rich.console import Console
+    from rich.progress import Progress
+
+    from livestage.replay.recovery import recover_stages
+
+    console = Console(stderr=True)
+    # The replay forks, so no refresh thread may hold the console's lock.
+    progress = Progress(console=console, transient=True, auto_refresh=False, disable=not console.is_terminal)
+    with create_client(config) as client, progress:
+        task = progress.add_task("Connecting", total=None)
+
+        def show_progress(phase: str, completed: int, total: int) -> None:
+            progress.update(task, description=phase, completed=completed, total=total, refresh=True)
+
+        result = recover_stages(
+            client,
+            from_snapshot,
+            work_directory=work_directory,
+            timeout_s=timeout_s,
+            on_progress=show_progress,
+        )
+    if is_json:
+        print_json(result)
+    elif result.stages:
+        print(f"Rebuilt stages {', '.join(map(str, result.stages))} at step {result.step}.")
+    else:
+        print(f"Nothing to recover: every stage has a live holder at step {result.step}.")

@@ -1,0 +1,161 @@
+"""Export of one committed step from a running cluster, directly from its workers."""
+
+import contextlib
+import re
+import threading
+import time
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from livestage.client.errors import UnavailableError
+from livestage.client.peer import Peer
+from livestage.client.snapshot_sink import SnapshotSink
+from livestage.protocol.errors import InvalidInputError, LivestageError
+from livestage.protocol.job import JobManifest
+from livestage.protocol.status import ClusterStatus
+from livestage.storage.files import LocalFileSystem, lock_directory, publish_file
+from livestage.transfer.export import DEFAULT_PROGRESS_TIMEOUT_S, Exporter, ExportPhase
+
+if TYPE_CHECKING:
+    from livestage.client.client import Client
+
+ProgressCallback = Callable[[int, int], None]
+"""Receives the bytes downloaded and the total."""
+
+POLL_INTERVAL_S = 0.25
+DOWNLOAD_STATUS_INTERVAL_S = 2.0
+STATUS_TIMEOUT_S = 1.0
+
+
+def export_snapshot(
+    client: "Client",
+    output: Path,
+    *,
+    full_state: bool = False,
+    timeout_s: float = DEFAULT_PROGRESS_TIMEOUT_S,
+    on_progress: ProgressCallback | None = None,
+) -> int:
+    """Durably replace `output` with a snapshot of one committed step, and return that step.
+
+    The step is at least the head at the time of the call. `full_state` adds the optimizer state.
+    `timeout_s` limits the time without progress, not the whole export. A failure leaves `output` unchanged.
+    """
+    if output.is_dir() or not output.parent.is_dir():
+        raise InvalidInputError(f"output = {str(output)!r}: expected a file in an existing directory")
+    manifest, status = client.get_manifest(), client.get_status()
+    try:
+        with (
+            contextlib.closing(SnapshotSink(output, full_state)) as sink,
+            Peer(client.config.tls, manifest.job_id) as peer,
+        ):
+            return _ExportDriver(client, peer, manifest, sink, timeout_s).run(status, on_progress)
+    except OSError as error:
+        raise LivestageError(f"cannot write output = {str(output)!r}: {error}") from error
+
+
+def export_with_retention(
+    client: "Client",
+    output_directory: Path,
+    keep_count: int,
+    *,
+    timeout_s: float = DEFAULT_PROGRESS_TIMEOUT_S,
+    on_progress: ProgressCallback | None = None,
+) -> tuple[int, Path]:
+    """Add a full-state snapshot to `output_directory`, then delete all but this job's newest `keep_count`.
+
+    Return the step and the file. A head that already has its file is not exported again.
+    """
+    if keep_count < 1:
+        raise InvalidInputError(f"keep_count = {keep_count}: expected at least 1")
+    # The job's id is in the name, so that retention never deletes the snapshots of another job.
+    prefix = re.sub(r"[^A-Za-z0-9_-]", "_", client.get_manifest().job_id)
+    file_system = LocalFileSystem(output_directory)
+
+    def get_path(step: int) -> Path:
+        return output_directory / f"{prefix}-step-{step:010d}.safetensors"
+
+    with lock_directory(output_directory):
+        partial_path = output_directory / f"{prefix}.partial"
+        for abandoned in output_directory.glob(f".{partial_path.name}.*"):
+            abandoned.unlink()
+        step = client.get_status().head
+        if not get_path(step).exists():
+            step = export_snapshot(
+                client, partial_path, full_state=True, timeout_s=timeout_s, on_progress=on_progress
+            )
+            publish_file(file_system, partial_path.name, get_path(step).name)
+        for expired in sorted(output_directory.glob(f"{prefix}-step-{'[0-9]' * 10}.safetensors"))[
+            :-keep_count
+        ]:
+            if expired != get_path(step):
+                expired.unlink()
+    return step, get_path(step)
+
+
+class _ExportDriver:
+    """Gives the exporter what it needs from the coordinators. The download continues while none leads."""
+
+    def __init__(
+        self, client: "Client", peer: Peer, manifest: JobManifest, sink: SnapshotSink, timeout_s: float
+    ) -> None:
+        self._client = client
+        self._peer = peer
+        self._manifest = manifest
+        self._changed = threading.Event()
+        self._exporter = peer.call(
+            lambda: Exporter(peer.environment, len(manifest.stages), sink, self._changed.set, timeout_s)
+        )
+        peer.call(lambda: peer.environment.set_message_handler(self._exporter.handle_message))
+
+    def run(self, status: ClusterStatus, on_progress: ProgressCallback | None) -> int:
+        exporter, peer = self._exporter, self._peer
+        try:
+            self._update_cluster(status)
+            while True:
+                self._changed.wait(POLL_INTERVAL_S)
+                self._changed.clear()
+                phase, step, received_bytes, remaining_bytes = peer.call(
+                    lambda: (
+                        exporter.phase,
+                        exporter.unverified_step,
+                        exporter.received_bytes,
+                        exporter.remaining_bytes,
+                    )
+                )
+                if on_progress is not None and received_bytes:
+                    on_progress(received_bytes, received_bytes + remaining_bytes)
+                if phase in (ExportPhase.DONE, ExportPhase.FAILED):
+                    break
+                interval_s = POLL_INTERVAL_S if phase is ExportPhase.PINNING else DOWNLOAD_STATUS_INTERVAL_S
+                with contextlib.suppress(UnavailableError):
+                    if step is not None:
+                        self._verify_step(step)
+                    elif time.monotonic() - self._status_time >= interval_s:
+                        status = self._client.get_status(STATUS_TIMEOUT_S)
+                        self._update_cluster(status)
+        finally:
+            peer.call(lambda: exporter.fail(LivestageError("the export was interrupted")))
+        if type(exporter.error) is LivestageError:
+            details = peer.describe_connection_errors(status)
+            raise LivestageError(f"export failed: {exporter.error}{details}. Status: {status.summary}")
+        if exporter.error is not None:
+            raise exporter.error
+        return exporter.step
+
+    def _update_cluster(self, status: ClusterStatus) -> None:
+        self._status_time = time.monotonic()
+        self._peer.update_addresses(status)
+        # A learner would delay its own catch-up, so it serves only a stage that has no live holder.
+        members = [stage.holders or stage.learners for stage in status.stages]
+        self._peer.call(partial(self._exporter.update_cluster, status.head, members))
+
+    def _verify_step(self, step: int) -> None:
+        if step == 0:
+            digests = [stage.initial_digest for stage in self._manifest.stages]
+        elif (record := self._client.get_commit_record(step)) is not None:
+            digests = [result.state_digest for result in record.results]
+        else:
+            return
+        self._peer.call(partial(self._exporter.set_state_digests, step, digests))

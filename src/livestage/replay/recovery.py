@@ -1,0 +1,104 @@
+"""Rebuilds stages that have no copy left from the log, and seeds a job that starts from a snapshot."""
+
+import tempfile
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+
+from livestage.client import Client
+from livestage.client.offer import DEFAULT_PROGRESS_TIMEOUT_S, offer_states
+from livestage.compute.manifest import create_initial_image, find_refusal
+from livestage.protocol.errors import InvalidInputError, LivestageError
+from livestage.protocol.state import StateImage
+from livestage.protocol.status import ClusterStatus
+from livestage.replay.runner import replay_states
+from livestage.storage.log import BASE_SNAPSHOT_FILE
+
+MAX_SEED_BYTES_IN_MEMORY = 8 << 30
+
+ProgressCallback = Callable[[str, int, int], None]
+"""Receives the name of a phase, the units of work that it has finished, and their total."""
+
+
+@dataclass(frozen=True)
+class RecoveryResult:
+    step: int
+    stages: tuple[int, ...]
+    """The stages that were rebuilt. Empty if every stage has a live holder."""
+
+
+def _ignore_progress(phase: str, completed: int, total: int) -> None:
+    pass
+
+
+def recover_stages(
+    client: Client,
+    from_snapshot: Path | None = None,
+    *,
+    work_directory: Path | None = None,
+    timeout_s: float = DEFAULT_PROGRESS_TIMEOUT_S,
+    on_progress: ProgressCallback = _ignore_progress,
+) -> RecoveryResult:
+    """Give every stage without a live holder two holders at the head. No committed step is lost.
+
+    The log is copied into a temporary directory under `work_directory`, and replayed from the full-state
+    snapshot `from_snapshot` or else from the log's start. The cluster changes only after the replay matches.
+    """
+    status = client.get_status()
+    if not _find_lost_stages(status):
+        return RecoveryResult(status.head, ())
+    if status.head == 0:
+        return seed_initial_state(client, from_snapshot, timeout_s=timeout_s, on_progress=on_progress)
+    with tempfile.TemporaryDirectory(prefix="livestage-recover-", dir=work_directory) as directory:
+        log_directory = Path(directory) / "log"
+        client.copy_log(log_directory, partial(on_progress, "Copying the log"))
+        if from_snapshot is None and (log_directory / BASE_SNAPSHOT_FILE).exists():
+            from_snapshot = log_directory / BASE_SNAPSHOT_FILE
+        result = replay_states(
+            log_directory, None, from_snapshot, on_progress=partial(on_progress, "Replaying")
+        )
+    status = client.get_status()
+    stages = _find_lost_stages(status)
+    if stages and status.head != result.step:
+        raise LivestageError(
+            f"the head is {status.head}, but the replay ended at {result.step}; run it again"
+        )
+    images = {stage: result.images[stage] for stage in stages}
+    offer_states(client, result.step, images, timeout_s, partial(on_progress, "Seeding stages"))
+    return RecoveryResult(status.head, stages)
+
+
+def seed_initial_state(
+    client: Client,
+    snapshot: Path | None = None,
+    *,
+    timeout_s: float = DEFAULT_PROGRESS_TIMEOUT_S,
+    on_progress: ProgressCallback = _ignore_progress,
+) -> RecoveryResult:
+    """Give every stage two holders at version 0, unless a step is committed.
+
+    Workers cannot read a job's `initial_snapshot`, so such a job waits for this call. `snapshot` is that
+    file's path on this host, if it differs from the path in the manifest.
+    """
+    manifest, status = client.get_manifest(), client.get_status()
+    if status.head > 0:
+        return RecoveryResult(status.head, ())
+    if (refusal := find_refusal(manifest)) is not None:
+        raise InvalidInputError(f"this installation cannot build the job's initial state: {refusal}")
+    stages = _find_lost_stages(status)
+    images: dict[int, StateImage] = {}
+    for index, stage in enumerate(stages):
+        images[stage] = create_initial_image(manifest, stage, snapshot)
+        if (
+            stage == stages[-1]
+            or sum(len(image.data) for image in images.values()) >= MAX_SEED_BYTES_IN_MEMORY
+        ):
+            offer_states(client, 0, images, timeout_s)
+            on_progress("Seeding stages", index + 1, len(stages))
+            images = {}
+    return RecoveryResult(0, stages)
+
+
+def _find_lost_stages(status: ClusterStatus) -> tuple[int, ...]:
+    return tuple(stage.stage for stage in status.stages if not stage.holders)

@@ -1,0 +1,322 @@
+"""Pins one committed step on every stage, and downloads it into a sink.
+
+    pinning <-> downloading -> finishing -> done, and any of them -> failed
+
+A member pins the oldest version that it has at or after the requested step. The exporter first asks for
+the head. If a stage has already passed it, the exporter asks for a step ahead of the head, further ahead
+each time, and returns to the head if the head stops short of that step.
+
+Invariant: every chunk that reaches the sink after `begin(step, ...)` matches the commit record of `step`.
+"""
+
+import enum
+import math
+from collections import deque
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from functools import partial
+from typing import Protocol, TypeVar
+
+from livestage.protocol.digests import Buffer
+from livestage.protocol.environment import Environment, Lane
+from livestage.protocol.errors import LivestageError
+from livestage.protocol.messages import NO_VERSION, Message, PinRelease, PinRequest, PinResponse, ReadResponse
+from livestage.protocol.state import StateDescriptor
+from livestage.transfer.download import StateDownload, is_descriptor_valid
+from livestage.transfer.pins import PIN_LEASE_S
+from livestage.transfer.reader import RangeReader
+
+T = TypeVar("T")
+
+DEFAULT_PROGRESS_TIMEOUT_S = 60.0
+MAX_DOWNLOAD_ATTEMPTS = 5
+MAX_UNWRITTEN_BYTES = 64 << 20
+MAX_LEAD_STEPS = 1024
+TICK_INTERVAL_S = 0.1
+PIN_RETRY_INTERVAL_S = 0.5
+PIN_RENEWAL_INTERVAL_S = PIN_LEASE_S / 6
+IDLE_HEAD_S = 1.0
+"""A head that is unchanged for this long is chosen over a step ahead of it."""
+MISSED_PIN_TIMEOUT_S = 0.3
+LOST_PIN_TIMEOUT_S = 5.0
+"""How long a stage may offer only newer versions, before and during the download."""
+
+
+class ExportSink(Protocol):
+    """Receives the chunks. Its methods block, and run on `Lane.BULK_DISK`."""
+
+    def begin(self, step: int, descriptors: Sequence[StateDescriptor]) -> None:
+        """Discard everything written so far."""
+
+    def select_chunks(self) -> Sequence[Sequence[int]]:
+        """Return each stage's chunk indexes to download next, or none at all once the sink has enough."""
+
+    def write_chunk(self, stage: int, index: int, data: Buffer) -> None: ...
+
+    def finish(self) -> None: ...
+
+
+class ExportPhase(enum.Enum):
+    PINNING = "pinning"
+    DOWNLOADING = "downloading"
+    FINISHING = "finishing"
+    DONE = "done"
+    FAILED = "failed"
+
+
+@dataclass
+class _Stage:
+    index: int
+    reader: RangeReader
+    members: Sequence[str] = ()
+    request_times_s: dict[str, float] = field(default_factory=dict)
+    offers: dict[str, StateDescriptor] = field(default_factory=dict)
+    """The members that pin the chosen step."""
+    passed_since_s: float = math.inf
+    """Since when members offer only newer versions."""
+    download: StateDownload | None = None
+
+    @property
+    def is_complete(self) -> bool:
+        return self.download is not None and self.download.is_complete
+
+    def has_source(self, member: str) -> bool:
+        if self.download is None or self.download.is_complete:
+            return member in self.offers
+        return member in self.download.sources
+
+
+class Exporter:
+    """The owner passes messages to `handle_message`, and repeats `update_cluster` until the export ends.
+
+    While `unverified_step` is set, the owner fetches that step's commit record for `set_state_digests`.
+    `on_change` is called when either that property or `phase` changes.
+    """
+
+    def __init__(
+        self,
+        environment: Environment,
+        stage_count: int,
+        sink: ExportSink,
+        on_change: Callable[[], None],
+        progress_timeout_s: float = DEFAULT_PROGRESS_TIMEOUT_S,
+    ) -> None:
+        self.phase = ExportPhase.PINNING
+        self.step = NO_VERSION
+        self.error: Exception | None = None
+        self.received_bytes = 0
+        self._environment = environment
+        self._sink = sink
+        self._on_change = on_change
+        self._progress_timeout_s = progress_timeout_s
+        self._stages = [_Stage(index, RangeReader(environment, index)) for index in range(stage_count)]
+        self._source_stages: dict[str, _Stage] = {}
+        self._descriptors: list[StateDescriptor] = []
+        self._head = NO_VERSION
+        self._head_time_s = self._progress_time_s = environment.get_time()
+        self._lead_steps = 0
+        self._attempt_count = 0
+        self._is_selecting = False
+        self._unwritten_bytes = 0
+        self._deferred_responses: deque[tuple[str, ReadResponse]] = deque()
+        environment.call_later(TICK_INTERVAL_S, self._handle_tick)
+
+    @property
+    def unverified_step(self) -> int | None:
+        is_pinned = self.phase is ExportPhase.PINNING and all(stage.offers for stage in self._stages)
+        return self.step if is_pinned else None
+
+    @property
+    def remaining_bytes(self) -> int:
+        return sum(stage.download.remaining_bytes for stage in self._stages if stage.download is not None)
+
+    @property
+    def _is_active(self) -> bool:
+        return self.phase in (ExportPhase.PINNING, ExportPhase.DOWNLOADING)
+
+    def update_cluster(self, head: int, members: Sequence[Sequence[str]]) -> None:
+        """`members` has the live members of each stage, whose addresses the environment knows."""
+        now_s = self._environment.get_time()
+        for stage, names in zip(self._stages, members, strict=True):
+            stage.members = names
+        if head > self._head:
+            self._head, self._head_time_s = head, now_s
+        is_unreachable = self.step > self._head and now_s - self._head_time_s >= IDLE_HEAD_S
+        if self.phase is ExportPhase.PINNING and (self.step == NO_VERSION or is_unreachable):
+            self._choose_step(self._head)
+        self._request_pins()
+
+    def set_state_digests(self, step: int, state_digests: Sequence[bytes]) -> None:
+        if step != self.unverified_step:
+            return
+        for stage, digest in zip(self._stages, state_digests, strict=True):
+            stage.offers = {name: d for name, d in stage.offers.items() if is_descriptor_valid(d, digest)}
+        if self.unverified_step is None:
+            return
+        self._descriptors = [next(iter(stage.offers.values())) for stage in self._stages]
+        self._attempt_count += 1
+        self._progress_time_s = self._environment.get_time()
+        self._set_phase(ExportPhase.DOWNLOADING)
+        self._submit(partial(self._sink.begin, step, self._descriptors), lambda _: None)
+        self._select_chunks()
+
+    def handle_message(self, sender: str, message: Message) -> None:
+        if not self._is_active:
+            return
+        if isinstance(message, PinResponse) and 0 <= message.stage < len(self._stages):
+            self._handle_offer(sender, message)
+        elif isinstance(message, ReadResponse) and sender in self._source_stages:
+            self._deferred_responses.append((sender, message))
+            self._process_responses()
+
+    def fail(self, error: Exception) -> None:
+        """End the export, and release its pins."""
+        if self.phase not in (ExportPhase.DONE, ExportPhase.FAILED):
+            self.error = error
+            self._release_pins()
+            self._set_phase(ExportPhase.FAILED)
+
+    def _set_phase(self, phase: ExportPhase) -> None:
+        self.phase = phase
+        self._on_change()
+
+    def _choose_step(self, step: int) -> None:
+        """A member has one lease per peer, so the next `PinRequest` also releases the previous step."""
+        self._environment.log_event("export_step_chosen", step=step, head=self._head)
+        self.step, self.received_bytes = step, 0
+        self._cancel_downloads()
+        for stage in self._stages:
+            stage.offers, stage.passed_since_s = {}, math.inf
+            stage.request_times_s = dict.fromkeys(stage.request_times_s, -math.inf)
+        self._set_phase(ExportPhase.PINNING)
+
+    def _request_pins(self) -> None:
+        if not self._is_active or self.step == NO_VERSION:
+            return
+        now_s = self._environment.get_time()
+        for stage in self._stages:
+            has_source = any(map(stage.has_source, stage.offers))
+            # A source keeps its pin while it is missing from the leader's status, or has been released.
+            for name in dict.fromkeys([*stage.members, *stage.offers]):
+                is_settled = stage.has_source(name) or (has_source and name not in stage.offers)
+                is_renewal = is_settled and self.phase is ExportPhase.DOWNLOADING
+                interval_s = PIN_RENEWAL_INTERVAL_S if is_renewal else PIN_RETRY_INTERVAL_S
+                if now_s - stage.request_times_s.get(name, -math.inf) >= interval_s:
+                    stage.request_times_s[name] = now_s
+                    self._environment.send(name, PinRequest(stage.index, self.step))
+
+    def _handle_offer(self, sender: str, offer: PinResponse) -> None:
+        stage = self._stages[offer.stage]
+        if sender not in stage.request_times_s:
+            return
+        if offer.version != self.step:
+            if offer.version > self.step:
+                self._handle_newer_offer(sender, stage, offer.version)
+            return
+        if self.phase is ExportPhase.DOWNLOADING and offer.descriptor != self._descriptors[stage.index]:
+            return
+        is_first = not stage.offers
+        stage.offers[sender], stage.passed_since_s = offer.descriptor, math.inf
+        self._source_stages[sender] = stage
+        if stage.download is not None:
+            stage.download.add_source(sender)
+        elif is_first and self.unverified_step is not None:
+            self._on_change()
+
+    def _handle_newer_offer(self, sender: str, stage: _Stage, version: int) -> None:
+        now_s = self._environment.get_time()
+        if version > self._head:  # Members offer committed versions only.
+            self._head, self._head_time_s = version, now_s
+        stage.offers.pop(sender, None)
+        if any(map(stage.has_source, stage.offers)):
+            self._environment.send(sender, PinRelease())
+        else:
+            stage.passed_since_s = min(stage.passed_since_s, now_s)
+
+    def _handle_tick(self) -> None:
+        if not self._is_active:
+            return
+        self._environment.call_later(TICK_INTERVAL_S, self._handle_tick)
+        now_s = self._environment.get_time()
+        if self._unwritten_bytes or self._is_selecting:
+            self._progress_time_s = now_s  # A slow disk is not a stalled cluster.
+        incomplete = [stage for stage in self._stages if not stage.is_complete]
+        timeout_s = MISSED_PIN_TIMEOUT_S if self.phase is ExportPhase.PINNING else LOST_PIN_TIMEOUT_S
+        passed = [stage.index for stage in incomplete if now_s - stage.passed_since_s >= timeout_s]
+        if now_s - self._progress_time_s > self._progress_timeout_s:
+            indexes = [stage.index for stage in incomplete if stage.download or not stage.offers]
+            cause = f"no member of stages {indexes} serves" if indexes else "no coordinator has the record of"
+            self.fail(
+                LivestageError(f"no progress for {self._progress_timeout_s} s: {cause} step {self.step}")
+            )
+        elif passed and self._attempt_count >= MAX_DOWNLOAD_ATTEMPTS:
+            self.fail(
+                LivestageError(f"stages {passed} lost their pins in download attempt {self._attempt_count}")
+            )
+        elif passed:
+            self._lead_steps = min(MAX_LEAD_STEPS, max(1, 2 * self._lead_steps))
+            self._choose_step(self._head + self._lead_steps)
+        self._request_pins()
+
+    def _submit(self, function: Callable[[], T], on_success: Callable[[T], None]) -> None:
+        self._environment.submit(Lane.BULK_DISK, function, on_success, self.fail)
+
+    def _select_chunks(self) -> None:
+        self._is_selecting = True
+        self._submit(self._sink.select_chunks, partial(self._start_downloads, self._attempt_count))
+
+    def _start_downloads(self, attempt: int, chunk_indexes: Sequence[Sequence[int]]) -> None:
+        if attempt != self._attempt_count or self.phase is not ExportPhase.DOWNLOADING:
+            return
+        self._is_selecting = False
+        if not any(chunk_indexes):
+            self._release_pins()
+            self._set_phase(ExportPhase.FINISHING)
+            self._submit(self._sink.finish, lambda _: self._set_phase(ExportPhase.DONE))
+            return
+        for stage, descriptor, indexes in zip(self._stages, self._descriptors, chunk_indexes, strict=True):
+            stage.download = StateDownload(
+                stage.reader,
+                self.step,
+                descriptor,
+                indexes,
+                partial(self._write_chunk, stage),
+                lambda source: self._environment.log_event("export_chunk_corrupt", source=source),
+            )
+            for name in stage.offers:
+                stage.download.add_source(name)
+
+    def _process_responses(self) -> None:
+        """A deferred response causes no new request, so a slow disk slows the download."""
+        while self._deferred_responses and self._unwritten_bytes < MAX_UNWRITTEN_BYTES:
+            sender, response = self._deferred_responses.popleft()
+            self._source_stages[sender].reader.handle_response(sender, response)
+
+    def _write_chunk(self, stage: _Stage, index: int, data: Buffer) -> None:
+        size = len(data)
+
+        def finish_write(_: None) -> None:
+            self._unwritten_bytes -= size
+            self._progress_time_s = self._environment.get_time()
+            self._process_responses()
+
+        self.received_bytes += size
+        self._unwritten_bytes += size
+        self._submit(partial(self._sink.write_chunk, stage.index, index, data), finish_write)
+        if stage.is_complete and all(other.is_complete for other in self._stages):
+            self._select_chunks()
+
+    def _cancel_downloads(self) -> None:
+        self._is_selecting = False
+        self._deferred_responses.clear()
+        for stage in self._stages:
+            if stage.download is not None:
+                stage.download.cancel()
+                stage.download = None
+
+    def _release_pins(self) -> None:
+        self._cancel_downloads()
+        for stage in self._stages:
+            for name in stage.request_times_s:
+                self._environment.send(name, PinRelease())
+            stage.request_times_s.clear()
