@@ -11,7 +11,6 @@ With `link_mbps`, each node has its own network namespace, and the caller must b
 
 import contextlib
 import random
-import shutil
 import signal
 import time
 from collections.abc import Callable, Sequence
@@ -30,6 +29,7 @@ from livestage.protocol.nodes import WorkerConfig
 from livestage.protocol.status import ClusterStatus
 from livestage.storage.files import lock_directory
 from livestage.testbed import disks, linux
+from livestage.testbed.etcd import find_etcd
 from livestage.testbed.fork_server import ProcessKind, SpawnRequest
 from livestage.testbed.network import ShapedNetwork
 from livestage.testbed.processes import ClusterError, NodeProcess, ProcessLauncher
@@ -82,8 +82,8 @@ class LocalCluster:
         `link_mbps` is one rate, or one per server. With `is_loopback`, the workers' own bandwidth cap applies
         it, and there are no namespaces. `stopped_nodes` are configured but not started.
         """
-        if store == "etcd" and shutil.which("etcd") is None:
-            raise ClusterError("`etcd` was not found: install etcd-server, or use --store sqlite")
+        if store == "etcd":
+            find_etcd()
         self.directory = directory.absolute()
         self.log_directory = (log_directory or directory / "logs").absolute()
         self.client_config_path = self.directory / "operator" / "client.toml"
