@@ -1,8 +1,10 @@
 """Production coordinators and workers on simulated servers."""
 
+import contextlib
 import random
 from collections.abc import Callable
 
+from livestage.coordinator.errors import NotLeaderError, UnavailableError
 from livestage.coordinator.machine import Coordinator
 from livestage.protocol.job import JobConfig, JobManifest, StageManifest
 from livestage.protocol.nodes import (
@@ -13,6 +15,7 @@ from livestage.protocol.nodes import (
     WorkerConfig,
 )
 from livestage.protocol.state import StateImage
+from livestage.protocol.status import ClusterStatus
 from livestage.worker.machine import Worker
 from tests.simulation.disk import VirtualDisk
 from tests.simulation.executor import HashExecutor, ReferenceExecution
@@ -116,6 +119,12 @@ class Cluster:
         node = self.network.nodes.get(self.history.leader)
         if node and node.process and node.process.is_running and node.process.machine.is_leader:
             return node
+        return None
+
+    def get_status(self) -> ClusterStatus | None:
+        leader = self.get_leader()
+        with contextlib.suppress(NotLeaderError, UnavailableError):
+            return leader and leader.process.machine.get_status()
         return None
 
     def get_holders(self, stage: int) -> list[Node]:

@@ -22,7 +22,8 @@ class History:
 
     def __init__(self, store: VirtualStore, scheduler: Scheduler) -> None:
         self.leader = ""
-        self.term = self.generation = self.head = 0
+        self.term = self.head = 0
+        self.counters = dict.fromkeys(schema.COUNTER_KEYS, 0)
         self.batches: dict[int, BatchRecord] = {}
         self.commits: dict[int, CommitRecord] = {}
         self.members: dict[str, Member] = {}
@@ -34,6 +35,10 @@ class History:
         self._scheduler = scheduler
         self._holders: dict[int, list[str]] = {}
         store.on_apply = self._record_transaction
+
+    @property
+    def generation(self) -> int:
+        return self.counters[schema.GENERATION_KEY]
 
     def get_holders(self, stage: int) -> list[str]:
         return self._holders.get(stage, [])
@@ -63,7 +68,7 @@ class History:
             if leadership.term != self.term + 1:
                 raise Violation("stale_term", f"{sender} stored term {leadership.term} after {self.term}")
             self.term, self.leader = leadership.term, leadership.leader
-        keys = sorted(key for key in puts if key.startswith(schema.DATA_PREFIX))
+        keys = sorted(key for key in puts if key.startswith(schema.DATA_PREFIX) or key in schema.COUNTER_KEYS)
         if not keys:
             return
         if sender != self.leader:
@@ -73,7 +78,11 @@ class History:
                 self._record_batch(_decode_batch(puts[key]))
             elif key.startswith(schema.COMMIT_PREFIX):
                 self._record_commit(_decode_commit(puts[key]))
-        self.generation = schema.decode_value(puts, schema.GENERATION_KEY, int, self.generation)
+            elif key in self.counters:
+                value = msgspec.msgpack.decode(puts[key])
+                if value <= self.counters[key]:
+                    raise Violation("stale_write", f"{key} went from {self.counters[key]} to {value}")
+                self.counters[key] = value
         if schema.MEMBERSHIP_KEY in puts:
             self._record_membership(_decode_members(puts[schema.MEMBERSHIP_KEY]))
 

@@ -41,6 +41,11 @@ class Operations:
         for node in self._random.sample(workers, self._random.randint(1, max(1, len(workers) // 6))):
             self.drain_worker(node, self._random.choice((0, 1, 5, 20)), self._random.random() < 0.6)
 
+    def perform_export(self) -> None:
+        client = self._simulation.start_export()
+        if self._random.random() < 0.3:  # A killed client leaves its pins behind.
+            self._cluster.scheduler.call_later(self._random.expovariate(3), client.node.kill)
+
     def perform_uncordon(self) -> None:
         self.uncordon_workers([self._random.choice(self._cluster.workers)])
 

@@ -18,6 +18,7 @@ from tests.simulation.settings import draw_settings
 from tests.simulation.simulation import RESUME_LIMIT_S, STALL_LIMIT_S, Simulation, create_simulation
 
 RESOURCE_CHECK_PROBABILITY = 0.1
+EXPORT_CHECK_PROBABILITY = 0.1
 DRAIN_NOTICE_S = 60.0
 
 
@@ -62,6 +63,8 @@ def heal_and_require_progress(simulation: Simulation, cause: str) -> None:
     return_workers()
     simulation.require_progress(cause)
     simulation.require_full_stages()
+    if simulation.random.random() < EXPORT_CHECK_PROBABILITY:
+        simulation.require_export()
     simulation.finish()
     if simulation.random.random() < RESOURCE_CHECK_PROBABILITY:
         check_resources(cluster)
@@ -167,7 +170,7 @@ def run_stage_loss(simulation: Simulation) -> None:
     last_possible_step = history.head + 1
 
     def is_halt_reported() -> bool:
-        status = simulation.get_status()
+        status = cluster.get_status()
         halt = status.halt if status and status.state is JobState.HALTED else None
         expected = (HaltReason.STAGE_LOST, (stage,), history.head)
         return halt is not None and (halt.reason, halt.stages, halt.last_committed_step) == expected

@@ -1,6 +1,6 @@
 """The client side of `livestage recover`: it offers the reference's state to a stage's learners."""
 
-from livestage.protocol.messages import Message, PinRelease, PinRequest, ReadRequest
+from livestage.protocol.messages import Message, ReadRequest
 from livestage.transfer.pins import PinServer
 from tests.simulation.simulation import Simulation
 
@@ -19,23 +19,27 @@ class RecoverySource:
         self._pins.set_current(self._version, simulation.cluster.reference.executors[stage].capture())
 
     def handle_message(self, sender: str, message: Message) -> None:
-        if isinstance(message, PinRequest | PinRelease | ReadRequest):
+        if isinstance(message, ReadRequest):
             self._pins.handle_message(sender, message)
 
     def send_offers(self) -> None:
-        history = self._simulation.history
-        if history.head > self._version:
+        simulation = self._simulation
+        if simulation.history.head > self._version:
             self._process.node.kill()
             return
-        for name in history.get_members(self._stage):
-            self._process.set_address(name, f"{name}:1")
-            self._pins.send_offer(name, self._version)
+        if status := simulation.cluster.get_status():
+            stage = status.stages[self._stage]
+            for name in stage.learners[: max(0, 2 - len(stage.holders))]:
+                self._process.set_address(name, f"{name}:1")
+                self._pins.send_offer(name, self._version)
+            if status.halt is not None and not stage.holders:
+                simulation.api.call(
+                    lambda machine, respond: machine.recover_stages([self._stage], respond),
+                    lambda result: None,
+                )
         self._process.call_later(OFFER_INTERVAL_S, self.send_offers)
 
 
 def offer_recovered_state(simulation: Simulation, stage: int) -> None:
     simulation.scheduler.log_event("operator", "simulator.recover", stage=stage)
-    source = RecoverySource(simulation, stage)
-    simulation.api.call(
-        lambda machine, respond: machine.recover_stages([stage], respond), lambda result: source.send_offers()
-    )
+    RecoverySource(simulation, stage).send_offers()

@@ -60,7 +60,7 @@ class Scheduler:
     def get_pending_count(self) -> int:
         return len(self._heap)
 
-    def log_event(self, source: str, event: str, **fields: object) -> None:
+    def log_event(self, source: str, event: str, /, **fields: object) -> None:
         self.coverage[event] += 1
         if self.on_event is not None:
             self.on_event(source, event)

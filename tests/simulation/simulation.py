@@ -3,13 +3,13 @@
 import contextlib
 from collections.abc import Callable, Iterator
 
-from livestage.coordinator.errors import NotLeaderError, UnavailableError
 from livestage.protocol.records import CommitRecord, ControlKind, ControlRecord
-from livestage.protocol.status import ClusterStatus, HaltReason
+from livestage.protocol.status import HaltReason
 from tests.simulation.checkers import BatchChecker, ControlChecker, CopyChecker, LogChecker
 from tests.simulation.clients import ApiClient, Producer
 from tests.simulation.cluster import Cluster
 from tests.simulation.executor import RAISING_BATCH
+from tests.simulation.exports import ExportClient
 from tests.simulation.faults import FaultInjector
 from tests.simulation.node import Node
 from tests.simulation.scheduler import Violation
@@ -42,6 +42,7 @@ class Simulation:
         self.durations: dict[str, float] = {}
         """The longest measured duration of each kind."""
         self.service_times_s: list[float] = []
+        self.exports: list[ExportClient] = []
         self.is_paused = False
         self.is_control_pending = False
         self.history.commit_listeners.append(self._record_service_time)
@@ -61,7 +62,7 @@ class Simulation:
 
     def wait_until(self, condition: Callable[[], object], timeout_s: float, kind: str, expected: str) -> None:
         if not self.scheduler.run_until(condition, timeout_s):
-            status = self.get_status()
+            status = self.cluster.get_status()
             summary = status.summary if status else "no leader"
             raise Violation(
                 kind, f"{expected}: not within {timeout_s:g} s; head {self.history.head}; {summary}"
@@ -90,6 +91,17 @@ class Simulation:
         self.wait_until(is_full, CONVERGENCE_LIMIT_S, "redundancy", "all holders in place")
         self.record_duration("full_redundancy_s", self.scheduler.now - start_s)
 
+    def start_export(self) -> ExportClient:
+        self.exports.append(ExportClient(self.cluster))
+        return self.exports[-1]
+
+    def require_export(self) -> None:
+        """An export from a healthy cluster succeeds."""
+        client = self.start_export()
+        self.wait_until(lambda: client.is_ended, CONVERGENCE_LIMIT_S, "export", "the end of an export")
+        if client.exporter.error is not None:
+            raise Violation("export", f"an export failed: {client.exporter.error!r}")
+
     def heal(self) -> None:
         """End all faults, and undo the operator's commands."""
         self.faults.heal()
@@ -109,6 +121,12 @@ class Simulation:
             "P6",
             "a commit of every batch",
         )
+        self.wait_until(
+            lambda: not any(client.node.process for client in self.exports),
+            CONVERGENCE_LIMIT_S,
+            "export",
+            "the end of every export",
+        )
         if not self.scheduler.run_until(lambda: not self.log.find_incomplete_log(), CONVERGENCE_LIMIT_S, 0.5):
             raise Violation("P2", self.log.find_incomplete_log())
 
@@ -120,12 +138,6 @@ class Simulation:
             if node.process
             and node.process.machine.incarnation == self.history.get_holder(node.name, stage)[0]
         ]
-
-    def get_status(self) -> ClusterStatus | None:
-        leader = self.cluster.get_leader()
-        with contextlib.suppress(NotLeaderError, UnavailableError):
-            return leader and leader.process.machine.get_status()
-        return None
 
     def apply_control(self, kind: ControlKind, value: float | None = None) -> None:
         def finish_control(result: ControlRecord | Exception) -> None:
@@ -154,7 +166,7 @@ class Simulation:
         """Do what an operator does when the status reports an exception in model code."""
         step = self.history.head + 1
         if step in self.history.batches and self.batches.get_payload(step).startswith(RAISING_BATCH):
-            status = self.get_status()
+            status = self.cluster.get_status()
             if status and status.halt and status.halt.reason is HaltReason.MODEL_ERROR:
                 self.apply_control(ControlKind.SKIP_STEP, step)
         self.scheduler.call_later(_OPERATOR_INTERVAL_S, self._skip_raising_batch)

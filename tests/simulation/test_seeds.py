@@ -1,0 +1,20 @@
+"""The fixed seeds that CI runs. `python -m tests.simulation replay SEED` shows a failing one."""
+
+import pytest
+
+from tests.simulation.profiles import run_seed
+
+SEED_COUNT = 400
+SEEDS_PER_TEST = 10
+
+
+@pytest.mark.parametrize("first_seed", range(0, SEED_COUNT, SEEDS_PER_TEST))
+def test_small_fleets_keep_every_promise(first_seed: int) -> None:
+    results = [run_seed(seed) for seed in range(first_seed, first_seed + SEEDS_PER_TEST)]
+    assert {result.seed: result.violation for result in results if result.violation} == {}
+    assert all(result.commit_count >= 3 for result in results)
+
+
+@pytest.mark.parametrize("profile", ["chaos", "planned"])
+def test_fleet_of_240_servers_keeps_every_promise(profile: str) -> None:
+    assert run_seed(0, 240, profile).violation is None
