@@ -1,17 +1,37 @@
 """The coordinator's entry points: messages from nodes, and the operator's requests."""
 
+import math
 from collections.abc import Callable, Sequence
+from typing import TypeVar
 
-from livestage.coordinator.errors import ResultCallback
+from livestage.coordinator import drains
+from livestage.coordinator.context import TICK_INTERVAL_S, Context
+from livestage.coordinator.election import STORE_TIMEOUT_S
+from livestage.coordinator.errors import BackpressureError, NotLeaderError, ResultCallback, UnavailableError
+from livestage.coordinator.leader import Leader
+from livestage.coordinator.node import DiskContents, Node, open_disk
+from livestage.coordinator.roster import Roster
+from livestage.coordinator.schema import DrainKind
+from livestage.coordinator.status import create_status
 from livestage.protocol.digests import Buffer
-from livestage.protocol.environment import Environment, FileSystem
+from livestage.protocol.environment import Environment, FileSystem, Lane
+from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.job import JobManifest
 from livestage.protocol.messages import Message
 from livestage.protocol.metadata import MetadataStore
 from livestage.protocol.nodes import CoordinatorConfig
 from livestage.protocol.records import CommitRecord, ControlKind, ControlRecord
-from livestage.protocol.status import ClusterStatus, DrainStatus
+from livestage.protocol.status import ClusterStatus, DrainStatus, JobState
 from livestage.storage.log import LogEntry
+
+T = TypeVar("T")
+
+MAX_WAITING_REQUESTS = 8192
+MAX_NAME_LENGTH = 128
+OPEN_RETRY_DELAY_S = 1.0
+RESIGN_DURATION_S = 0.15
+MAX_HALT_CONFIRMATION_AGE_S = 0.9
+"""A leader that is cut off hears no workers. It reports a halt only while the store confirms its term."""
 
 
 class Coordinator:
@@ -31,28 +51,56 @@ class Coordinator:
         config: CoordinatorConfig,
     ) -> None:
         self.manifest = manifest
+        self.node: Node | None = None
+        """Set once the data directory is open."""
+        self._context = Context(environment, manifest, config)
+        self._environment = environment
+        self._file_system = file_system
+        self._store = store
+        self._listeners: list[Callable[[CommitRecord], None]] = []
+        self._waiting_requests: dict[object, Callable[[LivestageError], None]] = {}
+        self._has_resigned = False
 
     def start(self) -> None:
-        raise NotImplementedError
+        for peer in self._context.config.coordinators:
+            if peer.name != self._context.name:
+                self._environment.set_address(peer.name, peer.address)
+        self._open_disk()
+        self._handle_tick()
 
     def handle_message(self, sender: str, message: Message) -> None:
-        raise NotImplementedError
+        if self.node is not None:
+            self.node.handle_message(sender, message)
 
     @property
     def is_leader(self) -> bool:
-        raise NotImplementedError
+        node = self.node
+        return (
+            node is not None
+            and node.leader is not None
+            and node.election.get_unconfirmed_time() < STORE_TIMEOUT_S
+        )
 
     def get_leader(self) -> str | None:
         """Return the name of the presumed leader."""
-        raise NotImplementedError
+        if self.node is None or (self.node.leader is not None and not self.is_leader):
+            return None
+        return self.node.election.leader
+
+    def get_term(self) -> int:
+        return 0 if self.node is None else self.node.election.known.term
 
     def get_head(self) -> int:
         """Return the last step that this coordinator knows to be committed."""
-        raise NotImplementedError
+        return 0 if self.node is None else self.node.log.head
+
+    def get_first_log_step(self) -> int:
+        """Return the first step that trimming has left in this coordinator's log."""
+        return 1 if self.node is None else self.node.log.first_step
 
     def add_commit_listener(self, listener: Callable[[CommitRecord], None]) -> None:
         """Call `listener` when `get_head()` advances, also on a follower, where it can skip steps."""
-        raise NotImplementedError
+        self._listeners.append(listener)
 
     def submit_batch(
         self, producer: str, sequence: int, payload: Buffer, row_count: int, callback: ResultCallback[int]
@@ -61,28 +109,45 @@ class Coordinator:
 
         A producer's sequence numbers are 1, 2, 3 and so on. A resubmission gets its original step.
         """
-        raise NotImplementedError
+
+        def submit(leader: Leader, done: ResultCallback[int]) -> None:
+            _check_name("producer", producer)
+            if sequence < 1 or row_count < 1:
+                raise InvalidInputError(
+                    f"sequence is {sequence} and row_count is {row_count}, expected at least 1"
+                )
+            leader.sequencer.submit_batch(producer, sequence, memoryview(payload), row_count, done)
+
+        self._run_request(submit, callback)
 
     def get_producer_sequence(self, producer: str, callback: ResultCallback[int]) -> None:
         """Pass the last accepted sequence number of `producer`, or 0."""
-        raise NotImplementedError
+
+        def read_sequence(leader: Leader, done: ResultCallback[int]) -> None:
+            producers = leader.state.producers
+            leader.writer.confirm_term(
+                lambda: done(producers[producer].sequence if producer in producers else 0)
+            )
+
+        self._run_request(read_sequence, callback)
 
     def get_status(self) -> ClusterStatus:
-        raise NotImplementedError
+        leader, node = self._get_working_leader(), self._get_node()
+        status = create_status(leader, tuple(sorted([self._context.name, *node.peers.get_live_peers()])))
+        is_stopped = status.state in (JobState.HALTED, JobState.DEGRADED)
+        if is_stopped and node.election.get_unconfirmed_time() > MAX_HALT_CONFIRMATION_AGE_S:
+            raise NotLeaderError(None)
+        return status
 
     def read_commits(
         self, first_step: int, last_step: int, callback: ResultCallback[list[CommitRecord]]
     ) -> None:
-        """Pass a bounded prefix of the range, empty if `first_step` is past the head. Followers answer too."""
-        raise NotImplementedError
+        """Pass a bounded prefix of the range, which is empty past the head. Followers answer too."""
+        self._run_on_node(lambda node: node.log.read_records(first_step, last_step, callback), callback)
 
     def read_entries(self, first_step: int, last_step: int, callback: ResultCallback[list[LogEntry]]) -> None:
         """Like `read_commits`, with the batches."""
-        raise NotImplementedError
-
-    def get_first_log_step(self) -> int:
-        """Return the first step that trimming has left in this coordinator's log."""
-        raise NotImplementedError
+        self._run_on_node(lambda node: node.log.read_entries(first_step, last_step, callback), callback)
 
     def drain_workers(
         self,
@@ -92,35 +157,201 @@ class Coordinator:
         callback: ResultCallback[list[DrainStatus]],
     ) -> None:
         """Start drains, and answer once they are stored. A repeated request keeps the earlier deadline."""
-        raise NotImplementedError
+
+        def start_drains(roster: Roster) -> None:
+            for name in filter(roster.servers.__contains__, workers):
+                drains.start_drain(roster, roster.servers[name], DrainKind.OPERATOR, timeout_s)
+
+        def drain(leader: Leader, done: ResultCallback[list[DrainStatus]]) -> None:
+            _check_workers(leader, workers)
+            if timeout_s is not None and not 0 <= timeout_s < math.inf:
+                raise InvalidInputError(
+                    f"the drain's timeout_s is {timeout_s}, expected a finite number >= 0"
+                )
+            if is_dry_run:
+                roster = leader.membership.create_roster()
+                start_drains(roster)
+                done(drains.forecast_drains(roster, workers, leader.migrations.running, self.manifest))
+            else:
+                leader.membership.request_edit(
+                    start_drains, lambda: done(self._forecast_drains(leader, workers))
+                )
+
+        self._run_request(drain, callback)
 
     def get_drain_status(self, workers: Sequence[str]) -> list[DrainStatus]:
-        raise NotImplementedError
+        leader = self._get_working_leader()
+        _check_workers(leader, workers)
+        return self._forecast_drains(leader, workers)
 
     def uncordon_workers(self, workers: Sequence[str], callback: ResultCallback[None]) -> None:
         """Cancel the drain or quarantine of each worker, and return a released one to the fleet."""
-        raise NotImplementedError
+
+        def cancel_drains(roster: Roster) -> None:
+            for name in filter(roster.servers.__contains__, workers):
+                drains.cancel_drain(roster, roster.servers[name])
+
+        def uncordon(leader: Leader, done: ResultCallback[None]) -> None:
+            _check_workers(leader, workers)
+            leader.membership.request_edit(cancel_drains, lambda: done(None))
+
+        self._run_request(uncordon, callback)
 
     def apply_control(
-        self, kind: ControlKind, value: float | None, callback: ResultCallback[ControlRecord]
+        self,
+        kind: ControlKind,
+        value: float | None,
+        callback: ResultCallback[ControlRecord],
+        step: int | None = None,
     ) -> None:
-        """Store a command. `value` is the scale of `SCALE_LEARNING_RATE`. The result names its first step."""
-        raise NotImplementedError
+        """Store a command. The result names the first step that it affects, and a repeat is harmless.
+
+        `value` is the scale of `SCALE_LEARNING_RATE`. `step` is the one that `SKIP_STEP` skips: it must
+        be `head + 1`, which is the default.
+        """
+
+        def request_control(leader: Leader, done: ResultCallback[ControlRecord]) -> None:
+            leader.controls.request_control(kind, value, step, done)
+
+        self._run_request(request_control, callback)
 
     def recover_stages(self, stages: Sequence[int], callback: ResultCallback[None]) -> None:
-        """Demote the dead holders of stages that have no live one, and add learners for a client to seed."""
-        raise NotImplementedError
+        """Demote the holders of stages that have no live copy of the head, and add learners to seed."""
+
+        def start_recoveries(roster: Roster) -> None:
+            for stage in stages:
+                drains.start_recovery(roster, stage)
+
+        def recover(leader: Leader, done: ResultCallback[None]) -> None:
+            stage_count = self.manifest.config.stage_count
+            if not all(0 <= stage < stage_count for stage in stages):
+                raise InvalidInputError(
+                    f"stages is {list(stages)}, expected values from 0 to {stage_count - 1}"
+                )
+            leader.membership.request_edit(start_recoveries, lambda: done(None))
+
+        self._run_request(recover, callback)
 
     def revoke_names(self, names: Sequence[str], callback: ResultCallback[None]) -> None:
-        raise NotImplementedError
+        def revoke(leader: Leader, done: ResultCallback[None]) -> None:
+            for name in names:
+                _check_name("name", name)
+                if name == self._context.name or name in self._context.peer_names:
+                    raise InvalidInputError(f"name {name!r} is a coordinator, which cannot be revoked")
+            leader.controls.request_revocation(names, done)
+
+        self._run_request(revoke, callback)
 
     def trim_log(self, callback: ResultCallback[int]) -> None:
         """Delete this coordinator's segments behind `log/base.safetensors`. Pass the new first step.
 
         The caller has put a verified full-state snapshot there. Each coordinator trims its own log.
         """
-        raise NotImplementedError
+        self._run_on_node(
+            lambda node: node.log.run_operation(lambda w: w.trim_segments(), callback), callback
+        )
 
     def resign(self, callback: Callable[[], None]) -> None:
         """Stop leading and campaigning for good. Call `callback` when the process may exit."""
-        raise NotImplementedError
+        self._has_resigned = True
+        if self.node is not None:
+            self.node.election.is_candidate = False
+            self.node.election.release_term()
+            self.node.send_heartbeats()
+        self._environment.call_later(RESIGN_DURATION_S, callback)
+
+    def _open_disk(self) -> None:
+        def start_node(disk: DiskContents) -> None:
+            if not self._has_resigned:
+                self.node = Node(
+                    self._context,
+                    self._file_system,
+                    self._store,
+                    disk,
+                    self._notify_listeners,
+                    self._fail_requests,
+                )
+
+        def handle_error(error: Exception) -> None:
+            if not isinstance(error, OSError):
+                raise error
+            self._context.report_disk_problem(f"cannot open data_directory: {error}")
+            self._environment.call_later(OPEN_RETRY_DELAY_S, self._open_disk)
+
+        self._environment.submit(
+            Lane.BULK_DISK, lambda: open_disk(self._file_system, self.manifest), start_node, handle_error
+        )
+
+    def _handle_tick(self) -> None:
+        self._environment.call_later(TICK_INTERVAL_S, self._handle_tick)
+        self._context.record_tick()
+        if self.node is not None:
+            self.node.handle_tick()
+
+    def _notify_listeners(self, record: CommitRecord) -> None:
+        for listener in self._listeners:
+            listener(record)
+
+    def _get_node(self) -> Node:
+        if self.node is None:
+            raise NotLeaderError(None)
+        return self.node
+
+    def _get_working_leader(self) -> Leader:
+        node = self._get_node()
+        if node.election.store_problem is not None:
+            raise UnavailableError(node.election.store_problem)
+        if node.leader is None or not self.is_leader:
+            raise NotLeaderError(self.get_leader())
+        return node.leader
+
+    def _run_on_node(
+        self, request: Callable[[Node], None], on_error: Callable[[LivestageError], None]
+    ) -> None:
+        if self.node is None:
+            on_error(UnavailableError(f"{self._context.name} is opening its log"))
+        else:
+            request(self.node)
+
+    def _run_request(
+        self, request: Callable[[Leader, ResultCallback[T]], None], callback: ResultCallback[T]
+    ) -> None:
+        """Run `request` on the leader, and call `callback` once, at the latest when the term ends."""
+        key = object()
+        self._waiting_requests[key] = callback
+
+        def finish(result: T | LivestageError) -> None:
+            if self._waiting_requests.pop(key, None) is not None:
+                callback(result)
+
+        try:
+            leader = self._get_working_leader()
+            if len(self._waiting_requests) > MAX_WAITING_REQUESTS:
+                raise BackpressureError(f"{MAX_WAITING_REQUESTS} requests are waiting")
+            request(leader, finish)
+            leader.writer.request_write()
+        except LivestageError as error:
+            finish(error)
+
+    def _fail_requests(self) -> None:
+        callbacks, self._waiting_requests = self._waiting_requests, {}
+        for callback in callbacks.values():
+            callback(NotLeaderError(None))
+
+    def _forecast_drains(self, leader: Leader, workers: Sequence[str]) -> list[DrainStatus]:
+        roster = leader.membership.create_roster()
+        known = [name for name in workers if name in roster.servers]
+        return drains.forecast_drains(roster, known, leader.migrations.running, self.manifest)
+
+
+def _check_name(field: str, name: str) -> None:
+    if not (0 < len(name) <= MAX_NAME_LENGTH and name.isprintable()):
+        raise InvalidInputError(
+            f"{field} is {name[:200]!r}, expected 1 to {MAX_NAME_LENGTH} printable characters"
+        )
+
+
+def _check_workers(leader: Leader, workers: Sequence[str]) -> None:
+    for name in workers:
+        if name not in leader.fleet.workers:
+            raise InvalidInputError(f"worker {name[:200]!r} is not registered")

@@ -1,0 +1,53 @@
+"""What all parts of one coordinator process share."""
+
+from collections import deque
+
+from livestage.protocol.environment import Environment
+from livestage.protocol.job import JobManifest
+from livestage.protocol.nodes import CoordinatorConfig
+from livestage.protocol.status import Incident
+
+TICK_INTERVAL_S = 0.1
+MAX_TICK_GAP_S = 0.25
+"""Time beyond this between two ticks is a pause of this process, and counts toward no timeout."""
+MAX_INCIDENT_COUNT = 200
+MAX_INCIDENT_LENGTH = 1000
+
+
+class Context:
+    def __init__(self, environment: Environment, manifest: JobManifest, config: CoordinatorConfig) -> None:
+        self.environment = environment
+        self.manifest = manifest
+        self.job = manifest.config
+        self.config = config
+        self.name = config.name
+        self.incarnation = environment.random.getrandbits(63)
+        self.peer_names = tuple(peer.name for peer in config.coordinators if peer.name != config.name)
+        self.majority = (len(self.peer_names) + 1) // 2 + 1
+        self.incidents: deque[Incident] = deque(maxlen=MAX_INCIDENT_COUNT)
+        self.disk_problem_count = 0
+        self.last_disk_problem = ""
+        self._tick_raw_s = environment.get_time()
+        self._tick_s = 0.0
+
+    def get_time(self) -> float:
+        """Return the seconds for which this process has run, without its pauses."""
+        return self._tick_s + min(MAX_TICK_GAP_S, self.environment.get_time() - self._tick_raw_s)
+
+    def record_tick(self) -> None:
+        self._tick_s = self.get_time()
+        self._tick_raw_s = self.environment.get_time()
+
+    def report_incident(self, kind: str, message: str) -> None:
+        """Log an event that an operator should know of, and show it in the status."""
+        message = message[:MAX_INCIDENT_LENGTH]
+        self.environment.log_event(kind, message=message)
+        self.incidents.append(Incident(unix_s=self.environment.get_unix_time(), kind=kind, message=message))
+
+    def report_disk_problem(self, problem: object) -> None:
+        """Report a fault of this coordinator's disk, unless it repeats the last one."""
+        message = f"{self.name}: {problem}"[:MAX_INCIDENT_LENGTH]
+        if message != self.last_disk_problem:
+            self.disk_problem_count += 1
+            self.last_disk_problem = message
+            self.report_incident("coordinator_disk_problem", message)

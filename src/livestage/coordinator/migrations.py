@@ -1,0 +1,155 @@
+"""Follows each learner from assignment or demotion to promotion, and notices when it stops converging."""
+
+from collections import deque
+from dataclasses import dataclass, field
+
+from livestage.coordinator.context import Context
+from livestage.coordinator.fleet import Fleet, WorkerState
+from livestage.coordinator.schema import Member, StoredState
+from livestage.protocol.messages import NO_VERSION, CopyProgress, Role
+from livestage.protocol.status import MigrationStatus
+
+MAX_ENDED_MIGRATIONS = 256
+SAMPLE_INTERVAL_S = 0.5
+TREND_SAMPLE_COUNT = 9
+STALLED_IDLE_S = 8.0
+FAILED_IDLE_S = 60.0
+"""Time without a received byte or an executed step."""
+STALLED_DIVERGING_S = 90.0
+FAILED_DIVERGING_S = 300.0
+"""Time without a new minimum of the remaining bytes."""
+_NO_PROGRESS = CopyProgress(0, 0, 0, NO_VERSION, ())
+
+
+@dataclass
+class Migration:
+    member: Member
+    stage: int
+    is_initial: bool
+    """The learner was assigned before the first commit."""
+    active_s: float
+    converging_s: float
+    remaining_bytes: int
+    lowest_remaining_bytes: int | None = None
+    progress: CopyProgress = _NO_PROGRESS
+    activity: object = None
+    samples: deque[tuple[float, int, int]] = field(default_factory=lambda: deque(maxlen=TREND_SAMPLE_COUNT))
+    """Time, remaining bytes and received bytes, since bytes began to arrive."""
+
+    def get_rates(self) -> tuple[float, float] | None:
+        """Return the bytes per second by which the remainder shrinks, and that are received."""
+        if len(self.samples) < TREND_SAMPLE_COUNT:
+            return None
+        (start_s, start_remaining, start_received), (end_s, end_remaining, end_received) = (
+            self.samples[0],
+            self.samples[-1],
+        )
+        return (start_remaining - end_remaining) / (end_s - start_s), (end_received - start_received) / (
+            end_s - start_s
+        )
+
+
+class Migrations:
+    def __init__(self, context: Context, state: StoredState, fleet: Fleet) -> None:
+        self._context = context
+        self._state = state
+        self._fleet = fleet
+        self.running: dict[str, Migration] = {}
+        self._ended: deque[MigrationStatus] = deque(maxlen=MAX_ENDED_MIGRATIONS)
+        for member in state.members:
+            self.handle_member(member)
+
+    def handle_member(self, member: Member) -> None:
+        migration = self.running.get(member.name)
+        if migration is not None:
+            if member.role is Role.LEARNER and member.migration_version == migration.member.migration_version:
+                return
+            del self.running[member.name]
+            is_completed = member.role is Role.HOLDER
+            if not migration.is_initial or migration.progress.received_bytes:
+                ended_unix_s = self._context.environment.get_unix_time()
+                self._ended.append(self._create_status(migration, ended_unix_s, is_completed))
+        if member.role is Role.LEARNER and member.stage is not None:
+            now_s, state_bytes = (
+                self._context.get_time(),
+                self._context.manifest.stages[member.stage].state_bytes,
+            )
+            self.running[member.name] = Migration(
+                member, member.stage, self._state.head == 0, now_s, now_s, state_bytes
+            )
+
+    def record_progress(self, worker: WorkerState) -> None:
+        migration, report = self.running.get(worker.member.name), worker.report
+        if migration is None or report is None or report.progress is None:
+            return
+        now_s = self._context.get_time()
+        progress = migration.progress = report.progress
+        activity = (progress.received_bytes, report.durable_version, report.counters.step_count)
+        if activity != migration.activity:
+            migration.activity, migration.active_s = activity, now_s
+        remaining_bytes = migration.remaining_bytes = progress.remaining_bytes
+        if migration.lowest_remaining_bytes is None or remaining_bytes < migration.lowest_remaining_bytes:
+            migration.lowest_remaining_bytes, migration.converging_s = remaining_bytes, now_s
+        if progress.received_bytes and (
+            not migration.samples or now_s - migration.samples[-1][0] >= SAMPLE_INTERVAL_S
+        ):
+            migration.samples.append((now_s, remaining_bytes, progress.received_bytes))
+
+    def handle_tick(self) -> None:
+        """Stop the timeouts of learners that are offline, have no source, or wait at the head."""
+        now_s = self._context.get_time()
+        is_seeded = self._state.head == 0 and self._context.job.initial_snapshot is not None
+        for name, migration in self.running.items():
+            worker = self._fleet.workers[name]
+            has_source = bool(self._fleet.stages[migration.stage].get_live_holders()) or (
+                self._state.head == 0 and not is_seeded
+            )
+            if not worker.is_live or not has_source or worker.version >= self._state.head:
+                migration.active_s = migration.converging_s = now_s
+                migration.lowest_remaining_bytes = None
+
+    def is_stalled(self, name: str) -> bool:
+        idle_limit_s = STALLED_IDLE_S if self._state.head > 0 else FAILED_IDLE_S
+        return self._find_problem(name, idle_limit_s, STALLED_DIVERGING_S) is not None
+
+    def find_failure(self, name: str) -> str | None:
+        """Return why the learner's migration has failed, if it has."""
+        idle_limit_s = FAILED_IDLE_S if self._state.head > 0 else FAILED_DIVERGING_S
+        return self._find_problem(name, idle_limit_s, FAILED_DIVERGING_S)
+
+    def get_statuses(self) -> tuple[MigrationStatus, ...]:
+        running = (
+            self._create_status(migration, None, False)
+            for migration in self.running.values()
+            if not migration.is_initial or migration.progress.received_bytes
+        )
+        return (*self._ended, *running)
+
+    def _find_problem(self, name: str, idle_limit_s: float, diverging_limit_s: float) -> str | None:
+        migration = self.running.get(name)
+        if migration is None:
+            return None
+        now_s = self._context.get_time()
+        if now_s - migration.active_s > idle_limit_s:
+            return f"the migration of stage {migration.stage} made no progress for {idle_limit_s:.0f} s"
+        if now_s - migration.converging_s > diverging_limit_s:
+            return f"the migration of stage {migration.stage} did not converge for {diverging_limit_s:.0f} s"
+        return None
+
+    def _create_status(
+        self, migration: Migration, ended_unix_s: float | None, is_completed: bool
+    ) -> MigrationStatus:
+        member = migration.member
+        return MigrationStatus(
+            migration_id=f"{member.name}-{member.migration_version}",
+            stage=migration.stage,
+            learner=member.name,
+            sources=migration.progress.sources,
+            state_bytes=self._context.manifest.stages[migration.stage].state_bytes,
+            received_bytes=migration.progress.received_bytes,
+            chunk_bytes=migration.progress.chunk_bytes,
+            remaining_bytes=0 if is_completed else migration.remaining_bytes,
+            started_unix_s=member.migration_unix_s,
+            ended_unix_s=ended_unix_s,
+            is_completed=is_completed,
+        )

@@ -1,0 +1,175 @@
+"""Placement: which servers become learners of which stages. A pure function of a roster."""
+
+import heapq
+import math
+from collections import Counter
+
+from livestage.coordinator.roster import Roster, Server
+from livestage.coordinator.schema import DrainKind
+from livestage.coordinator.votes import REQUIRED_VOTE_COUNT
+from livestage.protocol.messages import Role
+
+OFFLINE_GRACE_S = 60.0
+"""How long a stage with three live holders waits for an offline member, whose return needs no copy."""
+RESTART_GRACE_S = 25.0
+"""The same, after SIGTERM, and for a stage that one absence has left with two holders."""
+SHORT_GRACE_S = 3.0
+"""The same, for a stage that several absences have left with two holders."""
+FRESH_HEARTBEAT_AGE_S = 0.7
+"""After a mass crash, a spare heard within this time has survived it."""
+MAX_STALLED_LEARNERS = 2
+
+
+class _StagePlan:
+    def __init__(self, roster: Roster, index: int) -> None:
+        stage = roster.stages[index]
+        self.index = index
+        self.holders = stage.get_staying_holders()
+        self.learners = [server for server in stage.learners if server.is_staying]
+        self.source_count = len(stage.get_live_holders())
+        self.count = len(self.holders) + len(self.learners)
+        """Members that are, or are becoming, holders."""
+        self.zones = Counter(server.member.zone for server in self.holders + self.learners)
+        self.target = roster.get_target(index)
+        self.is_stuck = index in roster.extra_holders
+        absent = [
+            server
+            for server in stage.holders + stage.learners + stage.released
+            if server.member.drain is DrainKind.SIGNAL
+            or (not server.is_live and server.has_state and server.member.drain is None)
+        ]
+        grace_s = _get_grace_period(len(self.holders), len(absent))
+        self.awaited_count = sum(
+            server.silent_s < (min(grace_s, RESTART_GRACE_S) if server.member.drain else grace_s)
+            for server in absent
+        )
+        self.copy_capacity = math.inf
+        if roster.head > 0:
+            # One copy for each source. A recovery's source is a client.
+            limit = REQUIRED_VOTE_COUNT if index in roster.recovering_stages else self.source_count
+            live_learner_count = sum(server.is_live for server in stage.learners)
+            self.copy_capacity = limit - len(self.learners)
+            if index not in roster.recovering_stages:
+                self.copy_capacity = min(
+                    self.copy_capacity, limit + MAX_STALLED_LEARNERS - live_learner_count
+                )
+
+    def needs_learner(self) -> bool:
+        return self.count + self.awaited_count < self.target and self.copy_capacity > 0
+
+    def add_learner(self, server: Server) -> None:
+        self.count += 1
+        self.copy_capacity -= 1
+        self.zones[server.member.zone] += 1
+
+
+def _get_grace_period(holder_count: int, absent_count: int) -> float:
+    if holder_count < REQUIRED_VOTE_COUNT:
+        return 0.0
+    if holder_count == REQUIRED_VOTE_COUNT:
+        return RESTART_GRACE_S if absent_count == 1 else SHORT_GRACE_S
+    return OFFLINE_GRACE_S
+
+
+def _rank_spare(server: Server) -> tuple[object, ...]:
+    member = server.member
+    has_other_disk = server.disk_stage is not None
+    rate_mbps = member.link_mbps or 0.0
+    return (
+        server.has_disk_error,
+        not member.is_permanent,
+        member.failure_count,
+        has_other_disk,
+        -rate_mbps,
+        member.name,
+    )
+
+
+def plan_assignments(roster: Roster) -> dict[str, int]:
+    """Return the new stage of each server that should become a learner, the most urgent first."""
+    plans = [_StagePlan(roster, index) for index in range(len(roster.stages))]
+    assignments: dict[str, int] = {}
+    spares: dict[str, Server] = {}
+    spares_by_disk: dict[int, list[Server]] = {}
+    candidates = [
+        server
+        for server in roster.servers.values()
+        if server.member.role is Role.SPARE
+        and server.is_live
+        and not (server.member.drain or server.is_refused)
+    ]
+    is_halted = roster.is_halted()
+    if not is_halted and not any(plan.needs_learner() for plan in plans):
+        return assignments
+    for server in sorted(candidates, key=_rank_spare):
+        disk_stage = server.disk_stage if roster.head > 0 else None
+        if disk_stage is not None and plans[disk_stage].source_count == 0:
+            assignments[server.member.name] = disk_stage  # It may have the only copy.
+            continue
+        if server.is_cooling_down:
+            continue
+        if disk_stage is not None:
+            spares_by_disk.setdefault(disk_stage, []).append(server)
+        if disk_stage is None or plans[disk_stage].source_count >= REQUIRED_VOTE_COUNT:
+            spares[server.member.name] = server
+    queue = [
+        (p.count, p.source_count, p.index)
+        for p in plans
+        if not is_halted or p.index in roster.recovering_stages
+    ]
+    heapq.heapify(queue)
+    while queue:
+        plan = plans[heapq.heappop(queue)[2]]
+        if not plan.needs_learner():
+            continue
+        returning = [s for s in spares_by_disk.get(plan.index, ()) if s.member.name not in assignments]
+        chosen = _choose_spare(plan, returning, spares) or _take_from_richest_stage(plan, plans, roster)
+        if chosen is not None:
+            spares.pop(chosen.member.name, None)
+            assignments[chosen.member.name] = plan.index
+            plan.add_learner(chosen)
+            heapq.heappush(queue, (plan.count, plan.source_count, plan.index))
+    return assignments
+
+
+def _choose_spare(plan: _StagePlan, returning: list[Server], spares: dict[str, Server]) -> Server | None:
+    """Return the first spare, in rank order, with the lowest cost for this stage."""
+    is_urgent = plan.source_count == 1
+    best, best_cost = None, math.inf
+    zones = plan.zones
+    for group in (returning, spares.values()):
+        for server in group:
+            cost = zones.get(server.member.zone, 0)
+            if is_urgent and server.silent_s > FRESH_HEARTBEAT_AGE_S:
+                cost += 100
+            if server.has_disk_error:
+                cost += 1000
+            if cost == 0:
+                return server
+            if cost < best_cost:
+                best, best_cost = server, cost
+    return best
+
+
+def _take_from_richest_stage(plan: _StagePlan, plans: list[_StagePlan], roster: Roster) -> Server | None:
+    needs_any_server = plan.is_stuck and plan.count <= REQUIRED_VOTE_COUNT + 1
+    minimum_count = REQUIRED_VOTE_COUNT + 1 if needs_any_server else max(plan.count, 1) + 2
+    if roster.head == 0:
+        minimum_count = plan.count + 2
+    donors = [donor for donor in plans if donor.count >= minimum_count and not donor.is_stuck]
+    for donor in sorted(donors, key=lambda donor: -donor.count):
+        if roster.head == 0:
+            servers = donor.learners + donor.holders
+        elif len(donor.holders) < REQUIRED_VOTE_COUNT:
+            continue
+        else:
+            current = [server for server in donor.holders if server.version >= roster.head]
+            servers = donor.learners + [
+                s for s in donor.holders if len(current) - (s in current) >= REQUIRED_VOTE_COUNT
+            ]
+        if servers:
+            server = min(servers, key=lambda s: (s.member.role is Role.HOLDER, plan.zones[s.member.zone]))
+            (donor.holders if server.member.role is Role.HOLDER else donor.learners).remove(server)
+            donor.count -= 1
+            return server
+    return None

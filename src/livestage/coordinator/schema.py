@@ -1,0 +1,197 @@
+"""The keys and values of the metadata store, and the leader's copy of them."""
+
+import enum
+from dataclasses import dataclass, field
+from typing import TypeVar
+
+import msgspec
+from msgspec import Struct
+
+from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.messages import NO_VERSION, Role
+from livestage.protocol.records import BatchRecord, CommitRecord, ControlRecord
+
+T = TypeVar("T")
+
+STORE_FORMAT_VERSION = 1
+
+GUARD_PREFIX = "guard/"
+TERM_KEY = "guard/term"
+LEASE_KEY = "guard/lease"
+TRANSACTION_KEY = "guard/transaction"
+MEMBERSHIP_VERSION_KEY = "guard/membership_version"
+SETTINGS_VERSION_KEY = "guard/settings_version"
+GENERATION_KEY = "guard/generation"
+HEAD_KEY = "guard/head"
+TAIL_KEY = "guard/tail"
+ARCHIVED_KEY = "guard/archived"
+COUNTER_KEYS = (
+    MEMBERSHIP_VERSION_KEY,
+    SETTINGS_VERSION_KEY,
+    GENERATION_KEY,
+    HEAD_KEY,
+    TAIL_KEY,
+    ARCHIVED_KEY,
+)
+"""Integers that only increase. An absent key is 0."""
+INCARNATION_PREFIX = "guard/incarnation/"
+
+DATA_PREFIX = "data/"
+MEMBERSHIP_KEY = "data/membership"
+SETTINGS_KEY = "data/settings"
+PROGRESS_KEY = "data/progress"
+BATCH_PREFIX = "data/batch/"
+COMMIT_PREFIX = "data/commit/"
+PRODUCER_PREFIX = "data/producer/"
+
+
+class Leadership(Struct, frozen=True):
+    """The value of `TERM_KEY`."""
+
+    term: int = 0
+    leader: str = ""
+    incarnation: int = 0
+    format_version: int = STORE_FORMAT_VERSION
+
+
+class DrainKind(enum.Enum):
+    OPERATOR = "operator"
+    SIGNAL = "signal"
+    """SIGTERM, which is often a restart, so the stage waits a little for the server's return."""
+    QUARANTINE = "quarantine"
+
+
+class Member(Struct, frozen=True, kw_only=True, array_like=True):
+    """A registered worker."""
+
+    name: str
+    address: str = ""
+    zone: str = ""
+    is_permanent: bool = False
+    incarnation: int = 0
+    role: Role = Role.SPARE
+    stage: int | None = None
+    """For a released worker, the stage that it returns to after a restart."""
+    epoch: int = 0
+    replica_index: int = 0
+    base_version: int = 0
+    """A holder's base version at its promotion."""
+    last_version: int = NO_VERSION
+    """The durable version with which the worker stopped being a holder of `stage`."""
+    drain: DrainKind | None = None
+    drain_deadline_unix_s: float | None = None
+    failure_count: int = 0
+    """Crashes, silences, reclaims and failed migrations."""
+    link_mbps: float | None = None
+    migration_version: int = 0
+    """The membership version at which the worker last became a learner."""
+    migration_unix_s: float = 0.0
+
+
+class Settings(Struct, frozen=True):
+    controls: tuple[ControlRecord, ...] = ()
+    """In the order given. Those of committed steps are dropped at the next change."""
+    pause_step: int | None = None
+    """The first step that may not run."""
+    revoked: tuple[str, ...] = ()
+
+
+class Progress(Struct, frozen=True):
+    """Stored with each commit."""
+
+    retention_floor: int = 0
+    non_finite_step_count: int = 0
+    last_non_finite_step: int | None = None
+
+
+def encode_value(value: object) -> bytes:
+    return msgspec.msgpack.encode(value)
+
+
+def decode_value(values: dict[str, bytes], key: str, value_type: type[T], default: T) -> T:
+    return msgspec.msgpack.decode(values[key], type=value_type) if key in values else default
+
+
+def encode_counter(value: int) -> bytes | None:
+    return encode_value(value) if value else None
+
+
+def decode_leadership(values: dict[str, bytes]) -> Leadership:
+    leadership = decode_value(values, TERM_KEY, Leadership, Leadership())
+    if leadership.format_version != STORE_FORMAT_VERSION:
+        raise InvalidInputError(
+            f"the metadata store has format_version {leadership.format_version}, "
+            f"expected {STORE_FORMAT_VERSION}"
+        )
+    return leadership
+
+
+def get_step_key(prefix: str, step: int) -> str:
+    return f"{prefix}{step:012d}"
+
+
+def _decode_prefix(values: dict[str, bytes], prefix: str, value_type: type[T]) -> list[T]:
+    return [
+        msgspec.msgpack.decode(values[key], type=value_type)
+        for key in sorted(values)
+        if key.startswith(prefix)
+    ]
+
+
+@dataclass
+class StoredState:
+    """What the metadata store holds. The leader changes it only after a transaction has applied."""
+
+    leadership: Leadership
+    counters: dict[str, int]
+    members: tuple[Member, ...]
+    settings: Settings
+    progress: Progress
+    batches: dict[int, BatchRecord]
+    """The steps after the head, up to the tail."""
+    commits: dict[int, CommitRecord]
+    """The steps from the archived step to the head."""
+    producers: dict[str, BatchRecord]
+    """Each producer's last accepted batch."""
+    stale_incarnations: set[int] = field(default_factory=set)
+    """Coordinator incarnations that the store has replaced."""
+
+    @classmethod
+    def decode(cls, values: dict[str, bytes]) -> "StoredState":
+        return cls(
+            leadership=decode_leadership(values),
+            counters={key: decode_value(values, key, int, 0) for key in COUNTER_KEYS},
+            members=decode_value(values, MEMBERSHIP_KEY, tuple[Member, ...], ()),
+            settings=decode_value(values, SETTINGS_KEY, Settings, Settings()),
+            progress=decode_value(values, PROGRESS_KEY, Progress, Progress()),
+            batches={batch.step: batch for batch in _decode_prefix(values, BATCH_PREFIX, BatchRecord)},
+            commits={record.step: record for record in _decode_prefix(values, COMMIT_PREFIX, CommitRecord)},
+            producers={
+                batch.producer: batch for batch in _decode_prefix(values, PRODUCER_PREFIX, BatchRecord)
+            },
+        )
+
+    @property
+    def term(self) -> int:
+        return self.leadership.term
+
+    @property
+    def membership_version(self) -> int:
+        return self.counters[MEMBERSHIP_VERSION_KEY]
+
+    @property
+    def generation(self) -> int:
+        return self.counters[GENERATION_KEY]
+
+    @property
+    def head(self) -> int:
+        return self.counters[HEAD_KEY]
+
+    @property
+    def tail(self) -> int:
+        return self.counters[TAIL_KEY]
+
+    @property
+    def archived_step(self) -> int:
+        """A majority of coordinators has had the log up to this step."""
+        return self.counters[ARCHIVED_KEY]

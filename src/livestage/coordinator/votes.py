@@ -1,0 +1,116 @@
+"""Pure functions that judge one step's votes."""
+
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+from livestage.protocol.messages import Vote
+from livestage.protocol.records import Reduction, StageResult
+
+REQUIRED_VOTE_COUNT = 2
+
+StageVotes = Mapping[str, Vote]
+"""One stage's votes that count, by worker name."""
+
+
+class Quorum(NamedTuple):
+    """Equal votes of one stage."""
+
+    result: StageResult
+    reduction: Reduction
+    voters: tuple[str, ...]
+
+
+def group_votes(votes: StageVotes, parent_digest: bytes) -> list[Quorum]:
+    """Return the groups of equal votes that start from the committed parent state, the largest first."""
+    groups: dict[tuple[StageResult, bytes], list[str]] = {}
+    for name, vote in votes.items():
+        if vote.parent_digest == parent_digest:
+            groups.setdefault((vote.result, vote.reduction.encode()), []).append(name)
+    quorums = [
+        Quorum(result, Reduction.decode(total), tuple(sorted(names)))
+        for (result, total), names in groups.items()
+    ]
+    return sorted(quorums, key=lambda quorum: -len(quorum.voters))
+
+
+def find_quorums(votes: StageVotes, parent_digest: bytes) -> list[Quorum]:
+    return [group for group in group_votes(votes, parent_digest) if len(group.voters) >= REQUIRED_VOTE_COUNT]
+
+
+def is_boundary_consistent(upstream: Quorum, downstream: Quorum) -> bool:
+    return (
+        upstream.result.forward_output == downstream.result.forward_input
+        and upstream.result.backward_input == downstream.result.backward_output
+        and upstream.reduction.encode() == downstream.reduction.encode()
+    )
+
+
+def find_commit(votes: Sequence[StageVotes], parent_digests: Sequence[bytes]) -> list[Quorum] | None:
+    """Return one quorum for each stage such that adjacent stages agree, if the votes contain that."""
+    chains: list[list[Quorum]] = [[]]
+    for stage_votes, parent_digest in zip(votes, parent_digests, strict=True):
+        extended = []
+        for quorum in find_quorums(stage_votes, parent_digest):
+            for chain in chains:
+                if not chain or is_boundary_consistent(chain[-1], quorum):
+                    extended.append([*chain, quorum])
+                    break
+        if not extended:
+            return None
+        chains = extended
+    return chains[0]
+
+
+def find_disagreeing_stages(votes: Sequence[StageVotes], parent_digests: Sequence[bytes]) -> list[int]:
+    """Return the stages whose votes differ from one another, from their parent or from the previous stage."""
+    stages = []
+    previous: list[Quorum] = []
+    for stage, (stage_votes, parent_digest) in enumerate(zip(votes, parent_digests, strict=True)):
+        groups = group_votes(stage_votes, parent_digest)
+        is_split = bool(stage_votes) and (not groups or len(groups[0].voters) < len(stage_votes))
+        if is_split or (groups and previous and not is_boundary_consistent(previous[0], groups[0])):
+            stages.append(stage)
+        previous = groups
+    return stages
+
+
+def is_vote_faulty(vote: Vote, parent_digest: bytes, result: StageResult, reduction: Reduction) -> bool:
+    """Return whether an output of `vote` differs from `result` although all that determines it is equal."""
+    if vote.parent_digest != parent_digest or vote.result.forward_input != result.forward_input:
+        return False
+    if vote.result.forward_output != result.forward_output:
+        return True
+    if vote.result.backward_input != result.backward_input:
+        return False
+    if vote.result.backward_output != result.backward_output:
+        return True
+    return vote.reduction.encode() == reduction.encode() and vote.result.state_digest != result.state_digest
+
+
+def find_outvoted_workers(votes: StageVotes, parent_digest: bytes) -> list[str]:
+    """Return the workers whose output two others contradict, and none confirms, for equal inputs."""
+
+    def is_contradicted(vote: Vote, other: Vote) -> bool:
+        return is_vote_faulty(vote, parent_digest, other.result, other.reduction)
+
+    valid = {name: vote for name, vote in votes.items() if vote.parent_digest == parent_digest}
+    outvoted = []
+    for name, vote in valid.items():
+        opponents = [other for other in valid.values() if is_contradicted(vote, other)]
+        is_alone = sum(other.result == vote.result for other in valid.values()) == 1
+        if is_alone and any(
+            first is not second and not is_contradicted(first, second)
+            for first in opponents
+            for second in opponents
+        ):
+            outvoted.append(name)
+    return outvoted
+
+
+def has_tie(votes: StageVotes, parent_digest: bytes) -> bool:
+    """Return whether two votes give different outputs for equal inputs."""
+    return any(
+        is_vote_faulty(first, parent_digest, second.result, second.reduction)
+        for first in votes.values()
+        for second in votes.values()
+    )

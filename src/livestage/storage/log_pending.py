@@ -1,0 +1,43 @@
+"""Batches that are not yet in the log: one file each, named by step and digest."""
+
+import re
+
+from livestage.protocol.digests import Buffer, compute_secure_digest
+from livestage.protocol.environment import FileSystem
+
+PENDING_DIRECTORY = "pending"
+_FILE_NAME = re.compile(r"([0-9]{12})-([0-9a-f]{64})\.batch")
+
+
+def _get_path(step: int, batch_digest: bytes) -> str:
+    return f"{PENDING_DIRECTORY}/{step:012d}-{batch_digest.hex()}.batch"
+
+
+def write_pending_batch(file_system: FileSystem, step: int, batch_digest: bytes, payload: Buffer) -> None:
+    """Store a batch durably. A torn file fails its digest, so no temporary file is needed."""
+    path = _get_path(step, batch_digest)
+    file_system.write(path, 0, [payload])
+    file_system.sync_file(path)
+    file_system.sync_directory(PENDING_DIRECTORY)
+
+
+def delete_pending_batch(file_system: FileSystem, step: int, batch_digest: bytes) -> None:
+    file_system.delete(_get_path(step, batch_digest))
+
+
+def load_pending_batches(file_system: FileSystem) -> tuple[list[tuple[int, bytes, memoryview]], list[str]]:
+    """Return the intact batches, now durable, and the paths of the damaged ones, now deleted."""
+    file_system.create_directory(PENDING_DIRECTORY)
+    batches, damaged_paths = [], []
+    for match in filter(None, map(_FILE_NAME.fullmatch, file_system.list_directory(PENDING_DIRECTORY))):
+        step, batch_digest = int(match[1]), bytes.fromhex(match[2])
+        path = _get_path(step, batch_digest)
+        payload = file_system.read(path)
+        if compute_secure_digest(payload) == batch_digest:
+            file_system.sync_file(path)
+            batches.append((step, batch_digest, payload))
+        else:
+            file_system.delete(path)
+            damaged_paths.append(path)
+    file_system.sync_directory(PENDING_DIRECTORY)
+    return batches, damaged_paths
