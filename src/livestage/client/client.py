@@ -194,11 +194,35 @@ class Client:
     ) -> int:
         """Write a self-contained log up to the head, and return the head.
 
-        `on_progress` receives the bytes copied and the total.
+        `on_progress` receives the steps copied and the total.
         """
         from livestage.client.log_transfer import copy_log
 
         return copy_log(self, Path(output_directory), on_progress)
+
+    def trim_log(
+        self, snapshot: str | os.PathLike[str], on_trimmed: Callable[[str], None] | None = None
+    ) -> int:
+        """Replace the log's start by a full-state `snapshot`, and return the first step that remains.
+
+        `on_trimmed` receives the name of each coordinator that is done.
+        """
+        from livestage.client.log_transfer import trim_log
+
+        return trim_log(self, Path(snapshot), on_trimmed)
+
+    def get_log_info(self, coordinator: str | None = None) -> api.LogInfo:
+        """Describe the log of `coordinator`, or of the leader."""
+        return self._call("GET", "/v1/log", api.LogInfo, coordinator=coordinator)
+
+    def get_log_entries(
+        self, first_step: int, last_step: int, coordinator: str | None = None
+    ) -> list[tuple[CommitRecord, memoryview]]:
+        """Return a non-empty prefix of a range of committed steps, as records and batches."""
+        query = {"first_step": first_step, "last_step": last_step}
+        return self._call(
+            "GET", "/v1/log/entries", api.EntriesResponse, query, coordinator=coordinator
+        ).entries
 
     def _send_control(self, request: api.ControlRequest) -> int:
         return self._post("/v1/controls", api.ControlResponse, request).step
@@ -225,6 +249,7 @@ class Client:
         body: Buffer | None = None,
         deadline: float | None = None,
         wait_s: float = 0.0,
+        coordinator: str | None = None,
     ) -> T:
         def decode_response(response: Any) -> T:
             is_binary = response.getheader("Content-Type") == api.MSGPACK_CONTENT_TYPE
@@ -239,4 +264,5 @@ class Client:
             query=query,
             body=body,
             wait_s=wait_s,
+            coordinator=coordinator,
         )

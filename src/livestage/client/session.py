@@ -4,12 +4,13 @@ import http.client
 import math
 import time
 from collections.abc import Callable, Mapping
+from contextlib import AbstractContextManager
 from typing import BinaryIO, TypeVar
 from urllib.parse import urlencode
 
 import msgspec
 
-from livestage.client.connection import CONNECTION_ERRORS, ConnectionPool
+from livestage.client.connection import CONNECTION_ERRORS, Connection, ConnectionPool
 from livestage.client.errors import AccessDeniedError, BackpressureError, ConflictError, UnavailableError
 from livestage.client.leader import LeaderTracker
 from livestage.protocol.api import ErrorCode, ErrorResponse
@@ -43,7 +44,8 @@ def compute_deadline(timeout_s: float | None) -> float:
 class ApiSession:
     def __init__(self, config: ClientConfig) -> None:
         context = create_client_context(config.tls)
-        self._tracker = LeaderTracker([ConnectionPool(endpoint, context) for endpoint in config.coordinators])
+        self._pools = {endpoint.name: ConnectionPool(endpoint, context) for endpoint in config.coordinators}
+        self._tracker = LeaderTracker(list(self._pools.values()))
 
     def close(self) -> None:
         self._tracker.close()
@@ -58,15 +60,19 @@ class ApiSession:
         query: Mapping[str, object] | None = None,
         body: Buffer | BinaryIO | None = None,
         wait_s: float = 0.0,
+        coordinator: str | None = None,
     ) -> T:
-        """Return `read_response` of the first successful response. The server may hold it for `wait_s`."""
+        """Return `read_response` of the first successful response. The server may hold it for `wait_s`.
+
+        The request goes to `coordinator`, or else to the leader.
+        """
         target = f"{path}?{urlencode(query)}" if query else path
         retry_delay_s = FIRST_RETRY_DELAY_S
         first_attempt_deadline = time.monotonic() + MIN_ATTEMPT_S
         while True:
             failure: LivestageError
             try:
-                with self._tracker.connect_to_leader(max(deadline, first_attempt_deadline)) as connection:
+                with self._connect(coordinator, max(deadline, first_attempt_deadline)) as connection:
                     remaining_s = max(deadline - time.monotonic(), MIN_ATTEMPT_S)
                     timeout_s = min(remaining_s, RESPONSE_TIMEOUT_S) + wait_s
                     response = connection.send_request(method, target, body, timeout_s)
@@ -74,7 +80,9 @@ class ApiSession:
                         return read_response(response)
                     error = _read_error(response)
             except CONNECTION_ERRORS as cause:
-                failure = UnavailableError(f"{method} {path} got no response from the leader: {cause}")
+                failure = UnavailableError(
+                    f"{method} {path} got no response from {coordinator or 'the leader'}: {cause}"
+                )
             else:
                 if error.code in _FINAL_ERRORS:
                     raise _FINAL_ERRORS[error.code](error.message)
@@ -85,6 +93,13 @@ class ApiSession:
                 raise failure
             time.sleep(delay_s)
             retry_delay_s = min(2 * retry_delay_s, MAX_RETRY_DELAY_S)
+
+    def _connect(self, coordinator: str | None, deadline: float) -> AbstractContextManager[Connection]:
+        if coordinator is None:
+            return self._tracker.connect_to_leader(deadline)
+        if coordinator not in self._pools:
+            raise InvalidInputError(f"coordinator = {coordinator!r}: expected one of {list(self._pools)}")
+        return self._pools[coordinator].acquire_connection()
 
 
 def _read_error(response: http.client.HTTPResponse) -> ErrorResponse:

@@ -15,6 +15,12 @@ MAX_COMMITS_PER_RESPONSE = 256
 MAX_WORKERS_PER_REQUEST = 2000
 MAX_INTEGER = (1 << 63) - 1
 MSGPACK_CONTENT_TYPE = "application/msgpack"
+DASHBOARD_HEADERS = {
+    "Content-Security-Policy": "default-src 'self'; img-src data:; base-uri 'none'; frame-ancestors 'none'",
+    "X-Content-Type-Options": "nosniff",
+    "Referrer-Policy": "no-referrer",
+    "Cache-Control": "no-store",
+}
 
 Producer = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]{0,63}\Z")]
 Count = Annotated[int, Meta(ge=0, le=MAX_INTEGER)]
@@ -94,3 +100,18 @@ class RecordResponse(Struct, frozen=True):
     """Sent as MessagePack, since JSON cannot represent a non-finite loss."""
 
     record: CommitRecord | None
+
+
+class LogInfo(Struct, frozen=True):
+    """One coordinator's log."""
+
+    first_step: int
+    head: int
+    base_step: int | None
+    """The step of the base snapshot, if the log has one."""
+
+
+class EntriesResponse(Struct, frozen=True):
+    """Consecutive commit records with their batches, sent as MessagePack."""
+
+    entries: list[tuple[CommitRecord, memoryview]]

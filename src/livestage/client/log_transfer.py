@@ -1,0 +1,126 @@
+"""Copying the log out of a cluster, and trimming it there."""
+
+import contextlib
+import http.client
+import secrets
+import shutil
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import msgspec
+
+from livestage.client.errors import UnavailableError
+from livestage.client.session import compute_deadline
+from livestage.protocol.api import LogInfo
+from livestage.protocol.errors import InvalidInputError, LivestageError
+from livestage.protocol.job import JobManifest
+from livestage.storage.files import LocalFileSystem
+from livestage.storage.log import BASE_SNAPSHOT_FILE, LogEntry, LogReader, LogWriter
+from livestage.storage.log_format import get_segment_start
+from livestage.storage.snapshot_check import check_snapshot, read_snapshot_step
+from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE
+
+if TYPE_CHECKING:
+    from livestage.client.client import Client
+
+MIN_VERIFICATION_BYTES_PER_S = 20e6
+"""Sets how long the client waits while a coordinator checks a snapshot."""
+
+
+def copy_log(client: "Client", output_directory: Path, on_progress: Callable[[int, int], None] | None) -> int:
+    """Write the log up to the head into a new directory, which appears only when it is complete."""
+    if output_directory.exists() and (not output_directory.is_dir() or any(output_directory.iterdir())):
+        raise InvalidInputError(f"output_directory = {str(output_directory)!r}: it exists and is not empty")
+    manifest, info = client.get_manifest(), client.get_log_info()
+    head = max(info.head, client.get_status().head)
+    with _create_directory_atomically(output_directory.resolve()) as directory:
+        file_system = LocalFileSystem(directory)
+        writer = LogWriter(file_system, manifest, "")
+        if info.first_step > 1:
+            base_step = _download_base_snapshot(client, directory / BASE_SNAPSHOT_FILE)
+            file_system.sync_file(BASE_SNAPSHOT_FILE)
+            head = max(head, base_step)
+            writer.discard_prefix(get_segment_start(base_step))
+        elif _copy_initial_snapshot(manifest, directory):
+            file_system.sync_file(INITIAL_SNAPSHOT_FILE)
+        while writer.last_step < head:
+            entries = client.get_log_entries(writer.last_step + 1, head)
+            writer.append_entries([LogEntry(*entry) for entry in entries])
+            if on_progress is not None:
+                on_progress(writer.last_step - writer.first_step + 1, head - writer.first_step + 1)
+        if info.first_step > 1:
+            check_snapshot(directory / BASE_SNAPSHOT_FILE, LogReader(file_system, "").read_record(base_step))
+        file_system.sync_directory("")
+    return head
+
+
+def trim_log(client: "Client", snapshot: Path, on_trimmed: Callable[[str], None] | None) -> int:
+    """Store `snapshot` on every coordinator, each of which then trims its log. Return the first step left."""
+    step = read_snapshot_step(snapshot)
+    record = client.get_commit_record(step) if step > 0 else None
+    if record is None:
+        raise InvalidInputError(
+            f"snapshot {str(snapshot)!r} has step {step}, which this job has not committed"
+        )
+    check_snapshot(snapshot, record)
+    names = [endpoint.name for endpoint in client.config.coordinators]
+    for name in names:
+        try:
+            client.get_log_info(name)
+        except UnavailableError as error:
+            raise UnavailableError(
+                f"nothing was trimmed, because every coordinator must be up: {error}"
+            ) from None
+    with snapshot.open("rb") as file:
+        for name in names:
+            try:
+                info = client.session.send_request(
+                    "PUT",
+                    "/v1/log/base",
+                    lambda response: msgspec.json.decode(response.read(), type=LogInfo),
+                    deadline=compute_deadline(client.timeout_s),
+                    query={"step": step},
+                    body=file,
+                    wait_s=snapshot.stat().st_size / MIN_VERIFICATION_BYTES_PER_S,
+                    coordinator=name,
+                )
+            except LivestageError as error:
+                raise type(error)(
+                    f"{name} was not trimmed, and the request is safe to repeat: {error}"
+                ) from None
+            if on_trimmed is not None:
+                on_trimmed(name)
+    return info.first_step
+
+
+@contextlib.contextmanager
+def _create_directory_atomically(path: Path) -> Iterator[Path]:
+    temporary_path = path.with_name(f".{path.name}.{secrets.token_hex(4)}.tmp")
+    try:
+        yield temporary_path
+        temporary_path.rename(path)
+        LocalFileSystem(path.parent).sync_directory("")
+    finally:
+        shutil.rmtree(temporary_path, ignore_errors=True)
+
+
+def _download_base_snapshot(client: "Client", path: Path) -> int:
+    def write_response(response: http.client.HTTPResponse) -> None:
+        with path.open("wb") as file:
+            shutil.copyfileobj(response, file)
+        if response.length:
+            raise http.client.IncompleteRead(b"", response.length)
+
+    client.session.send_request(
+        "GET", "/v1/log/base", write_response, deadline=compute_deadline(client.timeout_s)
+    )
+    return read_snapshot_step(path)
+
+
+def _copy_initial_snapshot(manifest: JobManifest, directory: Path) -> bool:
+    source = manifest.config.initial_snapshot
+    if source is None or not Path(source).is_file():
+        return False
+    shutil.copyfile(source, directory / INITIAL_SNAPSHOT_FILE)
+    return True

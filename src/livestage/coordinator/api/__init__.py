@@ -1,0 +1,1 @@
+"""The coordinator's HTTPS API. `docs/api.md` describes it."""

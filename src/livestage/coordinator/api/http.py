@@ -1,0 +1,128 @@
+"""Bounded request parsing, and the mapping of errors to responses."""
+
+import asyncio
+from collections.abc import AsyncIterator, Callable
+from typing import TypeVar
+
+import msgspec
+from aiohttp import web
+
+from livestage.coordinator import errors
+from livestage.protocol import api
+from livestage.protocol.api import ErrorCode, ErrorResponse
+from livestage.protocol.config_files import convert_document, format_value, split_validation_error
+from livestage.protocol.errors import InvalidInputError, LivestageError
+from livestage.protocol.nodes import CoordinatorConfig
+
+T = TypeVar("T")
+
+BODY_IDLE_TIMEOUT_S = 10.0
+OPERATION_TIMEOUT_S = 5.0
+"""A request that waits longer for a quorum is answered as unavailable. The operation can still apply."""
+
+
+class ApiError(LivestageError):
+    def __init__(self, code: ErrorCode, message: str) -> None:
+        super().__init__(message)
+        self.code = code
+
+
+_ERROR_CODES: dict[type[LivestageError], ErrorCode] = {
+    InvalidInputError: ErrorCode.INVALID_INPUT,
+    errors.NotLeaderError: ErrorCode.NOT_LEADER,
+    errors.BackpressureError: ErrorCode.BACKPRESSURE,
+    errors.SequenceConflictError: ErrorCode.CONFLICT,
+}
+_HTTP_STATUSES = {
+    ErrorCode.INVALID_INPUT: 400,
+    ErrorCode.FORBIDDEN: 403,
+    ErrorCode.NOT_FOUND: 404,
+    ErrorCode.CONFLICT: 409,
+    ErrorCode.TOO_LARGE: 413,
+    ErrorCode.NOT_LEADER: 421,
+    ErrorCode.BACKPRESSURE: 429,
+    ErrorCode.UNAVAILABLE: 503,
+}
+
+
+def create_json_response(value: object, status: int = 200) -> web.Response:
+    return web.Response(body=msgspec.json.encode(value), status=status, content_type="application/json")
+
+
+def create_msgpack_response(value: object) -> web.Response:
+    return web.Response(body=msgspec.msgpack.encode(value), content_type=api.MSGPACK_CONTENT_TYPE)
+
+
+def create_error_response(error: LivestageError, config: CoordinatorConfig) -> web.Response:
+    codes = (code for error_type, code in _ERROR_CODES.items() if isinstance(error, error_type))
+    code = error.code if isinstance(error, ApiError) else next(codes, ErrorCode.UNAVAILABLE)
+    leader = error.leader if isinstance(error, errors.NotLeaderError) else None
+    address = next((peer.api_address for peer in config.coordinators if peer.name == leader), None)
+    response = create_json_response(ErrorResponse(code, str(error), leader, address), _HTTP_STATUSES[code])
+    if code in (ErrorCode.BACKPRESSURE, ErrorCode.UNAVAILABLE):
+        response.headers["Retry-After"] = "1"
+    return response
+
+
+def parse_query(request: web.Request, query_type: type[T]) -> T:
+    try:
+        return msgspec.convert(dict(request.query), query_type, strict=False)
+    except msgspec.ValidationError as error:
+        problem, components = split_validation_error(error)
+        field = str(components[0]) if components else None
+        location = f"{field} = {format_value(request.query.get(field))}: " if field else ""
+        raise InvalidInputError(f"query: {location}{problem[:200]}") from None
+
+
+def check_body_size(request: web.Request, max_bytes: int) -> None:
+    if (request.content_length or 0) > max_bytes:
+        message = f"Content-Length = {request.content_length}: the limit is {max_bytes} bytes"
+        raise ApiError(ErrorCode.TOO_LARGE, message)
+
+
+async def iterate_body(request: web.Request, max_bytes: int) -> AsyncIterator[bytes]:
+    """Yield the body's blocks. A declared size past `max_bytes` is refused before any is read."""
+    check_body_size(request, max_bytes)
+    size = 0
+    while True:
+        try:
+            async with asyncio.timeout(BODY_IDLE_TIMEOUT_S):
+                block = await request.content.readany()
+        except (OSError, web.RequestPayloadError) as error:
+            raise errors.UnavailableError(f"the body stopped after {size} bytes: {error!r}") from None
+        if not block:
+            return
+        size += len(block)
+        if size > max_bytes:
+            raise ApiError(ErrorCode.TOO_LARGE, f"the body exceeds the limit of {max_bytes} bytes")
+        yield block
+
+
+async def read_body(request: web.Request, max_bytes: int) -> bytes:
+    return b"".join([block async for block in iterate_body(request, max_bytes)])
+
+
+async def parse_json_body(request: web.Request, body_type: type[T]) -> T:
+    body = await read_body(request, api.MAX_JSON_BODY_BYTES)
+    try:
+        document = msgspec.json.decode(body)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise InvalidInputError(f"request: invalid JSON: {error}") from None
+    return convert_document(document, body_type, "request")
+
+
+async def await_callback(start: Callable[[errors.ResultCallback[T]], None]) -> T:
+    """Run a coordinator method that takes a callback, and return its result or raise its error."""
+    future: asyncio.Future[T | LivestageError] = asyncio.get_running_loop().create_future()
+    start(lambda result: None if future.done() else future.set_result(result))
+    try:
+        async with asyncio.timeout(OPERATION_TIMEOUT_S):
+            result = await future
+    except TimeoutError:
+        raise errors.UnavailableError(
+            f"no result within {OPERATION_TIMEOUT_S} s: a majority of coordinators or the metadata store "
+            "does not answer"
+        ) from None
+    if isinstance(result, LivestageError):
+        raise result
+    return result

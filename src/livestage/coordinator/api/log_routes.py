@@ -1,0 +1,138 @@
+"""Handlers that read this coordinator's log, and that trim it behind a snapshot."""
+
+import asyncio
+import os
+import shutil
+from pathlib import Path
+
+from aiohttp import web
+from msgspec import Struct
+
+from livestage.coordinator.api.http import (
+    ApiError,
+    await_callback,
+    create_json_response,
+    create_msgpack_response,
+    iterate_body,
+    parse_query,
+)
+from livestage.coordinator.errors import UnavailableError
+from livestage.coordinator.machine import Coordinator
+from livestage.protocol import api
+from livestage.protocol.errors import CorruptDataError, InvalidInputError
+from livestage.protocol.nodes import CoordinatorConfig
+from livestage.protocol.records import CommitRecord
+from livestage.storage.files import LocalFileSystem, publish_file
+from livestage.storage.log import BASE_SNAPSHOT_FILE, LOG_DIRECTORY, LogEntry
+from livestage.storage.snapshot_check import check_snapshot, read_snapshot_step
+
+_UPLOAD_FILE = "upload.tmp"
+_BLOCK_BYTES = 1 << 20
+_SYNC_INTERVAL_BYTES = 16 << 20
+"""Bounds the dirty pages that a sync of the live log can have to wait for."""
+_RESERVED_DISK_BYTES = 256 << 20
+
+
+class _EntriesQuery(Struct, forbid_unknown_fields=True):
+    first_step: api.PositiveCount
+    last_step: api.PositiveCount
+
+
+class _TrimQuery(Struct, forbid_unknown_fields=True):
+    step: api.PositiveCount
+
+
+class LogRoutes:
+    def __init__(self, coordinator: Coordinator, config: CoordinatorConfig) -> None:
+        self._coordinator = coordinator
+        self._directory = Path(config.data_directory) / LOG_DIRECTORY
+        self._base_path = self._directory / BASE_SNAPSHOT_FILE
+        self._upload_lock = asyncio.Lock()
+        (self._directory / _UPLOAD_FILE).unlink(missing_ok=True)
+
+    def list_routes(self) -> list[web.RouteDef]:
+        return [
+            web.get("/v1/log", self._get_info),
+            web.get("/v1/log/entries", self._get_entries),
+            web.get("/v1/log/base", self._get_base),
+            web.put("/v1/log/base", self._trim_log),
+        ]
+
+    def _read_base_step(self) -> int | None:
+        try:
+            return read_snapshot_step(self._base_path)
+        except InvalidInputError:
+            return None
+
+    async def _get_info(self, request: web.Request) -> web.Response:
+        first_step = self._coordinator.get_first_log_step()
+        base_step = await asyncio.to_thread(self._read_base_step)
+        return create_json_response(api.LogInfo(first_step, self._coordinator.get_head(), base_step))
+
+    async def _get_entries(self, request: web.Request) -> web.Response:
+        query = parse_query(request, _EntriesQuery)
+        entries: list[LogEntry] = await await_callback(
+            lambda done: self._coordinator.read_entries(query.first_step, query.last_step, done)
+        )
+        if not entries:
+            raise UnavailableError(
+                f"first_step = {query.first_step}: this coordinator's log does not have it"
+            )
+        return create_msgpack_response(
+            api.EntriesResponse([(e.record, memoryview(e.batch)) for e in entries])
+        )
+
+    async def _get_base(self, request: web.Request) -> web.StreamResponse:
+        try:
+            file = await asyncio.to_thread(lambda: self._base_path.open("rb"))
+        except FileNotFoundError:
+            raise ApiError(api.ErrorCode.NOT_FOUND, "the log has no base snapshot") from None
+        with file:
+            response = web.StreamResponse()
+            response.content_length = os.fstat(file.fileno()).st_size
+            await response.prepare(request)
+            while block := await asyncio.to_thread(file.read, _BLOCK_BYTES):
+                await response.write(block)
+        return response
+
+    async def _trim_log(self, request: web.Request) -> web.Response:
+        """Trimming deletes the only copy of old batches, so the snapshot is checked as stored on this disk."""
+        step = parse_query(request, _TrimQuery).step
+        if self._upload_lock.locked():
+            raise UnavailableError("another snapshot is being stored")
+        async with self._upload_lock:
+            base_step = await asyncio.to_thread(self._read_base_step)
+            if base_step is not None and step < base_step:
+                raise InvalidInputError(
+                    f"step = {step}: the log's base snapshot is newer, at step {base_step}"
+                )
+            records: list[CommitRecord] = await await_callback(
+                lambda done: self._coordinator.read_commits(step, step, done)
+            )
+            if not records:
+                raise UnavailableError(f"step = {step}: this coordinator's log does not have it yet")
+            try:
+                await self._receive_snapshot(request)
+                await asyncio.to_thread(self._publish_snapshot, records[0])
+            except (OSError, CorruptDataError) as error:
+                raise InvalidInputError(f"the snapshot was not stored: {error}") from None
+            finally:
+                await asyncio.to_thread((self._directory / _UPLOAD_FILE).unlink, missing_ok=True)
+            await await_callback(self._coordinator.trim_log)
+        return create_json_response(
+            api.LogInfo(self._coordinator.get_first_log_step(), self._coordinator.get_head(), step)
+        )
+
+    async def _receive_snapshot(self, request: web.Request) -> None:
+        max_bytes = max(0, shutil.disk_usage(self._directory).free - _RESERVED_DISK_BYTES)
+        unsynced_bytes = 0
+        with (self._directory / _UPLOAD_FILE).open("wb") as file:
+            async for block in iterate_body(request, max_bytes):
+                unsynced_bytes += await asyncio.to_thread(file.write, block)
+                if unsynced_bytes >= _SYNC_INTERVAL_BYTES:
+                    await asyncio.to_thread(os.fdatasync, file.fileno())
+                    unsynced_bytes = 0
+
+    def _publish_snapshot(self, record: CommitRecord) -> None:
+        check_snapshot(self._directory / _UPLOAD_FILE, record)
+        publish_file(LocalFileSystem(self._directory), _UPLOAD_FILE, BASE_SNAPSHOT_FILE)

@@ -1,0 +1,102 @@
+"""Prometheus metrics. The leader reports the cluster, and a follower only that it is up."""
+
+from collections import Counter
+from collections.abc import Iterator, Mapping
+
+from prometheus_client import generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from livestage.protocol.messages import Role
+from livestage.protocol.nodes import CoordinatorConfig
+from livestage.protocol.status import ClusterStatus, HaltReason, JobState
+
+_WORKER_COUNTERS = {
+    "step_count": ("steps", "Steps computed."),
+    "compute_s": ("compute_seconds", "Time in tensor math."),
+    "record_bytes": ("record_bytes", "Step record bytes written."),
+    "checkpoint_bytes": ("checkpoint_bytes", "Checkpoint bytes written."),
+    "source_switch_count": ("source_switches", "Switches to another holder of an adjacent stage."),
+    "rollback_count": ("rollbacks", "Uncommitted steps discarded."),
+    "corruption_count": ("corruptions", "Checksum or digest mismatches detected."),
+}
+
+
+def format_metrics(status: ClusterStatus | None, config: CoordinatorConfig) -> bytes:
+    return generate_latest(_StatusCollector(status, config))
+
+
+def _create_gauge(name: str, description: str, value: float | None) -> Metric:
+    return GaugeMetricFamily(f"livestage_{name}", description, value)
+
+
+def _create_labelled_gauge(name: str, description: str, label: str, values: Mapping[str, float]) -> Metric:
+    family = GaugeMetricFamily(f"livestage_{name}", description, labels=[label])
+    for label_value, value in values.items():
+        family.add_metric([label_value], value)
+    return family
+
+
+class _StatusCollector(Collector):
+    def __init__(self, status: ClusterStatus | None, config: CoordinatorConfig) -> None:
+        self._status = status
+        self._config = config
+
+    def collect(self) -> Iterator[Metric]:
+        yield _create_gauge("is_leader", "1 on the leader.", self._status is not None)
+        yield _create_gauge("coordinators", "Configured coordinators.", len(self._config.coordinators))
+        yield _create_gauge("backlog_limit_steps", "max_pending_batches.", self._config.max_pending_batches)
+        if self._status is not None:
+            yield from _collect_job_metrics(self._status)
+            yield from _collect_fleet_metrics(self._status)
+
+
+def _collect_job_metrics(status: ClusterStatus) -> Iterator[Metric]:
+    states = {state.value: state is status.state for state in JobState}
+    yield _create_labelled_gauge("job_state", "1 for the current state.", "state", states)
+    reasons = {
+        reason.value: status.halt is not None and reason is status.halt.reason for reason in HaltReason
+    }
+    yield _create_labelled_gauge("halt", "1 for the reason of the current halt.", "reason", reasons)
+    yield _create_gauge("head_step", "The last committed step.", status.head)
+    yield _create_gauge("backlog_steps", "Acknowledged batches not yet committed.", status.tail - status.head)
+    yield _create_gauge("loss", "Loss of the last committed step.", status.loss)
+    yield _create_gauge("step_time_seconds", "Recent time per step.", status.step_time_s)
+    yield _create_gauge("throttle_seconds", "Delay per step that lets a learner catch up.", status.throttle_s)
+    yield _create_gauge("learning_rate_scale", "The operator's factor.", status.learning_rate_scale)
+    yield _create_gauge("term", "Increases with each election.", status.term)
+    yield _create_gauge("generation", "Increases when uncommitted work is discarded.", status.generation)
+    yield CounterMetricFamily(
+        "livestage_non_finite_steps",
+        "Steps with a non-finite loss or gradient.",
+        status.non_finite_step_count,
+    )
+
+
+def _collect_fleet_metrics(status: ClusterStatus) -> Iterator[Metric]:
+    yield _create_gauge(
+        "live_coordinators", "Coordinators that the leader hears.", len(status.live_coordinators)
+    )
+    yield _create_gauge(
+        "target_holders", "The current target of holders per stage.", status.holders_per_stage
+    )
+    holder_counts = {str(stage.stage): len(stage.holders) for stage in status.stages}
+    yield _create_labelled_gauge("stage_holders", "Live holders.", "stage", holder_counts)
+    role_counts = Counter(worker.role.value if worker.is_live else "offline" for worker in status.workers)
+    roles = {role: role_counts[role] for role in (*(role.value for role in Role), "offline")}
+    yield _create_labelled_gauge("workers", "Workers by role.", "role", roles)
+    conditions = {
+        "draining": sum(worker.is_draining for worker in status.workers),
+        "quarantined": sum(worker.is_quarantined for worker in status.workers),
+        "problem": sum(worker.problem is not None for worker in status.workers),
+    }
+    yield _create_labelled_gauge("worker_conditions", "Workers in each condition.", "condition", conditions)
+    running = [migration for migration in status.migrations if migration.ended_unix_s is None]
+    yield _create_gauge("migrations", "Running migrations.", len(running))
+    remaining_bytes = sum(migration.remaining_bytes for migration in running)
+    yield _create_gauge("migration_remaining_bytes", "Bytes that learners still need.", remaining_bytes)
+    for field, (name, description) in _WORKER_COUNTERS.items():
+        family = CounterMetricFamily(f"livestage_worker_{name}", description, labels=["worker"])
+        for worker in status.workers:
+            family.add_metric([worker.name], getattr(worker.counters, field))
+        yield family

@@ -1,0 +1,211 @@
+"""Handlers for batches, commits, status and operator commands."""
+
+import asyncio
+from typing import Annotated
+
+from aiohttp import web
+from msgspec import Meta, Struct
+
+from livestage.coordinator.api.http import (
+    ApiError,
+    await_callback,
+    check_body_size,
+    create_json_response,
+    create_msgpack_response,
+    parse_json_body,
+    parse_query,
+    read_body,
+)
+from livestage.coordinator.api.metrics import format_metrics
+from livestage.coordinator.api.observers import ChangeNotifier, StatusSampler
+from livestage.coordinator.errors import BackpressureError, NotLeaderError, UnavailableError
+from livestage.coordinator.machine import Coordinator
+from livestage.protocol import api
+from livestage.protocol.batches import MAX_BATCH_BYTES, validate_batch
+from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.nodes import CoordinatorConfig
+from livestage.protocol.records import CommitRecord, ControlKind, ControlRecord
+from livestage.protocol.status import DrainStatus
+from livestage.protocol.summaries import summarize_commit
+
+MAX_UPLOAD_BYTES = 4 * MAX_BATCH_BYTES
+"""The total size of the batches that are being received or stored."""
+MAX_INLINE_VALIDATION_BYTES = 1 << 20
+
+_WaitSeconds = Annotated[float, Meta(ge=0, le=api.MAX_WAIT_S)]
+
+
+class _LeaderQuery(Struct, forbid_unknown_fields=True):
+    known_term: api.Count = 0
+    wait_s: _WaitSeconds = 0.0
+
+
+class _ProducerQuery(Struct, forbid_unknown_fields=True):
+    producer: api.Producer
+
+
+class _BatchQuery(_ProducerQuery):
+    sequence: api.PositiveCount
+
+
+class _CommitsQuery(Struct, forbid_unknown_fields=True):
+    first_step: api.PositiveCount
+    limit: api.PositiveCount = api.MAX_COMMITS_PER_RESPONSE
+    wait_s: _WaitSeconds = 0.0
+
+
+class _RecordQuery(Struct, forbid_unknown_fields=True):
+    step: api.PositiveCount
+
+
+class ClusterRoutes:
+    def __init__(self, coordinator: Coordinator, config: CoordinatorConfig, notifier: ChangeNotifier) -> None:
+        self._coordinator = coordinator
+        self._config = config
+        self._notifier = notifier
+        self._sampler = StatusSampler(coordinator.get_status)
+        self._upload_bytes = 0
+
+    def list_routes(self) -> list[web.RouteDef]:
+        return [
+            web.get("/v1/leader", self._get_leader),
+            web.get("/v1/manifest", self._get_manifest),
+            web.get("/v1/status", self._get_status),
+            web.get("/v1/producer", self._get_producer),
+            web.get("/v1/commits", self._get_commits),
+            web.get("/v1/record", self._get_record),
+            web.get("/metrics", self._get_metrics),
+            web.post("/v1/batches", self._submit_batch),
+            web.post("/v1/drain", self._drain_workers),
+            web.post("/v1/drain/status", self._get_drain_statuses),
+            web.post("/v1/uncordon", self._uncordon_workers),
+            web.post("/v1/controls", self._apply_control),
+            web.post("/v1/recover", self._recover_stages),
+            web.post("/v1/revoke", self._revoke_name),
+        ]
+
+    def _check_leadership(self) -> None:
+        if not self._coordinator.is_leader:
+            raise NotLeaderError(self._coordinator.get_leader())
+
+    async def _get_leader(self, request: web.Request) -> web.Response:
+        query = parse_query(request, _LeaderQuery)
+        await self._notifier.wait_for_leadership_change(query.known_term, query.wait_s)
+        term = self._notifier.get_leading_term()
+        return create_json_response(
+            api.LeaderResponse(self._config.name, term, self._coordinator.get_leader())
+        )
+
+    async def _get_manifest(self, request: web.Request) -> web.Response:
+        return create_json_response(self._coordinator.manifest)
+
+    async def _get_status(self, request: web.Request) -> web.Response:
+        self._check_leadership()
+        return web.Response(body=(await self._sampler.get_sample()).json, content_type="application/json")
+
+    async def _get_metrics(self, request: web.Request) -> web.Response:
+        try:
+            self._check_leadership()
+            status = (await self._sampler.get_sample()).status
+        except (NotLeaderError, UnavailableError):
+            status = None
+        body = await asyncio.to_thread(format_metrics, status, self._config)
+        return web.Response(body=body, headers={"Content-Type": "text/plain; version=0.0.4; charset=utf-8"})
+
+    async def _get_producer(self, request: web.Request) -> web.Response:
+        producer = parse_query(request, _ProducerQuery).producer
+        sequence: int = await await_callback(
+            lambda done: self._coordinator.get_producer_sequence(producer, done)
+        )
+        return create_json_response(api.ProducerResponse(sequence))
+
+    async def _submit_batch(self, request: web.Request) -> web.Response:
+        query = parse_query(request, _BatchQuery)
+        check_body_size(request, MAX_BATCH_BYTES)
+        self._check_leadership()
+        size = MAX_BATCH_BYTES if request.content_length is None else request.content_length
+        if self._upload_bytes + size > MAX_UPLOAD_BYTES:
+            raise BackpressureError(
+                f"concurrent batch uploads would exceed the limit of {MAX_UPLOAD_BYTES} bytes"
+            )
+        self._upload_bytes += size
+        try:
+            payload = await read_body(request, MAX_BATCH_BYTES)
+            schema = self._coordinator.manifest.batch_schema
+            if len(payload) <= MAX_INLINE_VALIDATION_BYTES:
+                row_count = validate_batch(payload, schema)
+            else:
+                row_count = await asyncio.to_thread(validate_batch, payload, schema)
+            step: int = await await_callback(
+                lambda done: self._coordinator.submit_batch(
+                    query.producer, query.sequence, payload, row_count, done
+                )
+            )
+        finally:
+            self._upload_bytes -= size
+        return create_json_response(api.SubmitResponse(step))
+
+    async def _read_commits(self, first_step: int, count: int) -> list[CommitRecord]:
+        if first_step > self._coordinator.get_head():
+            self._check_leadership()  # A follower's head can be stale.
+            return []
+        last_step = first_step + count - 1
+        return await await_callback(lambda done: self._coordinator.read_commits(first_step, last_step, done))
+
+    async def _get_commits(self, request: web.Request) -> web.Response:
+        query = parse_query(request, _CommitsQuery)
+        await self._notifier.wait_for_commit(query.first_step, query.wait_s)
+        records = await self._read_commits(query.first_step, min(query.limit, api.MAX_COMMITS_PER_RESPONSE))
+        return create_json_response([summarize_commit(record) for record in records])
+
+    async def _get_record(self, request: web.Request) -> web.Response:
+        records = await self._read_commits(parse_query(request, _RecordQuery).step, 1)
+        return create_msgpack_response(api.RecordResponse(records[0] if records else None))
+
+    async def _drain_workers(self, request: web.Request) -> web.Response:
+        body = await parse_json_body(request, api.DrainRequest)
+        statuses: list[DrainStatus] = await await_callback(
+            lambda done: self._coordinator.drain_workers(body.workers, body.deadline_s, body.is_dry_run, done)
+        )
+        return create_json_response(statuses)
+
+    async def _get_drain_statuses(self, request: web.Request) -> web.Response:
+        body = await parse_json_body(request, api.WorkersRequest)
+        return create_json_response(self._coordinator.get_drain_status(body.workers))
+
+    async def _uncordon_workers(self, request: web.Request) -> web.Response:
+        body = await parse_json_body(request, api.WorkersRequest)
+        await await_callback(lambda done: self._coordinator.uncordon_workers(body.workers, done))
+        return create_json_response({})
+
+    async def _recover_stages(self, request: web.Request) -> web.Response:
+        body = await parse_json_body(request, api.RecoverRequest)
+        await await_callback(lambda done: self._coordinator.recover_stages(body.stages, done))
+        return create_json_response({})
+
+    async def _revoke_name(self, request: web.Request) -> web.Response:
+        name = (await parse_json_body(request, api.RevokeRequest)).name
+        if name == request["operator"]:
+            raise InvalidInputError(
+                f"name = {name!r}: a certificate cannot revoke itself; use another operator's"
+            )
+        await await_callback(lambda done: self._coordinator.revoke_names([name], done))
+        return create_json_response({})
+
+    async def _apply_control(self, request: web.Request) -> web.Response:
+        body = await parse_json_body(request, api.ControlRequest)
+        for field, kind in (("step", ControlKind.SKIP_STEP), ("value", ControlKind.SCALE_LEARNING_RATE)):
+            if ((value := getattr(body, field)) is None) == (body.kind is kind):
+                raise InvalidInputError(
+                    f"request: {field} = {value}: only kind {kind.value!r} has it, and requires it"
+                )
+        self._check_leadership()
+        if body.step is not None and body.step <= self._coordinator.get_head():
+            records = await self._read_commits(body.step, 1)
+            if not (records and records[0].spec.is_skipped):
+                raise ApiError(api.ErrorCode.CONFLICT, f"step = {body.step}: it is already committed")
+            return create_json_response(api.ControlResponse(body.step))
+        record: ControlRecord = await await_callback(
+            lambda done: self._coordinator.apply_control(body.kind, body.value, done, body.step)
+        )
+        return create_json_response(api.ControlResponse(record.step))

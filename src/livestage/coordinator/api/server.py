@@ -1,0 +1,99 @@
+"""The HTTPS server: mutual TLS, authorization and limits."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator, Callable
+
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from livestage.coordinator.api.http import ApiError, create_error_response
+from livestage.coordinator.api.log_routes import LogRoutes
+from livestage.coordinator.api.observers import ChangeNotifier
+from livestage.coordinator.api.routes import ClusterRoutes
+from livestage.coordinator.dashboard import list_dashboard_routes
+from livestage.coordinator.errors import UnavailableError
+from livestage.coordinator.machine import Coordinator
+from livestage.protocol.api import ErrorCode
+from livestage.protocol.config_files import format_value
+from livestage.protocol.errors import InvariantError, LivestageError
+from livestage.protocol.nodes import CoordinatorConfig, split_address
+from livestage.transport.identity import CertificateRole, create_server_context, parse_identity
+
+MAX_CONCURRENT_REQUESTS = 512
+KEEPALIVE_TIMEOUT_S = 60.0
+SHUTDOWN_TIMEOUT_S = 0.05
+
+
+class _RequestGuard:
+    def __init__(self, config: CoordinatorConfig, is_revoked: Callable[[str], bool]) -> None:
+        self._config = config
+        self._is_revoked = is_revoked
+        self._request_count = 0
+
+    @web.middleware
+    async def handle_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        self._request_count += 1
+        try:
+            request["operator"] = self._authorize_request(request)
+            if self._request_count > MAX_CONCURRENT_REQUESTS:
+                raise UnavailableError(f"concurrent requests exceed the limit of {MAX_CONCURRENT_REQUESTS}")
+            if request.match_info.http_exception is not None:
+                raise ApiError(ErrorCode.NOT_FOUND, f"no route {request.method} {format_value(request.path)}")
+            return await handler(request)
+        except LivestageError as error:
+            return create_error_response(error, self._config)
+        except InvariantError as error:
+            # aiohttp would answer 500 and continue. The loop's handler stops the process.
+            asyncio.get_running_loop().call_exception_handler({"message": str(error), "exception": error})
+            raise
+        finally:
+            self._request_count -= 1
+
+    def _authorize_request(self, request: web.Request) -> str:
+        """Checked on every request, so that a revocation also ends the use of an open connection."""
+        name, role = parse_identity(request.get_extra_info("peercert"))
+        if role is not CertificateRole.OPERATOR:
+            raise ApiError(
+                ErrorCode.FORBIDDEN, f"certificate {name!r} has role {role.value}, expected operator"
+            )
+        if self._is_revoked(name):
+            raise ApiError(ErrorCode.FORBIDDEN, f"certificate {name!r} is revoked")
+        # A browser with an operator's certificate would otherwise send commands for any web page.
+        if request.method not in ("GET", "HEAD") and "Origin" in request.headers:
+            raise ApiError(ErrorCode.FORBIDDEN, f"{request.method} from a web page is refused")
+        return name
+
+
+@contextlib.asynccontextmanager
+async def serve_api(
+    coordinator: Coordinator, config: CoordinatorConfig, address: str, is_revoked: Callable[[str], bool]
+) -> AsyncIterator[None]:
+    """Serve the API on `address` while the context is open."""
+    notifier = ChangeNotifier(coordinator)
+    application = web.Application(middlewares=[_RequestGuard(config, is_revoked).handle_request])
+    application.add_routes(ClusterRoutes(coordinator, config, notifier).list_routes())
+    application.add_routes(LogRoutes(coordinator, config).list_routes())
+    application.add_routes(list_dashboard_routes())
+    runner = web.AppRunner(
+        application,
+        access_log=None,
+        auto_decompress=False,
+        keepalive_timeout=KEEPALIVE_TIMEOUT_S,
+        shutdown_timeout=SHUTDOWN_TIMEOUT_S,
+    )
+    await runner.setup()
+    watcher = asyncio.create_task(notifier.watch_leadership())
+    try:
+        host, port = split_address(address)
+        site = web.TCPSite(
+            runner, config.listen_host or host, port, ssl_context=create_server_context(config.tls)
+        )
+        try:
+            await site.start()
+        except OSError as error:
+            raise LivestageError(f"api_address = {address!r}: cannot listen: {error}") from None
+        yield
+    finally:
+        watcher.cancel()
+        await runner.cleanup()

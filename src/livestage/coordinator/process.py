@@ -1,0 +1,118 @@
+"""The coordinator process: it connects the protocol logic to sockets, the disk, the store and signals."""
+
+import asyncio
+import contextlib
+import gc
+import signal
+import sys
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+import msgspec
+from msgspec import Struct
+
+from livestage.coordinator.api.server import serve_api
+from livestage.coordinator.machine import Coordinator
+from livestage.coordinator.stores import open_store
+from livestage.protocol.config_files import load_manifest
+from livestage.protocol.digests import compute_digest
+from livestage.protocol.environment import FileSystem
+from livestage.protocol.errors import InvalidInputError, InvariantError
+from livestage.protocol.job import JobManifest
+from livestage.protocol.nodes import CoordinatorConfig, CoordinatorEndpoint
+from livestage.storage.files import LocalFileSystem, lock_directory, write_file_atomically
+from livestage.transport.environment import AsyncioEnvironment, run_event_loop
+from livestage.transport.event_log import abort_process
+
+OWNER_FILE = "owner.json"
+OWNER_FORMAT_VERSION = 1
+RESIGN_TIMEOUT_S = 2.0
+_LANE_EXIT_TIMEOUT_S = 1.0
+_GIL_SWITCH_INTERVAL_S = 0.001
+
+
+class _Owner(Struct, frozen=True):
+    """The contents of `OWNER_FILE`. The checksum tells a damaged file from another job's."""
+
+    format_version: int
+    job_id: str
+    checksum: str
+
+
+class _CoordinatorEnvironment(AsyncioEnvironment):
+    """Shares the revoked names with the API."""
+
+    revoked_names: frozenset[str] = frozenset()
+
+    def set_revoked(self, names: Sequence[str]) -> None:
+        self.revoked_names = frozenset(names)
+        super().set_revoked(names)
+
+
+def run_coordinator(config: CoordinatorConfig) -> int:
+    """Run until SIGTERM or SIGINT, resign, and return the exit code."""
+    manifest = load_manifest(config.manifest)
+    endpoint = next((endpoint for endpoint in config.coordinators if endpoint.name == config.name), None)
+    if endpoint is None:
+        raise InvalidInputError(f"name = {config.name!r}: it is not in the list of coordinators")
+    sys.setswitchinterval(_GIL_SWITCH_INTERVAL_S)
+    file_system = LocalFileSystem(Path(config.data_directory))
+    with lock_directory(Path(config.data_directory)):
+        _claim_data_directory(file_system, config, manifest.job_id)
+        gc.freeze()
+        run_event_loop(_serve(config, endpoint, manifest, file_system))
+    return 0
+
+
+def _claim_data_directory(file_system: FileSystem, config: CoordinatorConfig, job_id: str) -> None:
+    with contextlib.suppress(FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
+        owner = msgspec.json.decode(file_system.read(OWNER_FILE), type=_Owner)
+        if owner.checksum == compute_digest(owner.job_id.encode()).hex():
+            if owner.job_id == job_id:
+                return
+            raise InvalidInputError(
+                f"data_directory = {config.data_directory!r}: it belongs to job_id {owner.job_id!r}, but the "
+                f"manifest has {job_id!r}; give each job a directory of its own"
+            )
+    owner = _Owner(OWNER_FORMAT_VERSION, job_id, compute_digest(job_id.encode()).hex())
+    write_file_atomically(file_system, OWNER_FILE, [msgspec.json.encode(owner)])
+
+
+async def _serve(
+    config: CoordinatorConfig, endpoint: CoordinatorEndpoint, manifest: JobManifest, file_system: FileSystem
+) -> None:
+    loop = asyncio.get_running_loop()
+    stop_requested, resigned = asyncio.Event(), asyncio.Event()
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        loop.add_signal_handler(signal_number, stop_requested.set)
+    async with contextlib.AsyncExitStack() as stack:
+        store = open_store(config.store, manifest.job_id)
+        stack.push_async_callback(store.close)
+        environment = _CoordinatorEnvironment(config.name, config.tls, manifest.job_id)
+        stack.callback(environment.join_lanes, _LANE_EXIT_TIMEOUT_S)
+        stack.callback(environment.close)
+        loop.set_exception_handler(lambda _, context: _handle_loop_error(environment, context))
+        store.on_error_changed = lambda error: environment.log_event("store_error", error=error)
+        coordinator = Coordinator(environment, file_system, store, manifest, config)
+        environment.set_message_handler(coordinator.handle_message)
+        environment.listen(endpoint.address, config.listen_host)
+        await stack.enter_async_context(
+            serve_api(
+                coordinator, config, endpoint.api_address, lambda name: name in environment.revoked_names
+            )
+        )
+        coordinator.start()
+        environment.log_event("coordinator_started", job_id=manifest.job_id, api_address=endpoint.api_address)
+        await stop_requested.wait()
+        environment.run_callback(coordinator.resign, resigned.set)
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(resigned.wait(), RESIGN_TIMEOUT_S)
+        environment.log_event("coordinator_stopped", has_resigned=resigned.is_set())
+
+
+def _handle_loop_error(environment: AsyncioEnvironment, context: dict[str, Any]) -> None:
+    error = context.get("exception")
+    if isinstance(error, InvariantError):
+        abort_process(error)
+    environment.log_event("event_loop_error", message=context["message"], error=repr(error))
