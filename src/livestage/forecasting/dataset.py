@@ -2,6 +2,7 @@
 
 import array
 import bisect
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from pathlib import Path, PurePosixPath
 
@@ -12,7 +13,7 @@ from livestage.forecasting.csv_options import CsvOptions
 from livestage.forecasting.records import Header
 from livestage.forecasting.series import FloatArray, Series, build_series
 from livestage.forecasting.series_columns import SeriesColumns, choose_series_columns
-from livestage.forecasting.sources import read_all_extents
+from livestage.forecasting.sources import Extent, read_all_extents
 from livestage.forecasting.tables import Column, ColumnKind, TableReader
 from livestage.forecasting.windows import MIN_OBSERVATION_COUNT
 from livestage.protocol.errors import InvalidInputError
@@ -43,7 +44,7 @@ class SeriesStore:
         """With `max_observation_count`, each series keeps only that many of its latest rows."""
         self.trainable_keys: list[SeriesKey] = []
         """Sorted keys of the series that have `MIN_OBSERVATION_COUNT` observations."""
-        self._options = options
+        self.options = options
         self._max_observation_count = max_observation_count
         self._columns: dict[str, SeriesColumns] = {}
         self._observations: dict[SeriesKey, _Observations] = {}
@@ -53,10 +54,24 @@ class SeriesStore:
         """Return the reader whose rows `add_rows` accepts for `source_name`."""
 
         def select_columns(header: Header) -> list[Column]:
-            self._columns[source_name] = choose_series_columns(header, self._options)
+            self._columns[source_name] = choose_series_columns(header, self.options)
             return self._columns[source_name].list_columns()
 
-        return TableReader(source_name, self._options, select_columns)
+        return TableReader(source_name, self.options, select_columns)
+
+    def load_series(self, source_name: str, extents: Iterable[Extent]) -> list[Series]:
+        """Add the rows of all `extents`, and return the series that are long enough to train on."""
+        readers: dict[str, TableReader] = {}
+        for extent in extents:
+            if extent.name not in readers:
+                readers[extent.name] = self.create_reader(extent.name)
+            rows = readers[extent.name].read_rows(extent.data, extent.is_end)
+            if rows is not None:
+                self.add_rows(extent.name, rows)
+        for reader in readers.values():
+            reader.check_unambiguous()
+        self.check_trainable(source_name)
+        return [self.get_series(key) for key in self.trainable_keys]
 
     def has_values(self, source_name: str) -> bool:
         return bool(self._columns[source_name].values)
@@ -111,7 +126,7 @@ class SeriesStore:
         indices = np.flatnonzero(has_value).tolist()
         if not id_columns:
             file_id = str(PurePosixPath(source_name).with_suffix(""))
-            return {() if self._options.merge_files else (file_id,): indices}
+            return {() if self.options.merge_files else (file_id,): indices}
         identifiers = []
         for column in id_columns:
             cells = rows[column.name].to_numpy(object)
@@ -129,7 +144,7 @@ class SeriesStore:
         if key not in self._observations:
             if len(self._observations) >= MAX_SERIES_COUNT:
                 raise InvalidInputError(
-                    f"series {'/'.join(key)} exceeds the limit of {MAX_SERIES_COUNT} series; check --id-column"
+                    f"series {'/'.join(key)} exceeds the limit of {MAX_SERIES_COUNT} series; see --id-column"
                 )
             self._observations[key] = _Observations(time_column)
         observations = self._observations[key]
@@ -145,16 +160,7 @@ class SeriesStore:
 
 def load_series(path: Path, options: CsvOptions | None = None) -> list[Series]:
     """Read a CSV file, a directory of them, or standard input if `path` is `-`. Short series are omitted."""
-    store = SeriesStore(options or CsvOptions())
-    readers: dict[str, TableReader] = {}
-    for extent in read_all_extents(path):
-        if extent.name not in readers:
-            readers[extent.name] = store.create_reader(extent.name)
-        rows = readers[extent.name].read_rows(extent.data, extent.is_end)
-        if rows is not None:
-            store.add_rows(extent.name, rows)
-    store.check_trainable(str(path))
-    return [store.get_series(key) for key in store.trainable_keys]
+    return SeriesStore(options or CsvOptions()).load_series(str(path), read_all_extents(path))
 
 
 def _get_times(rows: pd.DataFrame, column: Column) -> FloatArray:

@@ -131,4 +131,7 @@ def iterate_series_batches(
     """Return endless, deterministic batches from the first `train_fraction` of each series."""
     options = get_forecaster_options(job)
     selected = select_training_series(all_series, options, train_fraction)
-    return (encode_batch(sample_batch(selected, options, seed, sequence)) for sequence in itertools.count(1))
+    return (
+        encode_batch(sample_batch(selected.__getitem__, len(selected), options, seed, draw))
+        for draw in itertools.count(1)
+    )

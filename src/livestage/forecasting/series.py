@@ -48,7 +48,7 @@ class Series:
 
 
 def build_series(name: str, times: FloatArray, values: FloatArray, time_unit_s: float | None) -> Series:
-    """Lay observations, in any order, on the grid of their median interval. Values in one slot are averaged."""
+    """Lay observations, in any order, on the grid of their median interval. Repeats are averaged."""
     order = np.argsort(times, kind="stable")
     times, values = times[order], values[order]
     differences = np.diff(times)

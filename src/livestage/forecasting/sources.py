@@ -1,4 +1,4 @@
-"""Reads a file, a directory or standard input as a sequence of extents, and notices when read data changes."""
+"""Reads a file, a directory or standard input as a sequence of extents, and detects changes to them."""
 
 import os
 import re

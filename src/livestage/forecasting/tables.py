@@ -115,7 +115,6 @@ class TableReader:
         }
 
     def _convert_records(self) -> pd.DataFrame | None:
-        self._ambiguity = None
         values: dict[str, Any] = {}
         for kind in self._parsers:
             columns = [column for column in self._columns if column.kind is kind]
@@ -123,8 +122,9 @@ class TableReader:
             for column, vector in zip(columns, () if matrix is None else matrix.T, strict=False):
                 is_time = kind is ColumnKind.TIME
                 values[column.name] = pd.to_datetime(vector, unit="us", utc=True) if is_time else vector
-        if self._ambiguity is not None:
+        if any(column.kind in self._parsers and column.name not in values for column in self._columns):
             return None
+        self._ambiguity = None
         records, self._records = self._records, []
         for column in self._columns:
             if column.kind is ColumnKind.TEXT:

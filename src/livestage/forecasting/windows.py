@@ -4,7 +4,7 @@ A window is `context_length` values of history and the `horizon` values after th
 its own history only, so the model sees no statistic of later data and serves series of any magnitude.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import numpy as np
@@ -28,23 +28,25 @@ def compute_normalization(history: FloatArray) -> tuple[FloatArray, FloatArray]:
     return history[:, -1:], np.maximum(deviation, MIN_RELATIVE_SCALE * np.abs(mean) + MIN_SCALE)
 
 
+def build_history_batch(history: FloatArray, options: ForecasterOptions) -> dict[str, NDArray[Any]]:
+    """Return the model's inputs for `history`, which has `context_length` values per row."""
+    batch: dict[str, NDArray[Any]] = {"history": _normalize_values(history, history)}
+    if options.expert_count > 1:
+        # Round-robin routing gives every expert the same share of every batch.
+        batch["expert"] = np.arange(len(history), dtype=np.int64) % options.expert_count
+    return batch
+
+
 def build_window_batch(
     windows: FloatArray, is_observed: NDArray[np.bool_], options: ForecasterOptions
 ) -> dict[str, NDArray[Any]]:
-    """Normalize `windows`, which has one window per row, and split them into history and target."""
-    length = options.context_length
-    offset, scale = compute_normalization(windows[:, :length])
-    limit = MAX_NORMALIZED_VALUE
-    normalized = np.clip((windows - offset) / scale, -limit, limit).astype(np.float32)
-    batch: dict[str, NDArray[Any]] = {
-        "history": np.ascontiguousarray(normalized[:, :length]),
-        "target": np.ascontiguousarray(normalized[:, length:]),
-        "is_observed": np.ascontiguousarray(is_observed[:, length:]),
+    """Return the inputs and targets of `windows`, which has one window per row."""
+    history, target = np.hsplit(windows, [options.context_length])
+    return {
+        **build_history_batch(history, options),
+        "target": _normalize_values(target, history),
+        "is_observed": is_observed[:, options.context_length :].copy(),
     }
-    if options.expert_count > 1:
-        # Round-robin routing gives every expert the same share of every batch.
-        batch["expert"] = np.arange(len(windows), dtype=np.int64) % options.expert_count
-    return batch
 
 
 def select_training_series(
@@ -64,16 +66,21 @@ def select_training_series(
 
 
 def sample_batch(
-    all_series: Sequence[Series], options: ForecasterOptions, seed: int, sequence: int
+    get_series: Callable[[int], Series], series_count: int, options: ForecasterOptions, seed: int, draw: int
 ) -> dict[str, NDArray[Any]]:
-    """Draw batch number `sequence`, with equal weight for each series. It depends on no earlier draw."""
-    generator = np.random.default_rng([seed, sequence])
+    """Return batch number `draw`, with equal weight for each series. It depends on no earlier draw."""
+    generator = np.random.default_rng([seed, draw])
     offsets = np.arange(-options.context_length, options.horizon)
     windows = np.empty((options.batch_rows, len(offsets)))
     is_observed = np.empty(windows.shape, bool)
-    for row, series_index in enumerate(generator.integers(len(all_series), size=options.batch_rows)):
-        series = all_series[series_index]
+    for row, series_index in enumerate(generator.integers(series_count, size=options.batch_rows)):
+        series = get_series(int(series_index))
         count = len(series.slots)
         first_target = series.slots[generator.integers(min(options.context_length, count // 2), count)]
         windows[row], is_observed[row] = series.get_values(first_target + offsets)
     return build_window_batch(windows, is_observed, options)
+
+
+def _normalize_values(values: FloatArray, history: FloatArray) -> NDArray[np.float32]:
+    offset, scale = compute_normalization(history)
+    return np.clip((values - offset) / scale, -MAX_NORMALIZED_VALUE, MAX_NORMALIZED_VALUE).astype(np.float32)

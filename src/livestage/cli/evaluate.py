@@ -1,0 +1,79 @@
+"""`livestage evaluate`: the error of a forecaster snapshot on the later part of a data set."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from livestage.cli import csv_options as csv
+from livestage.cli.options import JsonOption, print_json
+
+MAX_LISTED_SERIES = 40
+
+app = typer.Typer()
+
+
+@app.command()
+def evaluate_snapshot(
+    snapshot: Annotated[Path, typer.Argument(help="An export of the built-in forecaster.")],
+    data: Annotated[
+        Path | None,
+        typer.Option(help="A CSV file or a directory of them. Default: synthetic traffic from --seed."),
+    ] = None,
+    train_fraction: Annotated[
+        float, typer.Option(help="The share of each series before the scored part.")
+    ] = 0.8,
+    seed: Annotated[int, typer.Option(min=0, help="Seed of the synthetic traffic.")] = 0,
+    time_column: csv.TimeColumn = None,
+    id_column: csv.IdColumns = None,
+    value_column: csv.ValueColumns = None,
+    merge_files: csv.MergeFiles = False,
+    date_order: csv.DateOrderOption = None,
+    decimal_mark: csv.DecimalMarkOption = None,
+    header_line: csv.HeaderLine = None,
+    encoding: csv.Encoding = csv.DEFAULT_ENCODING,
+    as_json: JsonOption = False,
+) -> None:
+    """Compare a snapshot's mean absolute error with that of the naive forecasts.
+
+    The result is out of sample only if the model was not trained on the scored part: feed it with
+    --steps and the same --train-fraction.
+    """
+    from livestage.forecasting.csv_options import CsvOptions
+    from livestage.forecasting.dataset import load_series
+    from livestage.forecasting.evaluation import evaluate_forecaster, load_forecaster
+    from livestage.forecasting.synthetic import generate_traffic
+
+    options = CsvOptions(
+        encoding=encoding,
+        header_line=header_line,
+        decimal_mark=decimal_mark,
+        date_order=date_order,
+        time_column=time_column,
+        id_columns=tuple(id_column or ()),
+        value_columns=tuple(value_column or ()),
+        merge_files=merge_files,
+    )
+    forecaster = load_forecaster(snapshot)
+    all_series = generate_traffic(seed) if data is None else load_series(data, options)
+    evaluation = evaluate_forecaster(forecaster, all_series, train_fraction)
+    if as_json:
+        print_json(evaluation)
+        return
+
+    scale = "log(1 + value)" if evaluation.log_scale else "the value"
+    print(
+        f"MAE of {scale} over steps 1 to {evaluation.horizon}, in standard deviations, "
+        f"on the last {1 - train_fraction:.0%} of {len(evaluation.series)} series"
+    )
+    scores = [*(evaluation.series if len(evaluation.series) <= MAX_LISTED_SERIES else ()), evaluation.mean]
+    name_width = max(6, *(len(score.name) for score in scores))
+    print(f"{'series':<{name_width}}  {'model':>7}  last value  day before")
+    for score in scores:
+        day_before = "-" if score.day_before is None else f"{score.day_before:.3f}"
+        print(f"{score.name:<{name_width}}  {score.model:7.3f}  {score.last_value:10.3f}  {day_before:>10}")
+    if evaluation.skipped_series:
+        print(f"Skipped {len(evaluation.skipped_series)} series that are constant or too short.")
+    if evaluation.improvement is not None:
+        relation = "below" if evaluation.improvement >= 0 else "above"
+        print(f"The model's MAE is {abs(evaluation.improvement):.1%} {relation} the better naive forecast's.")

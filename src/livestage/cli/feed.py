@@ -1,0 +1,196 @@
+"""`livestage feed`: submits batches from a CSV file, a directory or standard input."""
+
+import contextlib
+import dataclasses
+import os
+import re
+import sys
+import tempfile
+import time
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from livestage.cli import csv_options as csv
+from livestage.cli.options import ConfigOption, JsonOption, create_client, print_json
+from livestage.protocol.errors import InvalidInputError
+
+if TYPE_CHECKING:
+    from livestage.forecasting.feed import FeedProgress
+
+PROGRESS_INTERVAL_S = 2.0
+PRODUCER_PATTERN = r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}"
+
+app = typer.Typer()
+
+
+class DigestReceiver:
+    """Takes a cluster's place in a dry run."""
+
+    def __init__(self) -> None:
+        import blake3
+
+        self.hasher = blake3.blake3()
+
+    def get_last_sequence(self, producer: str) -> int:
+        return 0
+
+    def submit_batch(self, batch: bytes, producer: str, sequence: int, timeout_s: float | None) -> int:
+        self.hasher.update(batch)
+        return sequence
+
+
+class ProgressPrinter:
+    def __init__(self) -> None:
+        self._next_print_s = 0.0
+
+    def print_progress(self, progress: "FeedProgress") -> None:
+        if time.monotonic() >= self._next_print_s:
+            self._next_print_s = time.monotonic() + PROGRESS_INTERVAL_S
+            print_notice(f"batch {progress.last_sequence} is step {progress.last_step}")
+
+
+def print_notice(message: str) -> None:
+    print(message, file=sys.stderr, flush=True)
+
+
+def get_default_producer(source: Path, is_fixed: bool) -> str:
+    """Use only the source's last name, so that data that is moved is not fed twice."""
+    name = "stdin" if str(source) == "-" else Path(os.path.abspath(source)).name
+    return f"{'steps' if is_fixed else 'feed'}-{re.sub(r'[^A-Za-z0-9._-]', '_', name)}"[:64]
+
+
+def get_default_state_directory() -> Path:
+    return Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local" / "state") / "livestage" / "feed"
+
+
+@app.command()
+def feed_batches(
+    source: Annotated[
+        Path | None, typer.Argument(help="A CSV file, a directory of them, or - for standard input.")
+    ] = None,
+    config: ConfigOption = None,
+    data: Annotated[Path | None, typer.Option(help="The source, as an option.")] = None,
+    follow: Annotated[
+        bool, typer.Option("--follow", "-f", help="Keep reading new rows and new files.")
+    ] = False,
+    steps: Annotated[
+        int | None, typer.Option(min=1, help="Read all data first, then submit this many batches from it.")
+    ] = None,
+    train_fraction: Annotated[float, typer.Option(help="With --steps: use only this leading share.")] = 1.0,
+    rows_per_batch: Annotated[
+        int | None, typer.Option(min=1, help="CSV rows per batch. Default: the rows of the example batch.")
+    ] = None,
+    seed: Annotated[int, typer.Option(min=0, help="Forecaster: the seed that draws the windows.")] = 0,
+    period: Annotated[float, typer.Option(min=0, max=86400, help="Least seconds between batches.")] = 0.0,
+    timeout: Annotated[
+        float | None, typer.Option(min=1, help="Fail if a batch is blocked this many seconds. Default: wait.")
+    ] = None,
+    wait: Annotated[bool, typer.Option("--wait", help="Exit only when the last batch is committed.")] = False,
+    producer: Annotated[
+        str | None, typer.Option(help="The name under which batches are counted. Default: from the source.")
+    ] = None,
+    state_directory: Annotated[
+        Path | None, typer.Option(help="Holds the read log. Default: $XDG_STATE_HOME/livestage/feed.")
+    ] = None,
+    dry_run: Annotated[
+        Path | None,
+        typer.Option(
+            metavar="JOB.toml", help="Use no cluster: print the count and digest of this job's batches."
+        ),
+    ] = None,
+    time_column: csv.TimeColumn = None,
+    id_column: csv.IdColumns = None,
+    value_column: csv.ValueColumns = None,
+    merge_files: csv.MergeFiles = False,
+    text_column: Annotated[
+        list[str] | None, typer.Option(help="Own model: a column to pass as text. Repeatable.")
+    ] = None,
+    date_order: csv.DateOrderOption = None,
+    decimal_mark: csv.DecimalMarkOption = None,
+    header_line: csv.HeaderLine = None,
+    encoding: csv.Encoding = csv.DEFAULT_ENCODING,
+    as_json: JsonOption = False,
+) -> None:
+    """Submit batches made from CSV rows. Run it again to resume, with no batch repeated or skipped."""
+    from livestage.forecasting.batchers import create_batcher
+    from livestage.forecasting.csv_options import CsvOptions
+    from livestage.forecasting.feed import BatchReceiver, Submitter, feed_steps, feed_stream
+    from livestage.forecasting.read_log import ReadLog
+    from livestage.forecasting.sources import open_source
+    from livestage.protocol.config_files import load_config
+    from livestage.protocol.job import JobConfig
+
+    path = source or data
+    if path is None or (source and data):
+        raise InvalidInputError("expected one source: a CSV file, a directory, or - for standard input")
+    if follow and steps:
+        raise InvalidInputError(f"--steps {steps} needs all data first, so it excludes --follow")
+    if not 0 < train_fraction <= 1 or (train_fraction != 1 and not steps):
+        raise InvalidInputError(
+            f"--train-fraction is {train_fraction}, expected a value in (0, 1] with --steps"
+        )
+    producer = get_default_producer(path, bool(steps)) if producer is None else producer
+    if not re.fullmatch(PRODUCER_PATTERN, producer):
+        raise InvalidInputError(f"--producer is {producer!r}, expected a match of {PRODUCER_PATTERN}")
+    csv_options = CsvOptions(
+        encoding=encoding,
+        header_line=header_line,
+        decimal_mark=decimal_mark,
+        date_order=date_order,
+        time_column=time_column,
+        id_columns=tuple(id_column or ()),
+        value_columns=tuple(value_column or ()),
+        merge_files=merge_files,
+        text_columns=tuple(text_column or ()),
+    )
+    opened_source = open_source(path)
+
+    with contextlib.ExitStack() as resources:
+        receiver: BatchReceiver
+        if dry_run is not None:
+            job, client = load_config(dry_run, JobConfig), None
+            receiver = digests = DigestReceiver()
+            log_directory = Path(resources.enter_context(tempfile.TemporaryDirectory()))
+        else:
+            receiver = client = resources.enter_context(create_client(config))
+            manifest = client.get_manifest()
+            job, log_directory = (
+                manifest.config,
+                (state_directory or get_default_state_directory()) / manifest.job_id,
+            )
+        batcher = create_batcher(job, csv_options, rows_per_batch, seed)
+        on_progress = ProgressPrinter().print_progress if client else lambda _: None
+        # The lock comes first, so that a feed that is still exiting cannot advance the sequence number.
+        read_log = None if steps else resources.enter_context(ReadLog(log_directory / f"{producer}.jsonl"))
+        submitter = Submitter(receiver, producer, print_notice, period, timeout, on_progress)
+        progress = submitter.progress
+        if progress.resumed_sequence:
+            print_notice(f"producer {producer!r} resumes after batch {progress.resumed_sequence}")
+
+        if read_log is None:
+            extents = filter(None, opened_source.read_extents(should_follow=False))
+            feed_steps(
+                batcher.iterate_fixed_batches(str(path), extents, train_fraction), submitter, steps or 0
+            )
+        else:
+            feed_stream(opened_source, batcher, submitter, read_log, follow)
+            batcher.check_usable(str(path))
+            if remainder := batcher.row_count % batcher.rows_per_batch:
+                print_notice(f"the last {remainder} rows await a full batch of {batcher.rows_per_batch}")
+        if wait and client is not None and progress.last_step is not None:
+            print_notice(f"waiting for step {progress.last_step} to commit")
+            client.wait_for_commit(progress.last_step)
+
+    if client is None:
+        count, digest = progress.last_sequence, digests.hasher.hexdigest(16)
+        if as_json:
+            print_json({"batch_count": count, "digest": digest})
+        else:
+            print(f"{count} batches, digest {digest}")
+    elif as_json:
+        print_json(dataclasses.asdict(progress))
+    else:
+        count = progress.last_sequence - progress.resumed_sequence
+        print(f"Submitted {count} batches. Batch {progress.last_sequence} is step {progress.last_step}.")

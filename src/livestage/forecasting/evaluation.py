@@ -1,0 +1,159 @@
+"""Scores a forecaster and the naive forecasts on the later part of each series.
+
+A series is split at a fraction of its slots. Forecasts are made from every origin whose targets all lie
+after the split, and only observed targets count. Errors are divided by the standard deviation of the values
+before the split, averaged per series, and then averaged over the series with equal weight.
+"""
+
+from collections.abc import Sequence
+from pathlib import Path
+
+import numpy as np
+import safetensors
+import torch
+from msgspec import Struct
+from torch import nn
+
+from livestage.forecasting.dataset import SECONDS_PER_DAY
+from livestage.forecasting.model import TrafficForecaster
+from livestage.forecasting.options import ForecasterOptions
+from livestage.forecasting.series import FloatArray, IndexArray, Series
+from livestage.forecasting.windows import build_history_batch, compute_normalization
+from livestage.protocol.errors import InvalidInputError
+
+ORIGINS_PER_PASS = 256
+
+
+class Score(Struct, frozen=True):
+    """Mean absolute errors over all steps of the horizon, in standard deviations."""
+
+    name: str
+    model: float
+    last_value: float
+    day_before: float | None
+    """`None` if the interval is unknown, or the horizon is longer than a day."""
+
+
+class Evaluation(Struct, frozen=True):
+    horizon: int
+    log_scale: bool
+    mean: Score
+    improvement: float | None
+    """1 - model / the better naive forecast. `None` if that forecast is exact."""
+    series: list[Score]
+    skipped_series: list[str]
+    """Those that are constant before the split, or too short after it."""
+
+
+class Forecaster:
+    """The unsplit model, on values in a series' own units (after the logarithm, if `options.log_scale`)."""
+
+    def __init__(self, model: TrafficForecaster, module: nn.Module) -> None:
+        self.options = model.options
+        self._model = model
+        self._module = module
+
+    def predict_values(self, history: FloatArray) -> FloatArray:
+        """Map [rows, context_length] values to the [rows, horizon] values that follow them."""
+        batch = build_history_batch(history, self.options)
+        inputs = self._model.get_inputs({name: torch.from_numpy(array) for name, array in batch.items()})
+        with torch.no_grad():
+            output = self._module(*inputs) if isinstance(inputs, tuple) else self._module(inputs)
+        offset, scale = compute_normalization(history)
+        return np.asarray(offset + scale * output.numpy(), np.float64)
+
+
+def load_forecaster(snapshot: Path) -> Forecaster:
+    """Rebuild the model from a snapshot alone. Its dimensions follow from the tensors' shapes."""
+    try:
+        with safetensors.safe_open(snapshot, framework="pt") as file:
+            names = [name for name in list(file.keys()) if not name.startswith("livestage/")]
+            weights = {name: file.get_tensor(name) for name in names}
+    except (OSError, safetensors.SafetensorError) as error:
+        raise InvalidInputError(f"snapshot {str(snapshot)!r} cannot be read: {error}") from error
+    try:
+        model = TrafficForecaster(**_infer_options(weights))
+        with torch.device("meta"):
+            module = model.build_stage(0, 1)
+        module.load_state_dict(weights, assign=True)
+    except (KeyError, IndexError, RuntimeError, InvalidInputError) as error:
+        raise InvalidInputError(
+            f"snapshot {str(snapshot)!r} is not of the built-in forecaster; loading it raised {error!r}"
+        ) from error
+    return Forecaster(model, module.eval())
+
+
+def evaluate_forecaster(
+    forecaster: Forecaster, all_series: Sequence[Series], train_fraction: float = 0.8
+) -> Evaluation:
+    if not 0 < train_fraction < 1:
+        raise InvalidInputError(f"--train-fraction is {train_fraction}, expected a value between 0 and 1")
+    options = forecaster.options
+    scores = [
+        _score_series(forecaster, series.apply_log_scale() if options.log_scale else series, train_fraction)
+        for series in all_series
+    ]
+    scored = [score for score in scores if score is not None]
+    if not scored:
+        raise InvalidInputError(
+            f"none of the {len(scores)} series varies before --train-fraction {train_fraction} and has "
+            f"{options.horizon} slots after it"
+        )
+    day_before = [score.day_before for score in scored if score.day_before is not None]
+    mean = Score(
+        "mean",
+        float(np.mean([score.model for score in scored])),
+        float(np.mean([score.last_value for score in scored])),
+        float(np.mean(day_before)) if len(day_before) == len(scored) else None,
+    )
+    naive = mean.last_value if mean.day_before is None else min(mean.last_value, mean.day_before)
+    skipped = [series.name for series, score in zip(all_series, scores, strict=True) if score is None]
+    improvement = 1 - mean.model / naive if naive else None
+    return Evaluation(options.horizon, options.log_scale, mean, improvement, scored, skipped)
+
+
+def _score_series(forecaster: Forecaster, series: Series, train_fraction: float) -> Score | None:
+    options = forecaster.options
+    training_values = series.select_prefix(train_fraction).values
+    origins = _list_origins(series, series.get_split_slot(train_fraction), options)
+    if not len(origins) or not len(training_values) or np.ptp(training_values) == 0:
+        return None
+    day_slots = round(SECONDS_PER_DAY / series.interval_s) if series.interval_s else 0
+    error_sums, target_count = np.zeros(3), 0
+    for start in range(0, len(origins), ORIGINS_PER_PASS):
+        origin_column = origins[start : start + ORIGINS_PER_PASS, None]
+        history, _ = series.get_values(origin_column + np.arange(1 - options.context_length, 1))
+        target_slots = origin_column + np.arange(1, options.horizon + 1)
+        targets, is_observed = series.get_values(target_slots)
+        day_before, _ = series.get_values(target_slots - day_slots)
+        forecasts = (forecaster.predict_values(history), history[:, -1:], day_before)
+        error_sums += [np.abs(forecast - targets)[is_observed].sum() for forecast in forecasts]
+        target_count += int(is_observed.sum())
+    model, last_value, day = (error_sums / target_count / training_values.std()).tolist()
+    return Score(series.name, model, last_value, day if day_slots >= options.horizon else None)
+
+
+def _list_origins(series: Series, split_slot: int, options: ForecasterOptions) -> IndexArray:
+    """Return the last history slot of each forecast that has an observed target."""
+    targets = series.slots[series.slots >= split_slot]
+    origins = np.unique(targets[:, None] - np.arange(1, options.horizon + 1))
+    return origins[(origins >= split_slot - 1) & (origins + options.horizon < series.slot_count)]
+
+
+def _infer_options(weights: dict[str, torch.Tensor]) -> dict[str, object]:
+    width, patch_length = weights["embedding.projection.weight"].shape[0:2]
+    block_count = sum(name.endswith(".norm.weight") for name in weights)
+    expert_count = sum(name.startswith("block0.feed_forward.") for name in weights) // 2
+    first_layer = "feed_forward.0.weight" if expert_count == 1 else "feed_forward.0.0.weight"
+    return {
+        "patch_count": len(weights["embedding.positions"]),
+        "patch_length": patch_length,
+        "horizon": len(weights["head.projection.weight"]),
+        "log_scale": bool(weights["embedding.is_log_scale"]),
+        "block_count": block_count,
+        "width": width,
+        "attention_width": weights["block0.attention.output.weight"].shape[1],
+        "hidden_width": [len(weights[f"block{index}.{first_layer}"]) for index in range(block_count)],
+        "expert_count": expert_count,
+        "batch_rows": expert_count,
+    }
