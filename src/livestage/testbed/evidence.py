@@ -34,7 +34,7 @@ class Evidence:
     """By path: whether the file has the same bytes as the replay up to the step that its export returned."""
 
 
-def collect_evidence(directory: Path, history: History) -> Evidence:
+def collect_evidence(directory: Path, history: History, should_replay: bool = True) -> Evidence:
     evidence = Evidence()
     try:
         reader = LogReader.open_directory(directory / LOG_DIRECTORY)
@@ -45,7 +45,7 @@ def collect_evidence(directory: Path, history: History) -> Evidence:
             evidence.batch_digests.append(blake3.blake3(batch).hexdigest())
     except (LivestageError, OSError) as error:
         evidence.log_error = str(error)
-    if evidence.records:
+    if evidence.records and should_replay:
         _compare_with_replays(directory, history, evidence)
     return evidence
 

@@ -66,6 +66,18 @@ class RunOptions:
     core_count: int = 1
 
 
+def create_scenario_job(scenario: Scenario) -> JobConfig:
+    job, scale = scenario.job, scenario.fleet.scale
+    return create_sized_job(
+        job.stage_count,
+        round(job.stage_state_mb * 1e6 / scale),
+        round(job.activation_mb * 1e6 / scale),
+        job.step_period_s,
+        job.holders_per_stage,
+        scenario.seed,
+    )
+
+
 class ScenarioRunner:
     """Unless `is_loopback` is set, the process must be isolated: see `namespaces`."""
 
@@ -94,7 +106,7 @@ class ScenarioRunner:
     def run(self) -> dict[str, Any]:
         """Return the contents of `report.json`."""
         scenario, options = self._scenario, self._options
-        job = self._create_job()
+        job = create_scenario_job(scenario)
         batches = iterate_batches(job, options.data_path, scenario.seed)
         self._output.mkdir(parents=True, exist_ok=True)
         with lock_directory(self._output):
@@ -127,17 +139,6 @@ class ScenarioRunner:
             self._collect_disks(cluster, recorder)
         save_history(self._output, recorder.history)
         return self._write_report(report, recorder, injector)
-
-    def _create_job(self) -> JobConfig:
-        job, scale = self._scenario.job, self._scenario.fleet.scale
-        return create_sized_job(
-            job.stage_count,
-            round(job.stage_state_mb * 1e6 / scale),
-            round(job.activation_mb * 1e6 / scale),
-            job.step_period_s,
-            job.holders_per_stage,
-            self._scenario.seed,
-        )
 
     def _prepare_output(self) -> None:
         output = self._output
