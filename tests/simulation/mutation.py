@@ -19,15 +19,16 @@ class Substitution:
 @contextlib.contextmanager
 def mutate(*substitutions: Substitution) -> Iterator[None]:
     """Replace each function's code object, so that every existing reference to it is affected."""
+    sources = {item.function: inspect.getsource(item.function) for item in substitutions}
+    for item in substitutions:
+        count = sources[item.function].count(item.old)
+        assert count == 1, f"{item.function.__qualname__} has {item.old!r} {count} times, expected 1"
+        sources[item.function] = sources[item.function].replace(item.old, item.new)
     with contextlib.ExitStack() as stack:
-        for substitution in substitutions:
-            function = substitution.function
-            source = inspect.getsource(function)
-            count = source.count(substitution.old)
-            assert count == 1, f"{function.__qualname__} has {substitution.old!r} {count} times, expected 1"
-            source = textwrap.dedent(source.replace(substitution.old, substitution.new))
+        for function, source in sources.items():
+            flags = __future__.annotations.compiler_flag
             namespace = dict(function.__globals__)
-            exec(compile(source, "<mutation>", "exec", __future__.annotations.compiler_flag), namespace)
+            exec(compile(textwrap.dedent(source), "<mutation>", "exec", flags), namespace)
             stack.callback(setattr, function, "__code__", function.__code__)
             function.__code__ = namespace[function.__name__].__code__
         yield

@@ -1,5 +1,7 @@
 """Directed scenarios. Each sets up the situation that one safety rule exists for."""
 
+from collections.abc import Callable
+
 import msgspec
 
 from livestage.coordinator import schema
@@ -17,7 +19,7 @@ from tests.simulation.simulation import Simulation
 TIMEOUT_S = 30.0
 
 
-def wait_for_setup(simulation: Simulation, condition: object, expected: str) -> None:
+def wait_for_setup(simulation: Simulation, condition: Callable[[], object], expected: str) -> None:
     simulation.wait_until(condition, TIMEOUT_S, "scenario", expected)
 
 
@@ -64,6 +66,13 @@ def run_with_slow_disks(simulation: Simulation) -> None:
     simulation.warm_up()
     for node in simulation.cluster.workers:
         node.disk_slowdown = 20
+    simulation.require_progress("slow_disks")
+
+
+def run_with_slow_followers(simulation: Simulation) -> None:
+    simulation.warm_up()
+    for node in simulation.cluster.coordinators:
+        node.disk_slowdown = 1 if node is simulation.cluster.get_leader() else 20
     simulation.require_progress("slow_disks")
 
 
@@ -156,7 +165,7 @@ def run_votes_of_old_incarnation(simulation: Simulation) -> None:
     """A holder's vote arrives after it has lost its disk and become a holder again."""
     cluster = simulation.cluster
     simulation.warm_up()
-    node, other = cluster.get_holders(0)
+    node = cluster.get_holders(0)[0]
     fault = hold_votes(simulation)
     for spare in cluster.workers:
         if simulation.history.members[spare.name].stage is None:
