@@ -98,17 +98,19 @@ class Client:
             raise WaitTimeoutError(f"step {step} was not committed within timeout_s={timeout_s}")
         return commits[0]
 
-    def get_commit_record(self, step: int) -> CommitRecord | None:
+    def get_commit_record(self, step: int, coordinator: str | None = None) -> CommitRecord | None:
         """Return the complete record of `step`, or `None` if it is not committed yet."""
-        return self._call("GET", "/v1/record", api.RecordResponse, {"step": step}).record
+        return self._call(
+            "GET", "/v1/record", api.RecordResponse, {"step": step}, coordinator=coordinator
+        ).record
 
     def get_status(self, timeout_s: float | None = None) -> ClusterStatus:
         """Return the leader's status. `timeout_s` defaults to the constructor's."""
         deadline = None if timeout_s is None else compute_deadline(timeout_s)
         return self._call("GET", "/v1/status", ClusterStatus, deadline=deadline)
 
-    def get_manifest(self) -> JobManifest:
-        return self._call("GET", "/v1/manifest", JobManifest)
+    def get_manifest(self, coordinator: str | None = None) -> JobManifest:
+        return self._call("GET", "/v1/manifest", JobManifest, coordinator=coordinator)
 
     # Servers.
 
@@ -201,15 +203,15 @@ class Client:
         return copy_log(self, Path(output_directory), on_progress)
 
     def trim_log(
-        self, snapshot: str | os.PathLike[str], on_trimmed: Callable[[str], None] | None = None
+        self, snapshot: str | os.PathLike[str], on_progress: Callable[[int, int], None] | None = None
     ) -> int:
         """Replace the log's start by a full-state `snapshot`, and return the first step that remains.
 
-        `on_trimmed` receives the name of each coordinator that is done.
+        `on_progress` receives the number of coordinators that are done, and the total.
         """
         from livestage.client.log_transfer import trim_log
 
-        return trim_log(self, Path(snapshot), on_trimmed)
+        return trim_log(self, Path(snapshot), on_progress)
 
     def get_log_info(self, coordinator: str | None = None) -> api.LogInfo:
         """Describe the log of `coordinator`, or of the leader."""

@@ -97,7 +97,7 @@ class LeaderTracker:
         known_term: int | None = None
         while self._should_watch(pool):
             try:
-                known_term = _poll_leading_term(pool, known_term)
+                response = _poll_leadership(pool, known_term)
             except (AccessDeniedError, msgspec.DecodeError, *CONNECTION_ERRORS) as error:
                 known_term = None
                 is_denied = isinstance(error, AccessDeniedError | ssl.SSLCertVerificationError)
@@ -105,7 +105,9 @@ class LeaderTracker:
                 self._record_result(pool, 0, str(error) or type(error).__name__, is_denied)
                 time.sleep(WATCH_RETRY_S)
             else:
-                self._record_result(pool, known_term, "running, but not the leader", is_denied=False)
+                known_term = response.leading_term
+                problem = response.problem or "running, but it needs a majority of coordinators and of etcd"
+                self._record_result(pool, known_term, problem, is_denied=False)
         pool.close_idle_connections()
 
     def _should_watch(self, pool: ConnectionPool) -> bool:
@@ -133,12 +135,12 @@ class LeaderTracker:
             self._condition.notify_all()
 
 
-def _poll_leading_term(pool: ConnectionPool, known_term: int | None) -> int:
+def _poll_leadership(pool: ConnectionPool, known_term: int | None) -> LeaderResponse:
     query = "" if known_term is None else f"?known_term={known_term}&wait_s={WATCH_WAIT_S}"
     with pool.acquire_connection() as connection:
         response = connection.send_request("GET", f"/v1/leader{query}", None, WATCH_TIMEOUT_S)
         body = response.read()
     if response.status == 200:
-        return msgspec.json.decode(body, type=LeaderResponse).leading_term
+        return msgspec.json.decode(body, type=LeaderResponse)
     error = msgspec.json.decode(body, type=ErrorResponse)
     raise (AccessDeniedError if error.code is ErrorCode.FORBIDDEN else ConnectionError)(error.message)

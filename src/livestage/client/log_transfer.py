@@ -38,7 +38,7 @@ def copy_log(client: "Client", output_directory: Path, on_progress: Callable[[in
         file_system = LocalFileSystem(directory)
         writer = LogWriter(file_system, manifest, "")
         if info.first_step > 1:
-            base_step = _download_base_snapshot(client, directory / BASE_SNAPSHOT_FILE)
+            base_step = download_base_snapshot(client, directory / BASE_SNAPSHOT_FILE)
             file_system.sync_file(BASE_SNAPSHOT_FILE)
             head = max(head, base_step)
             writer.discard_prefix(get_segment_start(base_step))
@@ -55,7 +55,7 @@ def copy_log(client: "Client", output_directory: Path, on_progress: Callable[[in
     return head
 
 
-def trim_log(client: "Client", snapshot: Path, on_trimmed: Callable[[str], None] | None) -> int:
+def trim_log(client: "Client", snapshot: Path, on_progress: Callable[[int, int], None] | None) -> int:
     """Store `snapshot` on every coordinator, each of which then trims its log. Return the first step left."""
     step = read_snapshot_step(snapshot)
     record = client.get_commit_record(step) if step > 0 else None
@@ -89,8 +89,8 @@ def trim_log(client: "Client", snapshot: Path, on_trimmed: Callable[[str], None]
                 raise type(error)(
                     f"{name} was not trimmed, and the request is safe to repeat: {error}"
                 ) from None
-            if on_trimmed is not None:
-                on_trimmed(name)
+            if on_progress is not None:
+                on_progress(names.index(name) + 1, len(names))
     return info.first_step
 
 
@@ -105,7 +105,9 @@ def _create_directory_atomically(path: Path) -> Iterator[Path]:
         shutil.rmtree(temporary_path, ignore_errors=True)
 
 
-def _download_base_snapshot(client: "Client", path: Path) -> int:
+def download_base_snapshot(client: "Client", path: Path, coordinator: str | None = None) -> int:
+    """Write the log's base snapshot to `path`, and return its step."""
+
     def write_response(response: http.client.HTTPResponse) -> None:
         with path.open("wb") as file:
             shutil.copyfileobj(response, file)
@@ -113,7 +115,11 @@ def _download_base_snapshot(client: "Client", path: Path) -> int:
             raise http.client.IncompleteRead(b"", response.length)
 
     client.session.send_request(
-        "GET", "/v1/log/base", write_response, deadline=compute_deadline(client.timeout_s)
+        "GET",
+        "/v1/log/base",
+        write_response,
+        deadline=compute_deadline(client.timeout_s),
+        coordinator=coordinator,
     )
     return read_snapshot_step(path)
 

@@ -53,6 +53,8 @@ class LeaderResponse(Struct, frozen=True):
     leading_term: int
     """The term in which it leads, or 0."""
     leader: str | None
+    problem: str | None
+    """Why it cannot lead, if the metadata store is the cause."""
 
 
 class SubmitResponse(Struct, frozen=True):

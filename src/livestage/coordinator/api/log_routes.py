@@ -96,7 +96,7 @@ class LogRoutes:
         return response
 
     async def _trim_log(self, request: web.Request) -> web.Response:
-        """Trimming deletes the only copy of old batches, so the snapshot is checked as stored on this disk."""
+        """Trimming deletes old batches for good, so the snapshot is checked as stored on this disk."""
         step = parse_query(request, _TrimQuery).step
         if self._upload_lock.locked():
             raise UnavailableError("another snapshot is being stored")

@@ -91,9 +91,10 @@ class ClusterRoutes:
     async def _get_leader(self, request: web.Request) -> web.Response:
         query = parse_query(request, _LeaderQuery)
         await self._notifier.wait_for_leadership_change(query.known_term, query.wait_s)
-        term = self._notifier.get_leading_term()
+        term, node = self._notifier.get_leading_term(), self._coordinator.node
+        problem = "opening its log" if node is None else node.election.store_problem
         return create_json_response(
-            api.LeaderResponse(self._config.name, term, self._coordinator.get_leader())
+            api.LeaderResponse(self._config.name, term, self._coordinator.get_leader(), problem)
         )
 
     async def _get_manifest(self, request: web.Request) -> web.Response:

@@ -1,0 +1,93 @@
+"""`livestage drain`."""
+
+import sys
+import time
+from typing import Annotated
+
+import typer
+
+from livestage.cli.options import ConfigOption, JsonOption, create_client, print_json
+from livestage.cli.output import escape_text, format_names, format_table, show_progress
+from livestage.client import Client, WaitTimeoutError
+from livestage.protocol.errors import InvalidInputError, LivestageError
+from livestage.protocol.status import DrainStatus
+
+EXIT_AT_RISK = 3
+RELEASE_GRACE_S = 1.0
+
+app = typer.Typer()
+
+
+@app.command()
+def drain_workers(
+    workers: Annotated[list[str], typer.Argument(metavar="WORKER...", help="Worker names.")],
+    config: ConfigOption = None,
+    deadline_s: Annotated[
+        float, typer.Option("--deadline", min=0, metavar="SECONDS", help="When the servers will be taken.")
+    ] = 60.0,
+    is_dry_run: Annotated[
+        bool, typer.Option("--dry-run", help="Only say what would be at risk. Exits with 3 if anything is.")
+    ] = False,
+    is_cancel: Annotated[bool, typer.Option("--cancel", help="Cancel the drains of these workers.")] = False,
+    should_wait: Annotated[
+        bool, typer.Option("--wait/--no-wait", help="Wait until the servers are safe to take.")
+    ] = True,
+    is_json: JsonOption = False,
+) -> None:
+    """Move stages off servers. Exits with 0 once they are safe to take, and with 1 at the deadline.
+
+    A drained worker stays out until it restarts or `livestage uncordon` returns it.
+    """
+    if is_cancel and is_dry_run:
+        raise InvalidInputError("--cancel and --dry-run exclude each other")
+    workers = list(dict.fromkeys(workers))
+    with create_client(config) as client:
+        if is_cancel:
+            client.cancel_drain(workers)
+            print_json({"cancelled": workers}) if is_json else print(f"Cancelled: {format_names(workers)}")
+            return
+        deadline = time.monotonic() + deadline_s
+        statuses = client.drain_workers(workers, deadline_s, is_dry_run)
+        if should_wait and not is_dry_run:
+            for status in statuses:
+                if status.risk:
+                    print(escape_text(f"warning: {status.worker}: {status.risk}"), file=sys.stderr)
+            statuses = _wait_for_release(client, workers, deadline)
+    print_json(statuses) if is_json else print(_format_statuses(statuses, is_dry_run))
+    if is_dry_run:
+        raise typer.Exit(EXIT_AT_RISK if any(status.risk for status in statuses) else 0)
+    if should_wait and (remaining := [status.worker for status in statuses if not status.is_released]):
+        raise LivestageError(
+            f"not safe to take after --deadline {deadline_s:g}: {format_names(remaining)}. "
+            "The drain continues; stopping these servers now counts as a crash"
+        )
+
+
+def _wait_for_release(client: Client, workers: list[str], deadline: float) -> list[DrainStatus]:
+    with show_progress("Released") as update_progress:
+        try:
+            return client.wait_for_release(
+                workers,
+                max(deadline - time.monotonic(), RELEASE_GRACE_S),
+                lambda statuses: update_progress(
+                    sum(status.is_released for status in statuses), len(workers)
+                ),
+            )
+        except WaitTimeoutError:
+            return client.get_drain_statuses(workers)
+        except KeyboardInterrupt:
+            print("The drain continues. Repeat the command with --cancel to stop it.", file=sys.stderr)
+            raise
+
+
+def _format_statuses(statuses: list[DrainStatus], is_dry_run: bool) -> str:
+    released_text = "would be safe at once" if is_dry_run else "safe to take"
+    rows = [
+        (
+            status.worker,
+            released_text if status.is_released else f"expected in {status.expected_release_s:.0f} s",
+            status.risk or "-",
+        )
+        for status in statuses
+    ]
+    return format_table(("WORKER", "RELEASE", "RISK"), rows)

@@ -1,0 +1,68 @@
+"""`livestage init`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from livestage.cli.output import format_names, show_progress
+from livestage.protocol.errors import InvalidInputError
+
+app = typer.Typer()
+
+
+@app.command()
+def initialize_fleet(
+    fleet_file: Annotated[Path, typer.Option("--fleet", metavar="FLEET.toml", help="The machines.")],
+    job_file: Annotated[
+        Path | None, typer.Argument(metavar="[JOB.toml]", help="The job. Omit it with --update.")
+    ] = None,
+    output_directory: Annotated[Path, typer.Option("--output", "-o", help="The fleet's directory.")] = Path(
+        "fleet"
+    ),
+    is_update: Annotated[
+        bool, typer.Option("--update", help="Add or reconfigure workers and operators of an existing fleet.")
+    ] = False,
+    reissued_names: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--reissue", metavar="NAME", help="Update, and replace this worker's or operator's key."
+        ),
+    ] = None,
+) -> None:
+    """Write certificates and configuration: one directory for each node and one for each operator."""
+    from livestage.client.fleet import FleetConfig, check_new_fleet, create_fleet, update_fleet
+    from livestage.protocol.config_files import load_config
+    from livestage.protocol.job import JobConfig
+
+    fleet = load_config(fleet_file, FleetConfig)
+    if is_update or reissued_names:
+        if job_file is not None:
+            raise InvalidInputError(f"JOB.toml = {str(job_file)!r}: omit it, since an update keeps the job")
+        names = update_fleet(output_directory, fleet, reissued_names or ())
+        print(f"Wrote {format_names(names)}. Copy each directory to its machine." if names else "No change.")
+        return
+    if job_file is None:
+        raise InvalidInputError("JOB.toml is missing: a new fleet needs a job file")
+    job = load_config(job_file, JobConfig)
+    check_new_fleet(output_directory, fleet)
+    if len(fleet.workers) < 2 * job.stage_count:
+        raise InvalidInputError(
+            f"{fleet_file}: workers has {len(fleet.workers)} entries, but stage_count = {job.stage_count} "
+            f"needs at least {2 * job.stage_count}"
+        )
+    with show_progress("Trying each stage") as update_progress:
+        from livestage.compute.manifest import build_manifest
+
+        manifest = build_manifest(job, lambda stage: update_progress(stage + 1, job.stage_count))
+    files = create_fleet(output_directory, manifest, fleet)
+    print(f"Wrote job {job.name!r} ({manifest.job_id}) to {output_directory}.\n")
+    print(f"Copy {output_directory / 'nodes'}/NAME to each machine, and run in that directory:")
+    if files.etcd_config_paths:
+        print("  on each coordinator   etcd --config-file etcd.yaml")
+    print("  on each coordinator   livestage coordinator")
+    print("  on each worker        livestage worker\n")
+    print(f"Then:\n  export LIVESTAGE_CONFIG={files.client_config_path}\n  livestage status")
+    if job.initial_snapshot is not None:
+        print("  livestage recover     (sends initial_snapshot to the workers)")
+    print(f"\nKeep {output_directory} private: its authority keys can issue certificates for the fleet.")

@@ -1,0 +1,148 @@
+"""`livestage log`."""
+
+import contextlib
+import datetime
+from collections.abc import Iterator
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from livestage.cli.options import ConfigOption, JsonOption, create_client, print_json
+from livestage.cli.output import format_table, show_progress
+from livestage.protocol.errors import InvalidInputError
+
+if TYPE_CHECKING:
+    from livestage.client.log_sources import LogSource
+    from livestage.protocol.records import CommitRecord
+
+app = typer.Typer(no_args_is_help=True, help="Show, verify, copy or trim the step log.")
+
+_LogDirectoryArgument = Annotated[
+    Path | None,
+    typer.Argument(metavar="[LOG_DIR]", help="A copy of the log. Default: the running cluster's."),
+]
+
+
+@contextlib.contextmanager
+def _open_sources(
+    log_directory: Path | None, config: Path | None, is_every_replica: bool
+) -> Iterator[list["LogSource"]]:
+    from livestage.client.log_sources import ClusterLog, DirectoryLog
+
+    if log_directory is not None:
+        yield [DirectoryLog(log_directory)]
+        return
+    with create_client(config) as client:
+        names = [endpoint.name for endpoint in client.config.coordinators]
+        yield [ClusterLog(client, name) for name in names] if is_every_replica else [ClusterLog(client)]
+
+
+@app.command("show")
+def show_log(
+    log_directory: _LogDirectoryArgument = None,
+    config: ConfigOption = None,
+    first_step: Annotated[
+        int | None, typer.Option("--from", min=1, help="The first step. Default: the newest steps.")
+    ] = None,
+    limit: Annotated[int, typer.Option(min=1, max=100_000, help="The number of steps.")] = 20,
+    is_json: Annotated[bool, typer.Option("--json", help="Print one JSON object per step.")] = False,
+) -> None:
+    """List committed steps, with the operator commands that took effect at each."""
+    import msgspec
+
+    from livestage.protocol.summaries import summarize_commit
+
+    rows = []
+    with _open_sources(log_directory, config, is_every_replica=False) as (source,):
+        steps = source.get_steps()
+        if first_step is not None and first_step < steps.start:
+            raise InvalidInputError(
+                f"--from {first_step}: the log is trimmed, and starts at step {steps.start}"
+            )
+        for step in steps[-limit:] if first_step is None else steps[first_step - steps.start :][:limit]:
+            record = source.read_record(step)
+            if is_json:
+                controls = [msgspec.structs.asdict(control) for control in record.controls]
+                extra = {"learning_rate_scale": record.spec.learning_rate_scale, "controls": controls}
+                print_json(msgspec.structs.asdict(summarize_commit(record)) | extra)
+            else:
+                rows.append(_format_record(record))
+    if not is_json:
+        print(format_table(("STEP", "COMMITTED (UTC)", "BATCH", "ROWS", "LOSS", "HASH", "NOTES"), rows))
+
+
+def _format_record(record: "CommitRecord") -> tuple[object, ...]:
+    from livestage.protocol.summaries import summarize_commit
+
+    summary = summarize_commit(record)
+    notes = [
+        control.kind.value + ("" if control.value is None else f" {control.value:g}")
+        for control in record.controls
+    ]
+    return (
+        record.step,
+        f"{datetime.datetime.fromtimestamp(record.committed_unix_s, datetime.UTC):%Y-%m-%d %H:%M:%S}",
+        f"{summary.producer}#{summary.sequence}",
+        record.batch.row_count,
+        "-" if summary.loss is None else f"{summary.loss:.6g}",
+        summary.record_hash[:12],
+        ", ".join(notes if summary.is_update_applied else [*notes, "no update"]),
+    )
+
+
+@app.command("verify")
+def verify_log(
+    log_directory: _LogDirectoryArgument = None, config: ConfigOption = None, is_json: JsonOption = False
+) -> None:
+    """Check checksums, batches, the hash chain and the base snapshot, on every coordinator or in LOG_DIR.
+
+    It recomputes no step: `livestage replay` does that.
+    """
+    from livestage.client.log_sources import verify_sources
+
+    with (
+        _open_sources(log_directory, config, is_every_replica=True) as sources,
+        show_progress("Verifying") as update_progress,
+    ):
+        results = verify_sources(sources, update_progress)
+    if is_json:
+        print_json(results)
+    else:
+        for result in results:
+            steps = f"steps {result.first_step} to {result.last_step}" if result.last_step else "no steps"
+            print(f"{result.name}: {result.problem or f'intact, {steps}'}")
+    raise typer.Exit(int(any(result.problem for result in results)))
+
+
+@app.command("copy")
+def copy_log(
+    output_directory: Annotated[Path, typer.Argument(metavar="LOG_DIR", help="A new or empty directory.")],
+    config: ConfigOption = None,
+    is_json: JsonOption = False,
+) -> None:
+    """Copy the log up to the head, with all that `livestage replay` needs."""
+    with create_client(config) as client, show_progress("Copying steps") as update_progress:
+        head = client.copy_log(output_directory, update_progress)
+    if is_json:
+        print_json({"head": head, "path": str(output_directory)})
+    else:
+        print(f"Copied the log up to step {head} to {output_directory}")
+
+
+@app.command("trim")
+def trim_log(
+    snapshot: Annotated[Path, typer.Argument(help="A file from `livestage export --full-state`.")],
+    config: ConfigOption = None,
+    is_json: JsonOption = False,
+) -> None:
+    """Store a snapshot on every coordinator, and delete the steps before it, in segments of 256.
+
+    The deleted batches cannot be restored. Run `livestage log copy` first to keep them.
+    """
+    with create_client(config) as client, show_progress("Coordinators trimmed") as update_progress:
+        first_step = client.trim_log(snapshot, update_progress)
+    if is_json:
+        print_json({"first_step": first_step})
+    else:
+        print(f"The log has the snapshot, and now starts at step {first_step}.")

@@ -1,0 +1,48 @@
+"""Terminal output that several commands share. Importing it does not import rich."""
+
+import contextlib
+import sys
+import time
+from collections.abc import Callable, Iterator, Sequence
+
+MAX_LISTED_NAMES = 8
+_PLAIN_PROGRESS_INTERVAL_S = 5.0
+
+
+def escape_text(text: str) -> str:
+    """Return `text` with control characters escaped, so that a node's report cannot drive the terminal."""
+    return "".join(c if c.isprintable() or c == "\n" else repr(c)[1:-1] for c in text)
+
+
+def format_names(names: Sequence[str]) -> str:
+    extra_count = len(names) - MAX_LISTED_NAMES
+    return ", ".join(names[:MAX_LISTED_NAMES]) + (f" and {extra_count} more" if extra_count > 0 else "")
+
+
+def format_table(header: Sequence[str], rows: Sequence[Sequence[object]]) -> str:
+    lines = [list(header), *([escape_text(str(cell)) for cell in row] for row in rows)]
+    widths = [max(map(len, column)) for column in zip(*lines, strict=True)]
+    return "\n".join("  ".join(map(str.ljust, line, widths)).rstrip() for line in lines)
+
+
+@contextlib.contextmanager
+def show_progress(description: str) -> Iterator[Callable[[int, int], None]]:
+    """Yield `update(completed, total)`: a bar on a terminal, and otherwise a line every few seconds."""
+    if sys.stderr.isatty():
+        from rich.console import Console
+        from rich.progress import MofNCompleteColumn, Progress
+
+        columns = (*Progress.get_default_columns(), MofNCompleteColumn())
+        with Progress(*columns, console=Console(stderr=True), transient=True) as progress:
+            task = progress.add_task(description, total=None)
+            yield lambda completed, total: progress.update(task, completed=completed, total=total)
+        return
+    last_print_time = time.monotonic()
+
+    def print_line(completed: int, total: int) -> None:
+        nonlocal last_print_time
+        if time.monotonic() - last_print_time >= _PLAIN_PROGRESS_INTERVAL_S:
+            last_print_time = time.monotonic()
+            print(f"{description}: {completed}/{total}", file=sys.stderr)
+
+    yield print_line

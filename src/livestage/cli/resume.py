@@ -1,0 +1,15 @@
+"""`livestage resume`."""
+
+import typer
+
+from livestage.cli.options import ConfigOption, JsonOption, create_client, print_json
+
+app = typer.Typer()
+
+
+@app.command()
+def resume_training(config: ConfigOption = None, is_json: JsonOption = False) -> None:
+    """Continue after `livestage pause`."""
+    with create_client(config) as client:
+        step = client.resume_training()
+    print_json({"step": step}) if is_json else print(f"Resumed from step {step}.")

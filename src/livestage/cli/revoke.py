@@ -1,0 +1,39 @@
+"""`livestage revoke`."""
+
+from typing import Annotated
+
+import typer
+
+from livestage.cli.options import ConfigOption, create_client
+from livestage.protocol.errors import InvalidInputError
+
+app = typer.Typer()
+
+
+@app.command()
+def revoke_certificate(
+    name: Annotated[str, typer.Argument(help="The name of a worker or an operator.")],
+    config: ConfigOption = None,
+    is_forced: Annotated[
+        bool,
+        typer.Option(
+            "--force", help="Revoke an operator, a worker that is not registered, or a last holder."
+        ),
+    ] = False,
+) -> None:
+    """Refuse a name's certificates on all nodes, permanently. A replacement needs a new name."""
+    with create_client(config) as client:
+        if not is_forced:
+            status = client.get_status()
+            if all(worker.name != name for worker in status.workers):
+                raise InvalidInputError(
+                    f"name = {name!r}: no registered worker has it. Check it, or add --force"
+                )
+            for stage in status.stages:
+                if name in (stage.holders + stage.offline) and set(stage.holders) <= {name}:
+                    raise InvalidInputError(
+                        f"name = {name!r}: stage {stage.stage} has no other live holder, so it could need "
+                        "`livestage recover` afterwards. Add --force to revoke it now"
+                    )
+        client.revoke_certificate(name)
+    print(f"Revoked {name}.")

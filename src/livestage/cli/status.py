@@ -1,0 +1,127 @@
+"""`livestage status`."""
+
+from collections import Counter
+from collections.abc import Iterator
+from typing import Annotated
+
+import typer
+
+from livestage.cli.options import ConfigOption, JsonOption, create_client, print_json
+from livestage.cli.output import MAX_LISTED_NAMES, escape_text, format_names, format_table
+from livestage.protocol.status import ClusterStatus, JobState, WorkerStatus
+
+EXIT_NOT_COMMITTING = 3
+_STATE_COLORS = {JobState.RUNNING: "green", JobState.DEGRADED: "red", JobState.HALTED: "red"}
+
+app = typer.Typer()
+
+
+@app.command()
+def show_status(
+    config: ConfigOption = None,
+    shows_workers: Annotated[bool, typer.Option("--workers", help="List every worker.")] = False,
+    is_check: Annotated[
+        bool, typer.Option("--check", help="Exit with 3 if the job is halted or degraded.")
+    ] = False,
+    timeout_s: Annotated[float, typer.Option("--timeout", min=0, help="Seconds to wait for a leader.")] = 5.0,
+    is_json: JsonOption = False,
+) -> None:
+    """Show whether training is healthy and, if not, why and what to do."""
+    with create_client(config, timeout_s) as client:
+        status = client.get_status()
+    if is_json:
+        print_json(status)
+    else:
+        typer.secho(
+            status.state.value.upper(), fg=_STATE_COLORS.get(status.state, "yellow"), bold=True, nl=False
+        )
+        print(escape_text(f"  {status.summary}"))
+        print(escape_text("\n".join(format_details(status, len(client.config.coordinators)))))
+        if shows_workers:
+            print(f"\n{_format_workers(status)}")
+    if is_check and status.state in (JobState.HALTED, JobState.DEGRADED):
+        raise typer.Exit(EXIT_NOT_COMMITTING)
+
+
+def format_details(status: ClusterStatus, coordinator_count: int) -> Iterator[str]:
+    if status.advice:
+        yield f"What to do: {status.advice}"
+    if status.halt is not None and status.halt.detail:
+        yield f"\n{status.halt.detail.rstrip()}"
+    yield ""
+    for label, text in _describe_rows(status, coordinator_count):
+        yield f"{label:<14}{text}"
+
+
+def _describe_rows(status: ClusterStatus, coordinator_count: int) -> Iterator[tuple[str, str]]:
+    yield "Job", f"{status.job_name} ({status.job_id})"
+    figures = [f"{status.head} committed", f"{status.tail - status.head} waiting"]
+    if status.step_time_s is not None:
+        figures.append(f"{status.step_time_s:.2f} s each")
+    if status.loss is not None:
+        figures.append(f"loss {status.loss:.5g}")
+    if status.learning_rate_scale != 1:
+        figures.append(f"learning rate x{status.learning_rate_scale:g}")
+    if status.throttle_s:
+        figures.append(f"delayed {status.throttle_s:.2f} s for a drain")
+    yield "Steps", ", ".join(figures)
+    if status.non_finite_step_count:
+        yield (
+            "Non-finite",
+            f"{status.non_finite_step_count} updates skipped, last at step {status.last_non_finite_step}",
+        )
+    holder_counts = " ".join(str(len(stage.holders)) for stage in status.stages)
+    yield "Holders", f"{holder_counts} (by stage; the target is {status.holders_per_stage})"
+    roles = Counter(_describe_role(worker) for worker in status.workers)
+    yield "Workers", ", ".join(f"{count} {role}" for role, count in roles.most_common()) or "none registered"
+    yield (
+        "Coordinators",
+        f"{len(status.live_coordinators)} of {coordinator_count} live, {status.leader} leads term {status.term}",
+    )
+    for label, names in (
+        ("Offline", [worker.name for worker in status.workers if not worker.is_live]),
+        ("Draining", [worker.name for worker in status.workers if worker.is_draining]),
+        ("Quarantined", [worker.name for worker in status.workers if worker.is_quarantined]),
+    ):
+        if names:
+            yield label, format_names(names)
+    migrations = [
+        f"stage {m.stage} to {m.learner}: {m.received_bytes / 1e6:.1f} MB received, {m.remaining_bytes / 1e6:.1f} MB left"
+        for m in status.migrations
+        if m.ended_unix_s is None
+    ]
+    problems = [f"{worker.name}: {worker.problem}" for worker in status.workers if worker.problem]
+    for label, lines in (("Migration", migrations), ("Problem", problems)):
+        yield from ((label, line) for line in lines[:MAX_LISTED_NAMES])
+        if len(lines) > MAX_LISTED_NAMES:
+            yield label, f"{len(lines) - MAX_LISTED_NAMES} more: see --json"
+
+
+def _describe_role(worker: WorkerStatus) -> str:
+    return worker.role.value if worker.is_live else "offline"
+
+
+def _format_workers(status: ClusterStatus) -> str:
+    rows = []
+    for worker in status.workers:
+        flags = {
+            "draining": worker.is_draining,
+            "quarantined": worker.is_quarantined,
+            "permanent": worker.is_permanent,
+        }
+        notes = [name for name, is_set in flags.items() if is_set] + (
+            [worker.problem] if worker.problem else []
+        )
+        stage, version = ("-", "-") if worker.stage is None else (worker.stage, worker.durable_version)
+        rows.append(
+            (
+                worker.name,
+                worker.address,
+                worker.zone or "-",
+                _describe_role(worker),
+                stage,
+                version,
+                ", ".join(notes),
+            )
+        )
+    return format_table(("WORKER", "ADDRESS", "ZONE", "ROLE", "STAGE", "VERSION", "NOTES"), rows)
