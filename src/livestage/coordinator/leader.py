@@ -11,7 +11,7 @@ from livestage.coordinator.head_history import HeadHistory
 from livestage.coordinator.health import Health
 from livestage.coordinator.log_access import LogAccess
 from livestage.coordinator.log_replica import LogReplica
-from livestage.coordinator.membership import PASS_INTERVAL_S, Membership
+from livestage.coordinator.membership import Membership
 from livestage.coordinator.migrations import Migrations
 from livestage.coordinator.peers import Peers
 from livestage.coordinator.pending_batches import PendingBatches
@@ -32,6 +32,8 @@ STARTUP_LEARNER_TIMEOUT_S = 30.0
 STARTUP_TIMEOUT_S = 120.0
 MAX_ARCHIVE_DELAY_S = 0.5
 """Archiving joins another transaction, unless there has been none for this long."""
+TIMER_SLACK_S = 0.002
+"""Event loops round timers, so one can fire slightly before its time."""
 
 
 class Leader:
@@ -137,7 +139,7 @@ class Leader:
         if not self._is_pass_scheduled:
             self._is_pass_scheduled = True
             self.context.environment.call_later(
-                min(PASS_INTERVAL_S, self.membership.get_pass_delay()), self._start_pass
+                self.membership.get_pass_delay() + TIMER_SLACK_S, self._start_pass
             )
 
     def _start_pass(self) -> None:
@@ -161,7 +163,7 @@ class Leader:
         self.history.record_commit(now_s, now_s - self._runnable_s)
         self._runnable_s, self._next_step_s = now_s, now_s + self.throttle.delay_s
         if self.throttle.delay_s:
-            self.context.environment.call_later(self.throttle.delay_s + 1e-3, self._publish_views)
+            self.context.environment.call_later(self.throttle.delay_s + TIMER_SLACK_S, self._publish_views)
         self._replica.add_records([record])
         for peer in self.context.peer_names:
             self.context.environment.send(peer, CommitRecords((record,)))

@@ -20,7 +20,7 @@ MAX_REQUESTED_BATCHES = 8
 SCRUB_INTERVAL_S = 0.5
 SCRUB_PASS_INTERVAL_S = 30.0
 SCRUB_STEP_COUNT = 64
-ARCHIVED_BATCH_SLACK = 16
+ARCHIVED_BATCH_SLACK = 4
 """A coordinator whose log lags keeps the batches of this many archived steps."""
 
 
@@ -191,11 +191,16 @@ class LogReplica:
 
         self._log.run_operation(lambda writer: writer.repair_entries(entries), handle_result)
 
+    def _report_problems(self, problems: list[str] | LivestageError) -> None:
+        for problem in problems if isinstance(problems, list) else ():
+            self._context.report_disk_problem(problem)
+
     def _scrub_entries(self) -> None:
         first_step = max(self._scrub_step, self._log.first_step)
         last_step = min(self._log.last_step, first_step + SCRUB_STEP_COUNT - 1)
         if first_step > last_step:
             self._scrub_step, self._scrub_s = 1, self._context.get_time() + SCRUB_PASS_INTERVAL_S
+            self._log.run_operation(lambda writer: writer.repair_metadata(), self._report_problems)
             return
 
         def handle_result(entry_count: int | LivestageError) -> None:

@@ -48,6 +48,7 @@ class TrimMarker(Struct, frozen=True, kw_only=True):
 
     format_version: int = LOG_FORMAT_VERSION
     first_step: int
+    checksum: str
 
 
 class EntryHeader(NamedTuple):
@@ -63,6 +64,10 @@ class EntryHeader(NamedTuple):
 def compute_genesis_hash(job_id: str) -> bytes:
     """Return the `previous_hash` of step 1."""
     return compute_secure_digest(job_id.encode())
+
+
+def create_trim_marker(first_step: int) -> TrimMarker:
+    return TrimMarker(first_step=first_step, checksum=compute_digest(str(first_step).encode()).hex())
 
 
 def get_segment_start(step: int) -> int:

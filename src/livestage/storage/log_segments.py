@@ -30,11 +30,14 @@ class LogSegments:
         """Return the first step that trimming has left."""
         path = posixpath.join(self._directory, log_format.TRIM_FILE)
         try:
-            return msgspec.json.decode(self._file_system.read(path), type=TrimMarker).first_step
+            marker = msgspec.json.decode(self._file_system.read(path), type=TrimMarker)
         except FileNotFoundError:
             return 1
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
             raise CorruptDataError(f"{path} is malformed: {error}") from error
+        if marker != log_format.create_trim_marker(marker.first_step):
+            raise CorruptDataError(f"{path} has a wrong checksum or format_version: {marker}")
+        return marker.first_step
 
     def get_segment_size(self, step: int) -> int:
         try:

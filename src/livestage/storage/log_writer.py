@@ -10,7 +10,7 @@ from livestage.protocol.errors import CorruptDataError, InvalidInputError
 from livestage.protocol.job import JobManifest
 from livestage.storage import log_format
 from livestage.storage.files import write_file_atomically
-from livestage.storage.log_format import LogDamageError, LogEntry, TrimMarker
+from livestage.storage.log_format import LogDamageError, LogEntry
 from livestage.storage.log_segments import LogSegments
 
 _MAX_SNAPSHOT_HEADER_SIZE = 100_000_000
@@ -19,6 +19,10 @@ _MAX_SNAPSHOT_HEADER_SIZE = 100_000_000
 
 class _SnapshotHeader(msgspec.Struct):
     metadata: dict[str, str] = msgspec.field(name="__metadata__")
+
+
+class _ManifestIdentity(msgspec.Struct):
+    job_id: str
 
 
 class LogWriter:
@@ -33,6 +37,8 @@ class LogWriter:
     ) -> None:
         self._file_system = file_system
         self._directory = directory
+        self._job_id = manifest.job_id
+        self._manifest_data = msgspec.json.format(msgspec.json.encode(manifest))
         self._genesis_hash = log_format.compute_genesis_hash(manifest.job_id)
         self.segments = LogSegments(file_system, directory)
         self.problems: list[str] = []
@@ -40,12 +46,12 @@ class LogWriter:
             file_system.create_directory(directory)
         try:
             self.first_step = self.segments.read_first_step()
-        except CorruptDataError as error:
-            self.problems.append(str(error))
-            self._write_first_step(min(self.segments.list_segment_starts(), default=1))
+        except CorruptDataError:
+            self.first_step = min(self.segments.list_segment_starts(), default=1)
         self.last_step = self.first_step - 1
         self.last_hash = self._genesis_hash if self.first_step == 1 else None
-        self._check_job(manifest)
+        self._check_job()
+        self.problems += self.repair_metadata()
         self._recover_tail()
 
     def append_entries(self, entries: Sequence[LogEntry]) -> None:
@@ -68,6 +74,27 @@ class LogWriter:
         for entry in entries:
             log_format.check_batch(entry)
         self._write_entries(entries)
+
+    def repair_metadata(self) -> list[str]:
+        """Rewrite the manifest and the trim marker where they are absent or wrong. Return the damage."""
+        problems = []
+        path = self._get_path(log_format.MANIFEST_FILE)
+        try:
+            data = self._file_system.read(path)
+        except FileNotFoundError:
+            data = None
+        if data != self._manifest_data:
+            if data is not None:
+                problems.append(f"{path} differed from the job's manifest, and was rewritten")
+            write_file_atomically(self._file_system, path, [self._manifest_data])
+        try:
+            is_marker_valid = self.segments.read_first_step() == self.first_step
+        except CorruptDataError:
+            is_marker_valid = False
+        if not is_marker_valid:
+            problems.append(f"{self._get_path(log_format.TRIM_FILE)} was damaged, and was rewritten")
+            self._write_first_step(self.first_step)
+        return problems
 
     def read_base_step(self) -> int:
         """Return the step of the base snapshot."""
@@ -104,39 +131,23 @@ class LogWriter:
         return posixpath.join(self._directory, name)
 
     def _write_first_step(self, first_step: int) -> None:
-        data = msgspec.json.encode(TrimMarker(first_step=first_step))
+        data = msgspec.json.encode(log_format.create_trim_marker(first_step))
         write_file_atomically(self._file_system, self._get_path(log_format.TRIM_FILE), [data])
         self.first_step = first_step
 
-    def _check_job(self, manifest: JobManifest) -> None:
-        """Refuse another job's log, and rewrite an absent or damaged manifest."""
+    def _check_job(self) -> None:
+        """Refuse another job's log. The start of the hash chain tells that from a damaged `job_id`."""
         path = self._get_path(log_format.MANIFEST_FILE)
-        expected = msgspec.json.format(msgspec.json.encode(manifest))
         try:
-            stored = msgspec.json.decode(self._file_system.read(path), type=JobManifest)
-        except FileNotFoundError:
-            stored = None
-        except (msgspec.DecodeError, UnicodeDecodeError) as error:
-            self.problems.append(f"{path} is malformed: {error}")
-            stored = None
-        if stored is not None:
-            if stored == msgspec.json.decode(expected, type=JobManifest):
-                return
-            if stored.job_id != manifest.job_id and self._has_foreign_records(stored.job_id):
-                raise InvalidInputError(f"{path} has job_id {stored.job_id!r}, expected {manifest.job_id!r}")
-            self.problems.append(f"{path} differs from the job's manifest")
-        write_file_atomically(self._file_system, path, [expected])
-
-    def _has_foreign_records(self, stored_job_id: str) -> bool:
-        """Distinguish another job's log from a damaged `job_id`, by the start of the hash chain."""
-        if self.first_step > 1:
-            return True
+            job_id = msgspec.json.decode(self._file_system.read(path), type=_ManifestIdentity).job_id
+        except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
+            job_id = None
         try:
-            return self.segments.read_record(1).previous_hash == log_format.compute_genesis_hash(
-                stored_job_id
-            )
+            is_foreign = self.segments.read_record(1).previous_hash != self._genesis_hash
         except LogDamageError:
-            return False
+            is_foreign = self.first_step > 1 and job_id not in (None, self._job_id)
+        if is_foreign:
+            raise InvalidInputError(f"the log at {path} has job_id {job_id!r}, expected {self._job_id!r}")
 
     def _recover_tail(self) -> None:
         """Find `last_step` from the newest segment that starts with a valid entry."""
