@@ -31,9 +31,10 @@ void compute_gemm(const char* transpose_a, const char* transpose_b, const int* m
 }
 
 template <typename T>
-void compute_gemm_batch(int layout, const int* transpose_a, const int* transpose_b, const int* m, const int* n,
-                        const int* k, const T* alpha, const T** a, const int* lda, const T** b, const int* ldb,
-                        const T* beta, T** c, const int* ldc, int group_count, const int* group_sizes) {
+void compute_gemm_batch(int layout, const int* transpose_a, const int* transpose_b, const int* m,
+                        const int* n, const int* k, const T* alpha, const T** a, const int* lda, const T** b,
+                        const int* ldb, const T* beta, T** c, const int* ldc, int group_count,
+                        const int* group_sizes) {
   const bool is_row_major = layout == CBLAS_ROW_MAJOR;
   for (int g = 0; g < group_count; ++g) {
     const int size = group_sizes[g];
@@ -52,11 +53,17 @@ void compute_gemm_batch(int layout, const int* transpose_a, const int* transpose
 }
 
 template <typename T>
-void compute_gemv(const char* transpose, const int* m, const int* n, const T* alpha, const T* a, const int* lda,
-                  const T* x, const int* x_stride, const T* beta, T* y, const int* y_stride) {
+void compute_gemv(const char* transpose, const int* m, const int* n, const T* alpha, const T* a,
+                  const int* lda, const T* x, const int* x_stride, const T* beta, T* y, const int* y_stride) {
   const bool transposed = is_transposed(transpose);
-  compute_product<T>({transposed ? *n : *m, 1, transposed ? *m : *n, *alpha, *beta,
-                      view_matrix(a, *lda, transposed), {x, *x_stride, 1}, {y, *y_stride, 1}});
+  compute_product<T>({transposed ? *n : *m,
+                      1,
+                      transposed ? *m : *n,
+                      *alpha,
+                      *beta,
+                      view_matrix(a, *lda, transposed),
+                      {x, *x_stride, 1},
+                      {y, *y_stride, 1}});
 }
 
 // Element i goes to chain i % DOT_CHAIN_COUNT, and the chains are added as a binary tree.

@@ -7,28 +7,44 @@
 namespace livestage {
 namespace {
 
-#define DEFINE_VECTOR(Name, T, VectorType, suffix)                                                        \
-  struct Name {                                                                                           \
-    using Element = T;                                                                                    \
-    using Vector = VectorType;                                                                            \
-    static constexpr int LANE_COUNT = sizeof(Vector) / sizeof(T);                                         \
-    KERNEL_TARGET static __m256i create_mask(int lane_count) {                                            \
-      const __m256i word_indexes = _mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7);                             \
-      return _mm256_cmpgt_epi32(_mm256_set1_epi32(lane_count * sizeof(T) / 4), word_indexes);             \
-    }                                                                                                     \
-    KERNEL_TARGET static Vector broadcast(T value) { return _mm256_set1_##suffix(value); }                \
-    KERNEL_TARGET static Vector load(const T* address) { return _mm256_loadu_##suffix(address); }         \
-    KERNEL_TARGET static Vector load(const T* address, __m256i mask) {                                    \
-      return _mm256_maskload_##suffix(address, mask);                                                     \
-    }                                                                                                     \
-    KERNEL_TARGET static void store(T* address, Vector value) { _mm256_storeu_##suffix(address, value); } \
-    KERNEL_TARGET static void store(T* address, Vector value, __m256i mask) {                             \
-      _mm256_maskstore_##suffix(address, mask, value);                                                    \
-    }                                                                                                     \
+// A masked load whose unused lanes are on an unmapped page faults under qemu 7.2, so none may cross a page.
+inline bool is_at_page_end(const void* address) {
+  constexpr uintptr_t PAGE_BYTES = 4096;
+  return reinterpret_cast<uintptr_t>(address) % PAGE_BYTES > PAGE_BYTES - sizeof(__m256);
+}
+
+template <typename Vector, typename T>
+KERNEL_TARGET inline Vector load_elements(const T* address, int count) {
+  Vector values = {};
+  UNROLL for (int i = 0; i < int{sizeof(Vector) / sizeof(T)}; ++i) values[i] = address[i < count ? i : 0];
+  return values;
+}
+
+#define DEFINE_VECTOR(Name, T, VectorType, suffix)                                                           \
+  struct Name {                                                                                              \
+    using Element = T;                                                                                       \
+    using Vector = VectorType;                                                                               \
+    static constexpr int LANE_COUNT = sizeof(Vector) / sizeof(T);                                            \
+    KERNEL_TARGET static __m256i create_mask(int lane_count) {                                               \
+      const __m256i word_indexes = _mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7);                                \
+      return _mm256_cmpgt_epi32(_mm256_set1_epi32(lane_count * sizeof(T) / 4), word_indexes);                \
+    }                                                                                                        \
+    KERNEL_TARGET static Vector broadcast(T value) { return _mm256_set1_##suffix(value); }                   \
+    KERNEL_TARGET static Vector load(const T* address) { return _mm256_loadu_##suffix(address); }            \
+    KERNEL_TARGET static Vector load(const T* address, __m256i mask) {                                       \
+      if (__builtin_expect(is_at_page_end(address), false)) {                                                \
+        return load_elements<Vector>(address, __builtin_popcount(_mm256_movemask_##suffix(Vector(mask))));   \
+      }                                                                                                      \
+      return _mm256_maskload_##suffix(address, mask);                                                        \
+    }                                                                                                        \
+    KERNEL_TARGET static void store(T* address, Vector value) { _mm256_storeu_##suffix(address, value); }    \
+    KERNEL_TARGET static void store(T* address, Vector value, __m256i mask) {                                \
+      _mm256_maskstore_##suffix(address, mask, value);                                                       \
+    }                                                                                                        \
     KERNEL_TARGET static Vector fma(Vector a, Vector b, Vector c) { return _mm256_fmadd_##suffix(a, b, c); } \
-    KERNEL_TARGET static Vector replace_nan(Vector value, Vector nan) {                                   \
-      return _mm256_blendv_##suffix(value, nan, _mm256_cmp_##suffix(value, value, _CMP_UNORD_Q));         \
-    }                                                                                                     \
+    KERNEL_TARGET static Vector replace_nan(Vector value, Vector nan) {                                      \
+      return _mm256_blendv_##suffix(value, nan, _mm256_cmp_##suffix(value, value, _CMP_UNORD_Q));            \
+    }                                                                                                        \
   };
 
 DEFINE_VECTOR(Float32, float, __m256, ps)
@@ -57,7 +73,8 @@ KERNEL_TARGET void transpose_avx2(const float* source, int64_t source_stride, fl
   for (int64_t first_row = 0; first_row < full_row_count; first_row += 16) {  // 16 fill a target cache line.
     for (int64_t j = 0; j < full_column_count; j += 4) {
       for (int64_t i = first_row; i < first_row + 16 && i < full_row_count; i += 8) {
-        transpose_8x4(source + i * source_stride + j, source_stride, target + j * target_stride + i, target_stride);
+        transpose_8x4(source + i * source_stride + j, source_stride, target + j * target_stride + i,
+                      target_stride);
       }
     }
   }

@@ -7,25 +7,25 @@
 namespace livestage {
 namespace {
 
-#define DEFINE_VECTOR(Name, T, VectorType, MaskType, suffix)                                              \
-  struct Name {                                                                                           \
-    using Element = T;                                                                                    \
-    using Vector = VectorType;                                                                            \
-    static constexpr int LANE_COUNT = sizeof(Vector) / sizeof(T);                                         \
-    static MaskType create_mask(int lane_count) { return (1u << lane_count) - 1; }                        \
-    KERNEL_TARGET static Vector broadcast(T value) { return _mm512_set1_##suffix(value); }                \
-    KERNEL_TARGET static Vector load(const T* address) { return _mm512_loadu_##suffix(address); }         \
-    KERNEL_TARGET static Vector load(const T* address, MaskType mask) {                                   \
-      return _mm512_maskz_loadu_##suffix(mask, address);                                                  \
-    }                                                                                                     \
-    KERNEL_TARGET static void store(T* address, Vector value) { _mm512_storeu_##suffix(address, value); } \
-    KERNEL_TARGET static void store(T* address, Vector value, MaskType mask) {                            \
-      _mm512_mask_storeu_##suffix(address, mask, value);                                                  \
-    }                                                                                                     \
+#define DEFINE_VECTOR(Name, T, VectorType, MaskType, suffix)                                                 \
+  struct Name {                                                                                              \
+    using Element = T;                                                                                       \
+    using Vector = VectorType;                                                                               \
+    static constexpr int LANE_COUNT = sizeof(Vector) / sizeof(T);                                            \
+    static MaskType create_mask(int lane_count) { return (1u << lane_count) - 1; }                           \
+    KERNEL_TARGET static Vector broadcast(T value) { return _mm512_set1_##suffix(value); }                   \
+    KERNEL_TARGET static Vector load(const T* address) { return _mm512_loadu_##suffix(address); }            \
+    KERNEL_TARGET static Vector load(const T* address, MaskType mask) {                                      \
+      return _mm512_maskz_loadu_##suffix(mask, address);                                                     \
+    }                                                                                                        \
+    KERNEL_TARGET static void store(T* address, Vector value) { _mm512_storeu_##suffix(address, value); }    \
+    KERNEL_TARGET static void store(T* address, Vector value, MaskType mask) {                               \
+      _mm512_mask_storeu_##suffix(address, mask, value);                                                     \
+    }                                                                                                        \
     KERNEL_TARGET static Vector fma(Vector a, Vector b, Vector c) { return _mm512_fmadd_##suffix(a, b, c); } \
-    KERNEL_TARGET static Vector replace_nan(Vector value, Vector nan) {                                   \
-      return _mm512_mask_mov_##suffix(value, _mm512_cmp_##suffix##_mask(value, value, _CMP_UNORD_Q), nan); \
-    }                                                                                                     \
+    KERNEL_TARGET static Vector replace_nan(Vector value, Vector nan) {                                      \
+      return _mm512_mask_mov_##suffix(value, _mm512_cmp_##suffix##_mask(value, value, _CMP_UNORD_Q), nan);   \
+    }                                                                                                        \
   };
 
 DEFINE_VECTOR(Float32, float, __m512, __mmask16, ps)

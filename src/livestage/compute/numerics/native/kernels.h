@@ -8,6 +8,16 @@ namespace livestage {
 constexpr int MAX_TILE_VECTORS = 4;
 constexpr int MAX_TILE_ROWS = 12;
 
+// Walks over the rows of a matrix that later tiles will read, so that memory transfers overlap arithmetic.
+// The addresses need not be mapped.
+struct Prefetcher {
+  uintptr_t address;
+  uintptr_t row_end;
+  int64_t row_bytes;
+  int64_t row_stride_bytes;
+  int64_t step_bytes;
+};
+
 // One register tile of C = A B or C += A B. Rows of B and C are contiguous. Strides count elements.
 template <typename T>
 struct Tile {
@@ -21,13 +31,11 @@ struct Tile {
   int64_t c_row_stride;
   int last_lane_count;  // Columns in the last vector of each row.
   bool accumulate;
-  // Iteration k prefetches `prefetch_address + k * prefetch_stride_bytes`, which need not be mapped.
-  uintptr_t prefetch_address;
-  int64_t prefetch_stride_bytes;
+  Prefetcher prefetchers[2];  // Each advances once per unit of depth. A one-vector tile uses only the first.
 };
 
 template <typename T>
-using TileFunction = void (*)(const Tile<T>&);
+using TileFunction = void (*)(Tile<T>&);
 
 // Sets target[j * target_stride + i] = source[i * source_stride + j] for i < row_count, j < column_count.
 template <typename T>

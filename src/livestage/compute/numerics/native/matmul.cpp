@@ -10,7 +10,7 @@
 
 #include <algorithm>
 #include <atomic>
-#include <cstdlib>
+#include <cmath>
 #include <cstring>
 #include <new>
 #include <type_traits>
@@ -24,16 +24,17 @@ constexpr int64_t CACHE_LINE_BYTES = 64;
 constexpr unsigned IEEE_CONTROL_REGISTER = 0x1F80;  // Round to nearest; keep denormals; mask exceptions.
 constexpr double MIN_MULTIPLY_ADDS_PER_TASK = 1 << 20;
 constexpr int64_t TASK_ALIGNMENT = 16;
-int64_t T_(const char* n, int64_t d) { const char* v = getenv(n); return v ? atol(v) : d; }
-const int64_t MAX_UNPACKED_ROW_COUNT = T_("UR", 32);     // With more rows of A, packing B repays its cost.
-const int64_t MAX_RESIDENT_BYTES = T_("RB", 32 << 10);   // An operand of this size stays in the L1 cache.
-const int64_t STREAMED_DEPTH = T_("SD", 16);             // Rows of an unpacked B that are read side by side.
-const int64_t PACKED_DEPTH = T_("PD", 384);
-const int64_t STRIP_ROW_COUNT = T_("SR", 48);            // A multiple of every tile height.
-const int64_t MAX_STAGED_BYTES = T_("SB", 4 << 20);
+constexpr int64_t MAX_UNPACKED_ROW_COUNT = 32;    // With more rows of A, packing B repays its cost.
+constexpr int64_t MAX_SHORT_ROW_COUNT = 128;      // Up to here, two half-size blocks of B share the cache.
+constexpr int64_t MAX_RESIDENT_BYTES = 32 << 10;  // This much of an unpacked B stays in the L1 cache.
+constexpr int64_t STREAMED_DEPTH = 32;            // Rows of a wider unpacked B that are read side by side.
+constexpr int64_t PACKED_DEPTH = 384;
+constexpr int64_t STRIP_ROW_COUNT = 48;  // A multiple of every tile height.
+constexpr int64_t MAX_STAGED_BYTES = 4 << 20;
 
 // Half of the L2 cache holds the packed block of B.
-const int64_t PACKED_BLOCK_BYTES = T_("PB", std::clamp<int64_t>(sysconf(_SC_LEVEL2_CACHE_SIZE) / 2, 128 << 10, 1 << 20));
+const int64_t PACKED_BLOCK_BYTES =
+    std::clamp<int64_t>(sysconf(_SC_LEVEL2_CACHE_SIZE) / 2, 128 << 10, 1 << 20);
 
 std::atomic<const KernelForm*> selected_form{&get_supported_forms().front()};
 
@@ -90,7 +91,8 @@ const Kernels<T>& get_kernels() {
 
 template <typename T>
 Product<T> transpose_product(const Product<T>& p) {
-  return {p.column_count, p.row_count, p.depth, p.alpha, p.beta, p.b.transpose(), p.a.transpose(), p.c.transpose()};
+  return {p.column_count, p.row_count,     p.depth,         p.alpha,
+          p.beta,         p.b.transpose(), p.a.transpose(), p.c.transpose()};
 }
 
 template <typename T>
@@ -108,9 +110,11 @@ Product<T> slice_columns(const Product<T>& p, int64_t first_column, int64_t max_
 
 // Copies `source` into contiguous rows that are `target_stride` apart.
 template <typename T, typename Source>
-void copy_matrix(Matrix<Source> source, T* target, int64_t target_stride, int64_t row_count, int64_t column_count) {
+void copy_matrix(Matrix<Source> source, T* target, int64_t target_stride, int64_t row_count,
+                 int64_t column_count) {
   if (source.column_stride != 1) {
-    get_kernels<T>().transpose(source.data, source.column_stride, target, target_stride, column_count, row_count);
+    get_kernels<T>().transpose(source.data, source.column_stride, target, target_stride, column_count,
+                               row_count);
     return;
   }
   for (int64_t i = 0; i < row_count; ++i) {
@@ -130,42 +134,72 @@ void pack_panels(const Product<T>& p, T* target, int64_t panel_width) {
   }
 }
 
-// Memory that later tiles will read. The tiles of one block prefetch it at an even rate.
-struct PrefetchRange {
-  const void* start;
-  int64_t size_bytes;
-};
-
-// Runs the tiles of one block. Column j of B, the first of a panel, is at `p.b.data + j * panel_scale`.
+// Returns a prefetcher that covers a matrix in `iteration_count` steps.
 template <typename T>
-void multiply_block(const Product<T>& p, int vector_count, int64_t panel_scale, PrefetchRange prefetch) {
-  const Kernels<T>& kernels = get_kernels<T>();
-  const int64_t panel_width = vector_count * kernels.lane_count;
-  const int64_t panel_count = divide_up(p.column_count, panel_width);
-  const int64_t last_width = p.column_count - (panel_count - 1) * panel_width;
-  const int last_vector_count = divide_up(last_width, kernels.lane_count);
-  const int last_lane_count = last_width - (last_vector_count - 1) * kernels.lane_count;
-  const int64_t tile_height = choose_block_size(p.row_count, kernels.max_row_count[vector_count], 1);
-  const int64_t iteration_count = divide_up(p.row_count, tile_height) * panel_count * p.depth;
+Prefetcher create_prefetcher(Matrix<const T> matrix, int64_t row_count, int64_t column_count,
+                             double iteration_count) {
+  if (matrix.column_stride != 1) {
+    matrix = matrix.transpose();
+    std::swap(row_count, column_count);
+  }
+  if (row_count <= 0 || column_count <= 0)
+    return {reinterpret_cast<uintptr_t>(&selected_form), UINTPTR_MAX, 0, 0, 0};
+  const uintptr_t address = reinterpret_cast<uintptr_t>(matrix.data);
+  const int64_t row_bytes = column_count * sizeof(T), row_stride_bytes = matrix.row_stride * sizeof(T);
+  const int64_t step_bytes = std::ceil(row_count * row_bytes / iteration_count);
+  const uintptr_t row_end = row_bytes == row_stride_bytes ? UINTPTR_MAX : address + row_bytes;
+  return {address, row_end, row_bytes, row_stride_bytes, std::min({step_bytes, row_bytes, CACHE_LINE_BYTES})};
+}
 
-  Tile<T> tile{p.depth, nullptr, p.a.row_stride, p.a.column_stride, nullptr, p.b.row_stride, nullptr,
-               p.c.row_stride, last_lane_count, p.beta != 0, reinterpret_cast<uintptr_t>(prefetch.start),
-               divide_up(prefetch.size_bytes, iteration_count)};
-  for (int64_t i = 0; i < p.row_count; i += tile_height) {
-    const int64_t height = std::min(tile_height, p.row_count - i);
-    tile.a = p.a.offset(i, 0).data;
-    for (int64_t j = 0; j < p.column_count; j += panel_width) {
-      tile.b = p.b.data + j * panel_scale;
-      tile.c = p.c.offset(i, j).data;
-      if (j + panel_width < p.column_count) {
-        kernels.tiles[vector_count][height][false](tile);
-      } else {
-        kernels.tiles[last_vector_count][height][last_lane_count < kernels.lane_count](tile);
+// The tiles of one product, and the state that passes from each tile to the next.
+template <typename T>
+class TileRunner {
+ public:
+  explicit TileRunner(int64_t column_count)
+      : vector_count_(
+            std::min<int64_t>(kernels_.max_vector_count, divide_up(column_count, kernels_.lane_count))) {}
+
+  int64_t get_panel_width() const { return vector_count_ * kernels_.lane_count; }
+  int64_t get_max_height() const { return kernels_.max_row_count[vector_count_]; }
+  void set_prefetcher(int index, const Prefetcher& prefetcher) { tile_.prefetchers[index] = prefetcher; }
+
+  int64_t count_iterations(const Product<T>& p) const {
+    return divide_up(p.row_count, get_max_height()) * divide_up(p.column_count, get_panel_width()) * p.depth;
+  }
+
+  // Column j of B, the first of a panel, is at `p.b.data + j * panel_scale`.
+  void run_tiles(const Product<T>& p, int64_t panel_scale) {
+    const int64_t panel_width = get_panel_width();
+    const int64_t last_width = (p.column_count - 1) % panel_width + 1;
+    const int last_vector_count = divide_up(last_width, kernels_.lane_count);
+    tile_.last_lane_count = last_width - (last_vector_count - 1) * kernels_.lane_count;
+    tile_.depth = p.depth;
+    tile_.a_row_stride = p.a.row_stride;
+    tile_.a_depth_stride = p.a.column_stride;
+    tile_.b_row_stride = p.b.row_stride;
+    tile_.c_row_stride = p.c.row_stride;
+    tile_.accumulate = p.beta != 0;
+    const int64_t max_height = choose_block_size(p.row_count, get_max_height(), 1);
+    for (int64_t i = 0; i < p.row_count; i += max_height) {
+      const int64_t height = std::min(max_height, p.row_count - i);
+      tile_.a = p.a.offset(i, 0).data;
+      for (int64_t j = 0; j < p.column_count; j += panel_width) {
+        tile_.b = p.b.data + j * panel_scale;
+        tile_.c = p.c.offset(i, j).data;
+        if (j + panel_width < p.column_count) {
+          kernels_.tiles[vector_count_][height][false](tile_);
+        } else {
+          kernels_.tiles[last_vector_count][height][tile_.last_lane_count < kernels_.lane_count](tile_);
+        }
       }
-      tile.prefetch_address += tile.prefetch_stride_bytes * p.depth;
     }
   }
-}
+
+ private:
+  const Kernels<T>& kernels_ = get_kernels<T>();
+  const int vector_count_;
+  Tile<T> tile_{};
+};
 
 template <typename T>
 Product<T> slice_depth(Product<T> p, int64_t first_index, int64_t max_depth) {
@@ -176,64 +210,70 @@ Product<T> slice_depth(Product<T> p, int64_t first_index, int64_t max_depth) {
   return p;
 }
 
-// The `row_count` rows from `first_row`, if they are adjacent in memory.
-template <typename T>
-PrefetchRange find_prefetch_range(Matrix<const T> matrix, int64_t first_row, int64_t row_count, int64_t column_count) {
-  if (row_count <= 0 || matrix.column_stride != 1 || matrix.row_stride != column_count) return {matrix.data, 0};
-  return {matrix.offset(first_row, 0).data, static_cast<int64_t>(row_count * column_count * sizeof(T))};
-}
-
 // Reads B in place, a few rows at a time, while C stays in the cache.
 template <typename T>
-void multiply_unpacked(const Product<T>& p, int vector_count) {
-  const bool is_resident = p.depth * p.column_count * int64_t{sizeof(T)} <= MAX_RESIDENT_BYTES;
-  const int64_t depth_step = is_resident ? p.depth : STREAMED_DEPTH;
+void multiply_unpacked(const Product<T>& p) {
+  TileRunner<T> runner(p.column_count);
+  const int64_t depth_step =
+      std::max<int64_t>(STREAMED_DEPTH, MAX_RESIDENT_BYTES / sizeof(T) / p.column_count);
   for (int64_t k = 0; k < p.depth; k += depth_step) {
-    const int64_t next_depth = std::min(depth_step, p.depth - k - depth_step);
-    multiply_block(slice_depth(p, k, depth_step), vector_count, 1,
-                   find_prefetch_range(p.b, k + depth_step, next_depth, p.column_count));
+    const Product<T> block = slice_depth(p, k, depth_step), next = slice_depth(p, k + depth_step, depth_step);
+    const int64_t half_depth = next.depth / 2, iteration_count = runner.count_iterations(block);
+    runner.set_prefetcher(0, create_prefetcher(next.b, half_depth, p.column_count, iteration_count));
+    runner.set_prefetcher(
+        1, create_prefetcher(next.b.offset(half_depth, 0), half_depth, p.column_count, iteration_count));
+    runner.run_tiles(block, 1);
   }
 }
 
-// Packs one block of B into the L2 cache and passes all rows of A over it.
+// Packs the block's B into the L2 cache and passes all rows of A over it, while prefetching the B of `next`.
 template <typename T>
-void multiply_packed_block(Product<T> p, int vector_count) {
-  const Kernels<T>& kernels = get_kernels<T>();
-  const int64_t panel_width = vector_count * kernels.lane_count;
+void multiply_packed_block(Product<T> p, const Product<T>& next, TileRunner<T>& runner) {
+  const int64_t panel_width = runner.get_panel_width();
   T* packed_b = b_buffer.reserve<T>(round_up(p.column_count, panel_width) * p.depth);
   pack_panels(p, packed_b, panel_width);
   p.b = {packed_b, panel_width, 1};
+  runner.set_prefetcher(1,
+                        create_prefetcher(next.b, next.depth, next.column_count, runner.count_iterations(p)));
 
   const bool should_pack_a = p.a.column_stride != 1 && p.column_count > panel_width;
-  const int64_t strip_height = should_pack_a ? STRIP_ROW_COUNT : kernels.max_row_count[vector_count];
+  const int64_t strip_height = should_pack_a ? STRIP_ROW_COUNT : runner.get_max_height();
   for (int64_t i = 0; i < p.row_count; i += strip_height) {
     Product<T> strip = slice_rows(p, i, strip_height);
+    const Product<T> next_strip = slice_rows(p, i + strip_height, strip_height);
+    runner.set_prefetcher(
+        0, create_prefetcher(next_strip.a, next_strip.row_count, p.depth, runner.count_iterations(strip)));
     if (should_pack_a) {
       T* packed_a = a_buffer.reserve<T>(strip_height * p.depth);
       copy_matrix(strip.a.transpose(), packed_a, strip_height, p.depth, strip.row_count);
       strip.a = {packed_a, 1, strip_height};
     }
-    const int64_t next_height = std::min(strip_height, p.row_count - i - strip_height);
-    multiply_block(strip, vector_count, p.depth, find_prefetch_range(p.a, i + strip_height, next_height, p.depth));
+    runner.run_tiles(strip, p.depth);
   }
 }
 
 // Requires contiguous rows in C, alpha = 1, beta = 0 or 1, and depth > 0.
 template <typename T>
 void multiply_into_rows(const Product<T>& p) {
-  const Kernels<T>& kernels = get_kernels<T>();
-  const int vector_count = std::min<int64_t>(kernels.max_vector_count, divide_up(p.column_count, kernels.lane_count));
-  if (p.b.column_stride == 1 && p.row_count <= MAX_UNPACKED_ROW_COUNT) return multiply_unpacked(p, vector_count);
+  if (p.b.column_stride == 1 && p.row_count <= MAX_UNPACKED_ROW_COUNT) return multiply_unpacked(p);
 
-  const int64_t panel_width = vector_count * kernels.lane_count;
-  const int64_t block_element_count = PACKED_BLOCK_BYTES / sizeof(T);
-  const int64_t max_depth = std::max(PACKED_DEPTH, block_element_count / round_up(p.column_count, panel_width));
+  TileRunner<T> runner(p.column_count);
+  const int64_t panel_width = runner.get_panel_width();
+  const int64_t divisor = p.row_count <= MAX_SHORT_ROW_COUNT ? 2 : 1;
+  const int64_t block_element_count = PACKED_BLOCK_BYTES / sizeof(T) / divisor;
+  const int64_t max_depth =
+      std::max(PACKED_DEPTH / divisor, block_element_count / round_up(p.column_count, panel_width));
   const int64_t depth_step = choose_block_size(p.depth, max_depth, 16);
-  const int64_t max_width = std::max(panel_width, block_element_count / depth_step);
-  const int64_t width = choose_block_size(p.column_count, max_width, panel_width);
+  const int64_t width =
+      choose_block_size(p.column_count, std::max(panel_width, block_element_count / depth_step), panel_width);
+  const auto get_block = [&](int64_t j, int64_t k) {
+    return slice_depth(slice_columns(p, j, width), k, depth_step);
+  };
   for (int64_t j = 0; j < p.column_count; j += width) {
     for (int64_t k = 0; k < p.depth; k += depth_step) {
-      multiply_packed_block(slice_depth(slice_columns(p, j, width), k, depth_step), vector_count);
+      const bool is_last_depth = k + depth_step >= p.depth;
+      multiply_packed_block(get_block(j, k),
+                            is_last_depth ? get_block(j + width, 0) : get_block(j, k + depth_step), runner);
     }
   }
 }
@@ -279,7 +319,8 @@ void multiply_on_thread(Product<T> p) {
   }
   if (!has_terms) return;
   if (p.alpha == 1 && p.c.column_stride == 1) return multiply_into_rows(p);
-  const int64_t max_height = std::max(STRIP_ROW_COUNT, MAX_STAGED_BYTES / int64_t{sizeof(T)} / p.column_count);
+  const int64_t max_height =
+      std::max(STRIP_ROW_COUNT, MAX_STAGED_BYTES / int64_t{sizeof(T)} / p.column_count);
   const int64_t height = choose_block_size(p.row_count, max_height, STRIP_ROW_COUNT);
   for (int64_t i = 0; i < p.row_count; i += height) multiply_staged(slice_rows(p, i, height));
 }
@@ -301,13 +342,15 @@ void compute_product(Product<T> p) {
   if (estimate_cost(transpose_product(p)) < estimate_cost(p)) p = transpose_product(p);
 
   // A vector FMA costs the same with one row or one lane in use, as does the memory traffic.
-  const int task_count = choose_task_count(1.0 * round_up(p.row_count, 8) * round_up(p.column_count, 8) * p.depth);
+  const int task_count =
+      choose_task_count(1.0 * round_up(p.row_count, 8) * round_up(p.column_count, 8) * p.depth);
   if (task_count == 1) return multiply_on_thread(p);
   const bool should_split_rows = p.row_count > p.column_count;
   const int64_t total = should_split_rows ? p.row_count : p.column_count;
   const int64_t size = round_up(divide_up(total, task_count), TASK_ALIGNMENT);
   run_tasks(divide_up(total, size), [&](int index) {
-    multiply_on_thread(should_split_rows ? slice_rows(p, index * size, size) : slice_columns(p, index * size, size));
+    multiply_on_thread(should_split_rows ? slice_rows(p, index * size, size)
+                                         : slice_columns(p, index * size, size));
   });
 }
 
@@ -323,7 +366,8 @@ const std::vector<KernelForm>& get_supported_forms() {
     __builtin_cpu_init();
     std::vector<KernelForm> supported;
     if (__builtin_cpu_supports("avx512f")) supported.push_back(create_avx512_form());
-    if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma")) supported.push_back(create_avx2_form());
+    if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma"))
+      supported.push_back(create_avx2_form());
     supported.push_back(create_portable_form());
     return supported;
   }();

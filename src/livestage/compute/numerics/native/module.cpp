@@ -28,7 +28,8 @@ PyObject* replace_mkl_functions(PyObject*, PyObject*) {
 PyObject* set_thread_count(PyObject*, PyObject* arguments) {
   int thread_count;
   if (!PyArg_ParseTuple(arguments, "i", &thread_count)) return nullptr;
-  if (thread_count < 1) return PyErr_Format(PyExc_ValueError, "thread_count must be positive, got %d", thread_count);
+  if (thread_count < 1)
+    return PyErr_Format(PyExc_ValueError, "thread_count must be positive, got %d", thread_count);
   livestage::set_thread_count(thread_count);
   Py_RETURN_NONE;
 }
@@ -70,7 +71,8 @@ PyMethodDef methods[] = {
     {},
 };
 
-PyModuleDef module = {PyModuleDef_HEAD_INIT, "_native", nullptr, -1, methods, nullptr, nullptr, nullptr, nullptr};
+PyModuleDef module = {
+    PyModuleDef_HEAD_INIT, "_native", nullptr, -1, methods, nullptr, nullptr, nullptr, nullptr};
 
 }  // namespace
 

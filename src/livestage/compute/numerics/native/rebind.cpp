@@ -43,7 +43,8 @@ void rebind_functions(void* library, const Replacements& replacements) {
   std::map<std::string, void**> slots;
   for (size_t i = 0; i < relocation_count; ++i) {
     const std::string name = names + symbols[ELF64_R_SYM(relocations[i].r_info)].st_name;
-    if (replacements.count(name)) slots[name] = reinterpret_cast<void**>(map->l_addr + relocations[i].r_offset);
+    if (replacements.count(name))
+      slots[name] = reinterpret_cast<void**>(map->l_addr + relocations[i].r_offset);
   }
   for (const auto& [name, function] : replacements) {
     if (!slots.count(name)) throw std::runtime_error("the library has no linkage table entry for " + name);

@@ -16,7 +16,8 @@ void add_blas_replacements(Replacements& replacements);
 void add_vector_math_replacements(Replacements& replacements, void* library);
 
 // Redirects the calls that `library` makes to the named functions. No other library is affected.
-// Throws `std::runtime_error`, with nothing changed, if `library` does not call one through its linkage table.
+// Throws `std::runtime_error`, with nothing changed, if `library` does not call one through its linkage
+// table.
 void rebind_functions(void* library, const Replacements& replacements);
 
 }  // namespace livestage

@@ -12,7 +12,8 @@
 namespace livestage {
 namespace {
 
-// Waking a sleeping thread takes about this long, so a shorter gap between products is cheaper to spin through.
+// Waking a sleeping thread takes about this long, so a shorter gap between products is cheaper to spin
+// through.
 constexpr std::chrono::microseconds MAX_SPIN_DURATION{50};
 
 template <typename Predicate>
@@ -88,9 +89,11 @@ class ThreadPool {
   int started_count_ = 0;
 };
 
-// Never destroyed: its detached threads outlive static destructors, and a child inherits its locks in any state.
+// Never destroyed: its detached threads outlive static destructors, and a child inherits its locks in any
+// state.
 ThreadPool* pool = new ThreadPool;
-[[maybe_unused]] const int fork_handler_status = pthread_atfork(nullptr, nullptr, [] { pool = new ThreadPool; });
+[[maybe_unused]] const int fork_handler_status =
+    pthread_atfork(nullptr, nullptr, [] { pool = new ThreadPool; });
 std::atomic<int> configured_thread_count{1};
 
 }  // namespace

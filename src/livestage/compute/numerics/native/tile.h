@@ -9,8 +9,20 @@
 namespace livestage {
 namespace {
 
+KERNEL_TARGET inline void prefetch_next(const Prefetcher& prefetcher, uintptr_t& address,
+                                        uintptr_t& row_end) {
+  __builtin_prefetch(reinterpret_cast<const void*>(address), 0, 2);
+  address += prefetcher.step_bytes;
+  if (__builtin_expect(address >= row_end, false)) {
+    __builtin_prefetch(reinterpret_cast<const void*>(row_end - 1), 0, 2);
+    address += prefetcher.row_stride_bytes - prefetcher.row_bytes;
+    row_end += prefetcher.row_stride_bytes;
+    __builtin_prefetch(reinterpret_cast<const void*>(row_end - prefetcher.row_bytes), 0, 2);
+  }
+}
+
 template <typename V, int VectorCount, int RowCount, bool IsPartial>
-KERNEL_TARGET void multiply_tile(const Tile<typename V::Element>& tile) {
+KERNEL_TARGET void multiply_tile(Tile<typename V::Element>& tile) {
   using T = typename V::Element;
   constexpr int LAST = IsPartial ? VectorCount - 1 : VectorCount;
   const auto mask = V::create_mask(tile.last_lane_count);
@@ -30,18 +42,18 @@ KERNEL_TARGET void multiply_tile(const Tile<typename V::Element>& tile) {
   constexpr int POINTER_COUNT = (RowCount + 2) / 3;
   const int64_t a_row_bytes = tile.a_row_stride * sizeof(T), a_depth_bytes = tile.a_depth_stride * sizeof(T);
   const char* a[POINTER_COUNT];
-  UNROLL for (int i = 0; i < POINTER_COUNT; ++i) a[i] = reinterpret_cast<const char*>(tile.a) + 3 * i * a_row_bytes;
+  UNROLL for (int i = 0; i < POINTER_COUNT; ++i) a[i] =
+      reinterpret_cast<const char*>(tile.a) + 3 * i * a_row_bytes;
   const T* b = tile.b;
-  uintptr_t prefetch_address = tile.prefetch_address;
+  auto& [first, second] = tile.prefetchers;
+  uintptr_t first_address = first.address, second_address = second.address;
   for (int64_t remaining = tile.depth; remaining > 0; --remaining) {
     typename V::Vector b_row[VectorCount];
     UNROLL for (int j = 0; j < VectorCount; ++j) {
       b_row[j] = j == LAST ? V::load(b + j * V::LANE_COUNT, mask) : V::load(b + j * V::LANE_COUNT);
     }
-    __builtin_prefetch(reinterpret_cast<const void*>(prefetch_address), 0, 2);
-    if (VectorCount > 1) {
-      __builtin_prefetch(reinterpret_cast<const void*>(prefetch_address + tile.prefetch_stride_bytes / 2), 0, 2);
-    }
+    prefetch_next(first, first_address, first.row_end);
+    if (VectorCount > 1) prefetch_next(second, second_address, second.row_end);
     UNROLL for (int i = 0; i < RowCount; ++i) {
       const auto a_value = V::broadcast(*reinterpret_cast<const T*>(a[i / 3] + i % 3 * a_row_bytes));
       UNROLL for (int j = 0; j < VectorCount; ++j) sums[i][j] = V::fma(a_value, b_row[j], sums[i][j]);
@@ -51,8 +63,9 @@ KERNEL_TARGET void multiply_tile(const Tile<typename V::Element>& tile) {
       asm("" : "+r"(a[i]));  // Keeps the compiler from giving each row its own induction variable.
     }
     b += tile.b_row_stride;
-    prefetch_address += tile.prefetch_stride_bytes;
   }
+  first.address = first_address;
+  second.address = second_address;
 
   UNROLL for (int i = 0; i < RowCount; ++i) {
     UNROLL for (int j = 0; j < VectorCount; ++j) {

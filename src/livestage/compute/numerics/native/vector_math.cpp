@@ -1,12 +1,13 @@
-// MKL's element-wise functions, on the AVX2 build of SLEEF inside PyTorch. PyTorch uses SLEEF for these
-// functions on platforms without MKL. It needs only instructions whose results IEEE 754 defines.
+// MKL's element-wise functions and the C library's scalar ones, on the AVX2 build of SLEEF inside PyTorch.
+// SLEEF needs only instructions whose results IEEE 754 defines, and does not change with the operating
+// system.
 #include <dlfcn.h>
 #include <immintrin.h>
 
 #include <cmath>
 #include <cstring>
 #include <stdexcept>
-#include <utility>
+#include <type_traits>
 
 #include "replacements.h"
 
@@ -15,36 +16,49 @@
 namespace livestage {
 namespace {
 
-enum Function { ACOS, ASIN, ATAN, COS, ERF, ERFC, EXP, LN, LOG10, LOG2, SIN, TAN, TANH, SQRT, TRUNC, ERF_INV, COUNT };
+template <typename T>
+using Vector [[gnu::vector_size(32)]] = T;
 
 struct FunctionNames {
-  const char* mkl;
-  const char* sleef;  // Null for the functions that this file implements.
-  const char* accuracy;
+  const char* c;    // Also SLEEF's name. Null for a function that this file implements.
+  const char* mkl;  // Null if PyTorch does not call it in MKL.
+  bool is_binary = false;
 };
 
-constexpr FunctionNames NAMES[COUNT] = {
-    {"Acos", "acos", "u10"},   {"Asin", "asin", "u10"}, {"Atan", "atan", "u10"}, {"Cos", "cos", "u10"},
-    {"Erf", "erf", "u10"},     {"Erfc", "erfc", "u15"}, {"Exp", "exp", "u10"},   {"Ln", "log", "u10"},
-    {"Log10", "log10", "u10"}, {"Log2", "log2", "u10"}, {"Sin", "sin", "u10"},   {"Tan", "tan", "u10"},
-    {"Tanh", "tanh", "u10"},   {"Sqrt", {}, {}},        {"Trunc", {}, {}},       {"ErfInv", {}, {}},
-};
+enum FunctionIndex { SQRT, TRUNC, ERF_INV, ERF, ERFC, EXP, LN, SIN, COS };
 
-__m256 (*float32_functions[COUNT])(__m256);
-__m256d (*float64_functions[COUNT])(__m256d);
+// The first entries are in the order of `FunctionIndex`.
+constexpr FunctionNames NAMES[] = {
+    {{}, "Sqrt"},      {{}, "Trunc"},       {{}, "ErfInv"},      {"erf", "Erf"},     {"erfc", "Erfc"},
+    {"exp", "Exp"},    {"log", "Ln"},       {"sin", "Sin"},      {"cos", "Cos"},     {"acos", "Acos"},
+    {"tan", "Tan"},    {"asin", "Asin"},    {"atan", "Atan"},    {"log10", "Log10"}, {"log2", "Log2"},
+    {"cosh", {}},      {"sinh", {}},        {"tanh", "Tanh"},    {"acosh", {}},      {"asinh", {}},
+    {"atanh", {}},     {"exp2", {}},        {"expm1", {}},       {"lgamma", {}},     {"log1p", {}},
+    {"pow", {}, true}, {"atan2", {}, true}, {"hypot", {}, true},
+};
+constexpr int FUNCTION_COUNT = sizeof(NAMES) / sizeof(NAMES[0]);
+
+void* sleef_functions[FUNCTION_COUNT][2];  // For float32 and float64.
+
+template <int F, typename V, typename... Rest>
+AVX2_TARGET V evaluate_sleef(V values, Rest... rest) {
+  return reinterpret_cast<V (*)(V, Rest...)>(sleef_functions[F][sizeof(values[0]) == sizeof(double)])(
+      values, rest...);
+}
 
 AVX2_TARGET __m256d evaluate_erfinv(__m256d values) {
   constexpr int ITERATION_COUNT = 3;  // Each triples the digits of the first estimate, which has two.
   constexpr double WINITZKI_CONSTANT = 0.147;
   const __m256d sign = _mm256_and_pd(values, _mm256_set1_pd(-0.0));
   const __m256d y = _mm256_xor_pd(values, sign);
-  const __m256d logarithm = float64_functions[LN]((1 - y) * (1 + y));
+  const __m256d logarithm = evaluate_sleef<LN>((1 - y) * (1 + y));
   const __m256d offset = 2 / (M_PI * WINITZKI_CONSTANT) + logarithm / 2;
-  const __m256d estimate = _mm256_sqrt_pd(_mm256_sqrt_pd(offset * offset - logarithm / WINITZKI_CONSTANT) - offset);
+  const __m256d estimate =
+      _mm256_sqrt_pd(_mm256_sqrt_pd(offset * offset - logarithm / WINITZKI_CONSTANT) - offset);
   __m256d x = y < 0.01 ? y / M_2_SQRTPI : estimate;
   for (int iteration = 0; iteration < ITERATION_COUNT; ++iteration) {  // Halley's method on erf(x) = y.
-    const __m256d residual = y < 0.5 ? float64_functions[ERF](x) - y : (1 - y) - float64_functions[ERFC](x);
-    x -= residual / (M_2_SQRTPI * float64_functions[EXP](-x * x) + x * residual);
+    const __m256d residual = y < 0.5 ? evaluate_sleef<ERF>(x) - y : (1 - y) - evaluate_sleef<ERFC>(x);
+    x -= residual / (M_2_SQRTPI * evaluate_sleef<EXP>(-x * x) + x * residual);
   }
   x = y == 1 ? _mm256_set1_pd(INFINITY) : _mm256_andnot_pd(_mm256_set1_pd(-0.0), x);
   return y <= 1 ? _mm256_or_pd(x, sign) : _mm256_set1_pd(NAN);
@@ -55,7 +69,7 @@ AVX2_TARGET __m256d evaluate_function(__m256d values) {
   if (F == SQRT) return _mm256_sqrt_pd(values);
   if (F == TRUNC) return _mm256_round_pd(values, _MM_FROUND_TO_ZERO | _MM_FROUND_NO_EXC);
   if (F == ERF_INV) return evaluate_erfinv(values);
-  return float64_functions[F](values);
+  return evaluate_sleef<F>(values);
 }
 
 template <int F>
@@ -67,16 +81,15 @@ AVX2_TARGET __m256 evaluate_function(__m256 values) {
     const __m128 high = _mm256_cvtpd_ps(evaluate_erfinv(_mm256_cvtps_pd(_mm256_extractf128_ps(values, 1))));
     return _mm256_set_m128(high, low);
   }
-  return float32_functions[F](values);
+  return evaluate_sleef<F>(values);
 }
 
 // Has the signature of MKL's `vsLn`. The `vmsLn` variant passes an accuracy mode too, which is ignored.
 template <typename T, int F>
 AVX2_TARGET void map_function(int count, const T* input, T* output) {
-  typedef T Vector __attribute__((vector_size(32)));
-  constexpr int LANE_COUNT = sizeof(Vector) / sizeof(T);
+  constexpr int LANE_COUNT = sizeof(Vector<T>) / sizeof(T);
   for (; count >= LANE_COUNT; count -= LANE_COUNT, input += LANE_COUNT, output += LANE_COUNT) {
-    Vector values;
+    Vector<T> values;
     std::memcpy(&values, input, sizeof(values));
     values = evaluate_function<F>(values);
     std::memcpy(output, &values, sizeof(values));
@@ -89,30 +102,52 @@ AVX2_TARGET void map_function(int count, const T* input, T* output) {
   }
 }
 
-template <typename Pointer>
-void load_sleef_function(void* library, const FunctionNames& names, const char* vector_type, Pointer& function) {
-  const std::string name = std::string("Sleef_") + names.sleef + vector_type + "_" + names.accuracy + "avx2";
-  function = reinterpret_cast<Pointer>(dlsym(library, name.c_str()));
-  if (function == nullptr) throw std::runtime_error("the library does not export " + name);
+// Subtracting a zero vector broadcasts a scalar, and keeps the sign of a zero.
+template <int F, typename T, typename... Rest>
+AVX2_TARGET T evaluate_scalar(T value, Rest... rest) {
+  return evaluate_sleef<F>(value - Vector<T>{}, rest - Vector<T>{}...)[0];
 }
 
-template <int F = 0>
+template <typename T>
+void compute_sincos(T angle, T* sine, T* cosine) {
+  *sine = evaluate_scalar<SIN>(angle);
+  *cosine = evaluate_scalar<COS>(angle);
+}
+
+void* load_sleef_function(void* library, const std::string& function, const char* vector_type) {
+  const char* accuracy = function == "erfc" ? "_u15" : function == "hypot" ? "_u05" : "_u10";
+  const std::string name = "Sleef_" + function + vector_type + accuracy + "avx2";
+  void* address = dlsym(library, name.c_str());
+  if (address == nullptr) throw std::runtime_error("the library does not export " + name);
+  return address;
+}
+
+template <typename T, int F = 0>
 void add_replacements(Replacements& replacements, void* library) {
-  if (NAMES[F].sleef != nullptr) {
-    load_sleef_function(library, NAMES[F], "f8", float32_functions[F]);
-    load_sleef_function(library, NAMES[F], "d4", float64_functions[F]);
+  constexpr bool IS_DOUBLE = std::is_same_v<T, double>;
+  const std::string mkl_type = IS_DOUBLE ? "d" : "s", c_suffix = IS_DOUBLE ? "" : "f";
+  if constexpr (NAMES[F].c != nullptr) {
+    sleef_functions[F][IS_DOUBLE] = load_sleef_function(library, NAMES[F].c, IS_DOUBLE ? "d4" : "f8");
+    replacements[NAMES[F].c + c_suffix] =
+        NAMES[F].is_binary ? reinterpret_cast<void*>(static_cast<T (*)(T, T)>(evaluate_scalar<F>))
+                           : reinterpret_cast<void*>(static_cast<T (*)(T)>(evaluate_scalar<F>));
   }
-  replacements[std::string("vms") + NAMES[F].mkl] = reinterpret_cast<void*>(map_function<float, F>);
-  replacements[std::string("vmd") + NAMES[F].mkl] = reinterpret_cast<void*>(map_function<double, F>);
-  if constexpr (F + 1 < COUNT) add_replacements<F + 1>(replacements, library);
+  if constexpr (NAMES[F].mkl != nullptr) {
+    replacements["vm" + mkl_type + NAMES[F].mkl] = reinterpret_cast<void*>(map_function<T, F>);
+  }
+  if constexpr (F + 1 < FUNCTION_COUNT) {
+    add_replacements<T, F + 1>(replacements, library);
+  } else {
+    replacements["v" + mkl_type + "Ln"] = reinterpret_cast<void*>(map_function<T, LN>);
+    replacements["sincos" + c_suffix] = reinterpret_cast<void*>(compute_sincos<T>);
+  }
 }
 
 }  // namespace
 
 void add_vector_math_replacements(Replacements& replacements, void* library) {
-  add_replacements(replacements, library);
-  replacements["vsLn"] = replacements["vmsLn"];
-  replacements["vdLn"] = replacements["vmdLn"];
+  add_replacements<float>(replacements, library);
+  add_replacements<double>(replacements, library);
 }
 
 }  // namespace livestage
