@@ -5,20 +5,20 @@ from livestage.testbed.scenario import Scenario, ScenarioEvent, ScenarioFleet, S
 DEMO_SCENARIO = Scenario(
     name="demo",
     seed=7,
-    duration_s=30,
+    duration_s=33,
     job=ScenarioJob(
-        stage_count=3, stage_state_mb=300, activation_mb=4, step_period_s=0.5, holders_per_stage=3
+        stage_count=3, stage_state_mb=300, activation_mb=4, step_period_s=0.75, holders_per_stage=3
     ),
     fleet=ScenarioFleet(server_count=12, zone_count=6, coordinator_count=1, link_mbps=(1000,), scale=100),
     events=(
         ScenarioEvent(at_s=3.1, action="leave", select="holders:1", count=2, notice_s=20, label="reclaimed"),
-        ScenarioEvent(at_s=14.05, action="kill", select="owner:2", label="crashed"),
-        ScenarioEvent(at_s=22, action="start", select=("label:reclaimed", "label:crashed")),
+        ScenarioEvent(at_s=14.3, action="kill", select="owner:2", label="crashed"),
+        ScenarioEvent(at_s=24, action="start", select=("label:reclaimed", "label:crashed")),
     ),
 )
 
 INTRODUCTION = """\
 A traffic forecaster trains in 3 pipeline stages on 12 server processes, with 3 holders per stage.
 At 3 s, two holders of stage 1 are reclaimed, and their state migrates while training runs.
-At 14 s, a holder of stage 2 crashes. At 22 s, all three servers return.
+At 14 s, a holder of stage 2 crashes. At 24 s, all three servers return.
 """

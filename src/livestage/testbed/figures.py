@@ -131,13 +131,18 @@ def compute_drain_figures(drains: Sequence[Drain], end_s: float) -> dict[str, An
     }
 
 
-def list_migrations(recorder: Recorder, link_mbps: dict[str, float]) -> list[dict[str, Any]]:
+def list_migrations(
+    recorder: Recorder, timeline: Timeline, link_mbps: dict[str, float]
+) -> list[dict[str, Any]]:
     migrations = []
     for migration in sorted(recorder.migrations.values(), key=lambda item: item.started_unix_s):
         start_s = recorder.convert_unix_time(migration.started_unix_s)
         ended_unix_s = migration.ended_unix_s
         end_s = recorder.history.end_s if ended_unix_s is None else recorder.convert_unix_time(ended_unix_s)
-        if 0 <= start_s <= recorder.history.end_s:
+        # The leader also lists a crashed holder that it demoted, although nothing is migrating to it.
+        has_begun = migration.is_completed or migration.received_bytes > 0
+        is_demotion = not has_begun and timeline.is_down(migration.learner, start_s)
+        if 0 <= start_s <= recorder.history.end_s and not is_demotion:
             migrations.append(
                 {
                     "stage": migration.stage,

@@ -247,7 +247,7 @@ class ScenarioRunner:
             "host_core_count": len(os.sched_getaffinity(0)),
             "time_zero_unix_s": time.time() - recorder.get_time(),
             "slowest_steps": figures.list_slowest_steps(timeline, injector.events),
-            "migrations": figures.list_migrations(recorder, link_mbps),
+            "migrations": figures.list_migrations(recorder, timeline, link_mbps),
             **figures.compute_drain_figures(injector.drains, recorder.history.end_s),
             "incidents": [
                 {"at_s": recorder.convert_unix_time(item.unix_s), "kind": item.kind, "message": item.message}
