@@ -53,7 +53,7 @@ def drain_workers(
                 if status.risk:
                     print(escape_text(f"warning: {status.worker}: {status.risk}"), file=sys.stderr)
             statuses = _wait_for_release(client, workers, deadline)
-    print_json(statuses) if is_json else print(_format_statuses(statuses, is_dry_run))
+    print_json(statuses) if is_json else print(_format_statuses(statuses))
     if is_dry_run:
         raise typer.Exit(EXIT_AT_RISK if any(status.risk for status in statuses) else 0)
     if should_wait and (remaining := [status.worker for status in statuses if not status.is_released]):
@@ -80,14 +80,12 @@ def _wait_for_release(client: Client, workers: list[str], deadline: float) -> li
             raise
 
 
-def _format_statuses(statuses: list[DrainStatus], is_dry_run: bool) -> str:
-    released_text = "would be safe at once" if is_dry_run else "safe to take"
-    rows = [
-        (
-            status.worker,
-            released_text if status.is_released else f"expected in {status.expected_release_s:.0f} s",
-            status.risk or "-",
-        )
-        for status in statuses
-    ]
+def _format_statuses(statuses: list[DrainStatus]) -> str:
+    rows = [(status.worker, _describe_release(status), status.risk or "-") for status in statuses]
     return format_table(("WORKER", "RELEASE", "RISK"), rows)
+
+
+def _describe_release(status: DrainStatus) -> str:
+    if status.is_released:
+        return "safe to take"
+    return "uncertain" if status.risk else f"expected in {status.expected_release_s:.1f} s"

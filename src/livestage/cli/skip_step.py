@@ -18,7 +18,7 @@ def skip_step(
     config: ConfigOption = None,
     is_json: JsonOption = False,
 ) -> None:
-    """Commit the next step without an update, to pass a batch that the model fails on. It stays in the log."""
+    """Commit the next step without an update, to pass a batch that the model fails on."""
     with create_client(config) as client:
         if step is None:
             status = client.get_status()

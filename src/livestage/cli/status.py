@@ -76,7 +76,7 @@ def _describe_rows(status: ClusterStatus, coordinator_count: int) -> Iterator[tu
     yield "Workers", ", ".join(f"{count} {role}" for role, count in roles.most_common()) or "none registered"
     yield (
         "Coordinators",
-        f"{len(status.live_coordinators)} of {coordinator_count} live, {status.leader} leads term {status.term}",
+        f"{len(status.live_coordinators)} of {coordinator_count} live, led by {status.leader}",
     )
     for label, names in (
         ("Offline", [worker.name for worker in status.workers if not worker.is_live]),
@@ -86,7 +86,7 @@ def _describe_rows(status: ClusterStatus, coordinator_count: int) -> Iterator[tu
         if names:
             yield label, format_names(names)
     migrations = [
-        f"stage {m.stage} to {m.learner}: {m.received_bytes / 1e6:.1f} MB received, {m.remaining_bytes / 1e6:.1f} MB left"
+        f"stage {m.stage} to {m.learner}: {m.remaining_bytes / 1e6:.1f} MB left"
         for m in status.migrations
         if m.ended_unix_s is None
     ]

@@ -89,10 +89,10 @@ def validate_fleet(fleet: FleetConfig) -> None:
     nodes: list[FleetCoordinator | FleetWorker] = [*fleet.coordinators, *fleet.workers]
     _check_unique("name", [*(node.name for node in nodes), *fleet.operators])
     ports = [(node.host, node.port) for node in nodes]
-    for node in fleet.coordinators:
-        ports.append((node.host, node.api_port))
+    for member in fleet.coordinators:
+        ports.append((member.host, member.api_port))
         if fleet.has_own_etcd:
-            ports += [(node.host, node.etcd_client_port), (node.host, node.etcd_peer_port)]
+            ports += [(member.host, member.etcd_client_port), (member.host, member.etcd_peer_port)]
     _check_unique("address", (join_address(host, port) for host, port in ports))
     for node in nodes:
         if node.host in ("0.0.0.0", "::"):

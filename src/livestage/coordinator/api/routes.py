@@ -1,6 +1,7 @@
 """Handlers for batches, commits, status and operator commands."""
 
 import asyncio
+from functools import partial
 from typing import Annotated
 
 from aiohttp import web
@@ -176,12 +177,12 @@ class ClusterRoutes:
 
     async def _uncordon_workers(self, request: web.Request) -> web.Response:
         body = await parse_json_body(request, api.WorkersRequest)
-        await await_callback(lambda done: self._coordinator.uncordon_workers(body.workers, done))
+        await await_callback(partial(self._coordinator.uncordon_workers, body.workers))
         return create_json_response({})
 
     async def _recover_stages(self, request: web.Request) -> web.Response:
         body = await parse_json_body(request, api.RecoverRequest)
-        await await_callback(lambda done: self._coordinator.recover_stages(body.stages, done))
+        await await_callback(partial(self._coordinator.recover_stages, body.stages))
         return create_json_response({})
 
     async def _revoke_name(self, request: web.Request) -> web.Response:
@@ -190,7 +191,7 @@ class ClusterRoutes:
             raise InvalidInputError(
                 f"name = {name!r}: a certificate cannot revoke itself; use another operator's"
             )
-        await await_callback(lambda done: self._coordinator.revoke_names([name], done))
+        await await_callback(partial(self._coordinator.revoke_names, [name]))
         return create_json_response({})
 
     async def _apply_control(self, request: web.Request) -> web.Response:
