@@ -34,8 +34,6 @@ def disable_optimization(name):
     elif name == "image-pool":
         acquire = images.ImagePool.acquire
         images.ImagePool.acquire = lambda self, *arguments: acquire(images.ImagePool(), *arguments)
-    elif name == "heap-retention":
-        executor.retain_heap_memory = lambda: None
 
 
 def measure_steps(arguments):
@@ -52,8 +50,10 @@ def measure_steps(arguments):
     values = torch.randn(row_count // arguments.microbatches, TOKENS_PER_ROW, arguments.width)
     gradient, activation = encode_payload([values]), encode_payload([values.requires_grad_()])
     phases = defaultdict(list)
+    fault_counts = []
     pinned = None
     for step in range(1, WARM_UP_STEPS + arguments.steps + 1):
+        fault_count = resource.getrusage(resource.RUSAGE_SELF).ru_minflt
         times = [time.perf_counter()]
         stage.begin_step(StepSpec(step, b"", row_count, arguments.microbatches), b"")
         for index in range(arguments.microbatches):
@@ -65,7 +65,7 @@ def measure_steps(arguments):
         total = stage.finish_backward()
         times.append(time.perf_counter())
         parent = stage.capture()
-        pinned = pinned or parent
+        pinned = pinned or parent  # One image stays referenced, as during a migration.
         stage.apply(total)
         times.append(time.perf_counter())
         if step > WARM_UP_STEPS:
@@ -73,14 +73,16 @@ def measure_steps(arguments):
                 ("forward", "backward", "finish", "apply"), itertools.pairwise(times), strict=True
             ):
                 phases[name].append(end - start)
+            fault_counts.append(resource.getrusage(resource.RUSAGE_SELF).ru_minflt - fault_count)
             phases["step"].append(times[-1] - times[0])
     peak_bytes = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024
     return {
         **{f"{name}_ms": round(statistics.median(values) * 1000, 2) for name, values in phases.items()},
         "max_step_ms": round(max(phases["step"]) * 1000, 2),
+        "page_faults": round(statistics.mean(fault_counts)),
         "startup_s": round(startup_s, 2),
-        "state_mb": round(len(pinned.data) / 1e6),
-        "peak_memory_over_state": round(peak_bytes / len(pinned.data), 2),
+        "state_mb": round(len(parent.data) / 1e6),
+        "peak_memory_over_state": round(peak_bytes / len(parent.data), 2),
     }
 
 
@@ -91,9 +93,7 @@ def main():
     parser.add_argument("--microbatches", type=int, default=16)
     parser.add_argument("--cores", type=int, default=1)
     parser.add_argument("--steps", type=int, default=20)
-    parser.add_argument(
-        "--without", choices=["deferred-gradients", "blockwise-adam", "image-pool", "heap-retention"]
-    )
+    parser.add_argument("--without", choices=["deferred-gradients", "blockwise-adam", "image-pool"])
     arguments = parser.parse_args()
     disable_optimization(arguments.without)
     print(json.dumps(measure_steps(arguments)))

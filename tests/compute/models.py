@@ -11,7 +11,25 @@ from livestage.compute.model import PipelineModel, split_sequential
 from livestage.protocol.job import JobConfig
 
 WIDTH = 12
+
+
+class DelayedSgd(torch.optim.Optimizer):
+    """Moves a state tensor from one key to another, and keeps a Python number per parameter."""
+
+    def __init__(self, parameters):
+        super().__init__(parameters, {"lr": 0.05})
+
+    @torch.no_grad()
+    def step(self):
+        for parameter in self.param_groups[0]["params"]:
+            state = self.state[parameter]
+            state["count"] = state.get("count", 0) + 1
+            parameter -= self.param_groups[0]["lr"] / state["count"] * state.get("older", parameter.grad)
+            state["older"], state["newer"] = state.get("newer", parameter.grad), parameter.grad.clone()
+
+
 OPTIMIZERS = {
+    "delayed": DelayedSgd,
     "adamw": functools.partial(torch.optim.AdamW, lr=0.01, eps=1e-3),
     "adam": functools.partial(torch.optim.Adam, lr=0.01, eps=1e-3, weight_decay=0.1),
     "amsgrad": functools.partial(torch.optim.Adam, lr=0.01, eps=1e-3, amsgrad=True),
@@ -206,6 +224,30 @@ class InnerGradient(Regressor):
         return nn.Sequential(nn.Linear(4, WIDTH), self.Slope(), nn.Linear(WIDTH, 1))
 
 
+class Recurrent(Regressor):
+    """Has layers that keep references to their parameters or use them without calling `nn.Linear`."""
+
+    class Memory(nn.LSTM):
+        def forward(self, values):
+            return super().forward(values)[0]
+
+    def build_unsplit(self):
+        attention = nn.TransformerEncoderLayer(WIDTH, 2, 16, dropout=0, batch_first=True)
+        convolution = nn.utils.parametrizations.weight_norm(nn.Conv1d(5, 5, 3, padding=1))
+        return nn.Sequential(
+            self.Memory(4, WIDTH, batch_first=True), attention, convolution, nn.Linear(WIDTH, 1)
+        )
+
+
+class SparseEmbedding(Regressor):
+    class Lookup(nn.Embedding):
+        def forward(self, values):
+            return super().forward((values.abs() * 2).long()).sum(2)
+
+    def build_unsplit(self):
+        return nn.Sequential(self.Lookup(20_000, WIDTH, sparse=True), nn.Tanh(), nn.Linear(WIDTH, 1))
+
+
 class Faulty(Regressor):
     class Layer(nn.Linear):
         def __init__(self, fault):
@@ -222,6 +264,8 @@ class Faulty(Regressor):
                     self.bias.add_(1)
             if self.fault == "writes_data":
                 self.bias.data.add_(1)
+            if self.fault == "unportable":
+                values = (values.bfloat16() @ torch.eye(4).bfloat16()).float()
             if self.fault == "returns_dict":
                 return {"values": values}
             if self.fault == "global_generator":

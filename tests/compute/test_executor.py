@@ -26,7 +26,8 @@ def run_undisturbed(job, batches=BATCHES):
 
 
 @pytest.mark.parametrize(
-    ("optimizer", "scheduler"), [("adamw", "warmup"), ("sgd", "milestones"), ("amsgrad", "chain")]
+    ("optimizer", "scheduler"),
+    [("adamw", "warmup"), ("sgd", "milestones"), ("amsgrad", "chain"), ("delayed", "warmup")],
 )
 def test_handoffs_during_warmup_keep_the_bits(optimizer, scheduler):
     job = create_job("Stochastic", max_gradient_norm=1, optimizer=optimizer, scheduler=scheduler)
@@ -120,8 +121,10 @@ def test_slice_of_a_captured_image_outlives_later_steps(optimizer):
     assert len(addresses) == 2
 
 
-def test_frozen_weights_keep_their_chunks():
-    pipeline = LocalPipeline(create_job("Frozen", stage_count=1, width=600))
+@pytest.mark.parametrize(("model", "optimizer"), [("Frozen", "adamw"), ("SparseEmbedding", "adagrad")])
+def test_untouched_weights_keep_their_chunks(model, optimizer):
+    job = create_job(model, stage_count=1, max_gradient_norm=0.1, width=600, optimizer=optimizer)
+    pipeline = LocalPipeline(job)
     before = pipeline.executors[0].capture().descriptor
     pipeline.run_step(BATCHES[0])
     after = pipeline.executors[0].capture().descriptor

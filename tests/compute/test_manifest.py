@@ -30,6 +30,12 @@ def test_manifest_describes_the_running_job(optimizer):
     assert find_refusal(manifest) is None
 
 
+@pytest.mark.parametrize("model", ["Stochastic", "TiedWithinStage", "Routed", "Recurrent", "InnerGradient"])
+def test_ordinary_models_are_accepted(model):
+    job = create_job(model)
+    assert [stage.initial_digest for stage in build_manifest(job).stages] == LocalPipeline(job).digests
+
+
 def test_refusal_names_what_differs():
     manifest = build_manifest(create_job())
     for name in ("model_code", "torch"):
@@ -79,6 +85,7 @@ def test_weights_tied_across_stages_are_refused(split):
             create_job("Faulty", fault="writes_data"),
             "stage 1: the forward or backward pass wrote a parameter",
         ),
+        (create_job("Faulty", fault="unportable"), "stage 1: operators .*mm on torch.bfloat16"),
         (create_job("Faulty", fault="returns_dict"), "stage 1: a stage returned a dict"),
         (create_job("Faulty", fault="repeated_names"), "'weight' is also in stage 0"),
         (create_job(stage_count=7), "stage_count is 7, but the model has only 6 layers"),

@@ -57,7 +57,7 @@ def test_uneven_microbatches_one_row_and_changing_shapes_match(tmp_path, stage_c
     )
 
 
-@pytest.mark.parametrize("optimizer", ["adamw", "adam", "amsgrad", "sgd", "adagrad"])
+@pytest.mark.parametrize("optimizer", ["adamw", "adam", "amsgrad", "sgd", "adagrad", "delayed"])
 @pytest.mark.parametrize("scheduler", ["milestones", "chain"])
 def test_optimizers_schedulers_and_learning_rate_scale_match(tmp_path, optimizer, scheduler):
     job = create_job(optimizer=optimizer, scheduler=scheduler)
@@ -66,7 +66,7 @@ def test_optimizers_schedulers_and_learning_rate_scale_match(tmp_path, optimizer
     )
 
 
-@pytest.mark.parametrize("model", ["TiedWithinStage", "Routed", "Frozen", "InnerGradient"])
+@pytest.mark.parametrize("model", ["TiedWithinStage", "Routed", "Frozen", "InnerGradient", "Recurrent"])
 @pytest.mark.parametrize("optimizer", ["adamw", "sgd"])
 def test_model_structures_match(tmp_path, model, optimizer):
     job = create_job(model, max_gradient_norm=1, optimizer=optimizer)

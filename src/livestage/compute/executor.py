@@ -11,7 +11,6 @@ import torch
 from torch import nn
 
 from livestage.compute.gradients import StageGradients
-from livestage.compute.images import retain_heap_memory
 from livestage.compute.model import PipelineModel, load_model
 from livestage.compute.numerics import activate_profile, get_core_count
 from livestage.compute.stage_state import StageState
@@ -74,7 +73,6 @@ class TorchStageExecutor:
         self._is_first = stage == 0
         self._is_last = stage == config.stage_count - 1
         activate_profile(get_core_count())
-        retain_heap_memory()
         self._model = model or load_model(config)
         self._is_built = False
         self._has_version = False

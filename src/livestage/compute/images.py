@@ -3,7 +3,6 @@
 The first write to a page costs several times as much as copying it, so a step allocates no image.
 """
 
-import ctypes
 import functools
 import mmap
 import threading
@@ -21,17 +20,6 @@ from livestage.storage.state_layout import TENSOR_ALIGNMENT, StateLayout, Tensor
 
 MAX_POOLED_IMAGE_COUNT = 3
 """The current version, the next one, and one that a transfer or a checkpoint has pinned."""
-_MALLOC_OPTIONS = {
-    "M_TRIM_THRESHOLD": (-1, 1 << 30),
-    "M_TOP_PAD": (-2, 64 << 20),
-    "M_MMAP_THRESHOLD": (-3, 32 << 20),
-}
-
-
-def retain_heap_memory() -> None:
-    """Make glibc keep freed activations for the next step, which then causes no page faults."""
-    for option, value in _MALLOC_OPTIONS.values():
-        ctypes.CDLL(None).mallopt(option, value)
 
 
 class ImageBuffer:
@@ -74,6 +62,9 @@ class ImageBuffer:
             tensor = self._storage[self.layout.ranges[entry]].view(TORCH_DTYPES[entry.dtype])
             tensor = self._tensors[entry] = tensor.view(entry.shape)
         return tensor
+
+    def contains(self, tensor: torch.Tensor) -> bool:
+        return 0 <= tensor.data_ptr() - self.floats.data_ptr() < len(self.memory)
 
     def hash_chunk(self, index: int) -> bytes:
         return compute_digest(self.memory[index * self.chunk_size : (index + 1) * self.chunk_size])

@@ -172,9 +172,14 @@ class StageState:
         trailer = self._layout.encode_trailer(self._encode_values())
         target = self._pool.acquire(self._layout, self._layout.trailer_offset + len(trailer))
         target.memory[self._layout.trailer_offset :] = trailer
-        for entry, tensor in tensors.items():
-            if (view := target.get_tensor(entry)).data_ptr() != tensor.data_ptr():
-                view.copy_(tensor)
+        # An optimizer may move a tensor from one key to another, so a copy could overwrite a later source.
+        moved = {
+            entry: tensor.clone() if target.contains(tensor) else tensor
+            for entry, tensor in tensors.items()
+            if not tensor.is_set_to(target.get_tensor(entry))
+        }
+        for entry, tensor in moved.items():
+            target.get_tensor(entry).copy_(tensor)
         return target
 
     def _set_version(self, buffer: ImageBuffer, image: StateImage) -> None:

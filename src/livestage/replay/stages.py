@@ -5,6 +5,9 @@ stage waits for it, and weight gradients and updates run whenever the process ha
 """
 
 import contextlib
+import gc
+import heapq
+import itertools
 import os
 import queue
 import signal
@@ -59,14 +62,51 @@ class ReplayPlan:
     parent_pid: int
 
 
+class _Mailbox:
+    """Orders a process's work: forward passes from its lowest stage, then backward passes from its highest.
+
+    A stage thus runs its microbatches back to back, while its weights are in the cache.
+    """
+
+    def __init__(self, inboxes: Sequence["Queue[Transfer]"], process_index: int) -> None:
+        self._inboxes = inboxes
+        self._own_inbox = inboxes[process_index]
+        self._heap: list[tuple[bool, int, int, Transfer]] = []
+        self._arrivals = itertools.count()
+
+    def send(self, transfer: Transfer) -> None:
+        inbox = self._inboxes[transfer.stage % len(self._inboxes)]
+        if inbox is self._own_inbox:
+            self._push(transfer)
+        else:
+            inbox.put(transfer)
+
+    def take_transfer(self) -> Transfer | None:
+        if not self._heap:  # Polling before every transfer costs more than a better order gains.
+            while not self._own_inbox.empty():
+                self._push(self._own_inbox.get())
+        return heapq.heappop(self._heap)[-1] if self._heap else None
+
+    def wait_for_transfer(self) -> None:
+        with contextlib.suppress(queue.Empty):
+            self._push(self._own_inbox.get(timeout=PARENT_CHECK_INTERVAL_S))
+
+    def _push(self, transfer: Transfer) -> None:
+        rank = transfer.stage if transfer.is_forward else -transfer.stage
+        heapq.heappush(self._heap, (not transfer.is_forward, rank, next(self._arrivals), transfer))
+
+
 class _StageReplay:
-    def __init__(self, plan: ReplayPlan, log: LogReader, stage: int, reports: Connection) -> None:
+    def __init__(
+        self, plan: ReplayPlan, log: LogReader, stage: int, mailbox: _Mailbox, reports: Connection
+    ) -> None:
         self.stage = stage
         self.step = plan.origin.step
         self.has_ended = False
         self.needs_update = False
         self._plan = plan
         self._log = log
+        self._mailbox = mailbox
         self._reports = reports
         self._is_last = stage == len(log.manifest.stages) - 1
 
@@ -95,15 +135,16 @@ class _StageReplay:
             self._executor.begin_step(self._record.spec, batch)
             if not self._record.spec.is_skipped:
                 for _ in range(self._record.spec.microbatch_count if self.stage == 0 else 0):
-                    self._run_forward(b"")
+                    self._mailbox.send(Transfer(0, True, b""))
                 return
             self._apply(Reduction())
         image = self._executor.capture()
+        del self._executor
+        gc.collect()  # Frees the gradients and the spare image before the copy.
         with open(self._plan.image_descriptors[self.stage], "wb", closefd=False) as file:
             file.write(image.data)
         self._reports.send(StageFinished(self.stage, image.descriptor))
         self.has_ended = True
-        del self._executor
 
     def handle_transfer(self, transfer: Transfer) -> None:
         if self.needs_update:
@@ -117,19 +158,16 @@ class _StageReplay:
         activation = self._executor.forward(len(self._report.activations), payload)
         self._report.activations.append(compute_digest(activation))
         if self._is_last:
-            self._run_backward(b"")
+            self._mailbox.send(Transfer(self.stage, False, b""))
         else:
-            self._send(Transfer(self.stage + 1, True, activation))
+            self._mailbox.send(Transfer(self.stage + 1, True, activation))
 
     def _run_backward(self, payload: Buffer) -> None:
         gradient = self._executor.backward(len(self._report.gradients), payload)
         self._report.gradients.append(compute_digest(gradient))
         if self.stage > 0:
-            self._send(Transfer(self.stage - 1, False, gradient))
+            self._mailbox.send(Transfer(self.stage - 1, False, gradient))
         self.needs_update = len(self._report.gradients) == self._record.spec.microbatch_count
-
-    def _send(self, transfer: Transfer) -> None:
-        self._plan.inboxes[transfer.stage % len(self._plan.inboxes)].put(transfer)
 
     def update(self) -> None:
         self.needs_update = False
@@ -145,28 +183,25 @@ class _StageReplay:
 def run_stages(plan: ReplayPlan, process_index: int, reports: Connection) -> None:
     """Replay this process's stages until the parent kills the process or has exited."""
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent handles Ctrl-C.
+    gc.freeze()  # A collection would copy every page of the objects that the parent has.
     activate_profile(plan.thread_count)
     log = LogReader.open_directory(plan.log_directory)
     indices = range(process_index, len(log.manifest.stages), len(plan.inboxes))
-    stages = {index: _StageReplay(plan, log, index, reports) for index in indices}
+    mailbox = _Mailbox(plan.inboxes, process_index)
+    stages = {index: _StageReplay(plan, log, index, mailbox, reports) for index in indices}
     for stage in stages.values():
         with stage.report_failure():
             stage.start()
     while os.getppid() == plan.parent_pid:
-        # The lowest stage is the first that the next step needs.
-        due = next((stage for stage in stages.values() if stage.needs_update), None)
-        try:
-            is_urgent = due is not None and due.stage == 0
-            transfer = (
-                None if is_urgent else plan.inboxes[process_index].get(due is None, PARENT_CHECK_INTERVAL_S)
-            )
-        except queue.Empty:
-            transfer = None
+        transfer = mailbox.take_transfer()
         if transfer is not None:
             if not (stage := stages[transfer.stage]).has_ended:
                 with stage.report_failure():
                     stage.handle_transfer(transfer)
-        elif due is not None:
+        # The lowest stage is the first that the next step needs.
+        elif due := next((stage for stage in stages.values() if stage.needs_update), None):
             with due.report_failure():
                 due.update()
+        else:
+            mailbox.wait_for_transfer()
     os._exit(1)  # A normal exit would wait for queues that nobody reads.
