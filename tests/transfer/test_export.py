@@ -99,11 +99,11 @@ class ExportCluster:
         self.process.call_later(0.25, self.poll_status)
 
     def run_until(self, condition):
-        for _ in range(100_000):
-            if condition():
-                return
-            self.scheduler.run_for(0.005)
-        pytest.fail("the condition never held")
+        assert self.scheduler.run_until(condition, 500, poll_s=0.001)
+
+    def run_into_download(self):
+        self.run_until(lambda: self.exporter.remaining_bytes > 0 and self.exporter.received_bytes > 120_000)
+        assert self.exporter.remaining_bytes > 900_000
 
     def finish(self):
         self.run_until(lambda: self.exporter.phase in (ExportPhase.DONE, ExportPhase.FAILED))
@@ -149,7 +149,7 @@ def test_head_that_stops_short_of_the_chosen_step_is_exported(path):
 
 def test_download_survives_one_source_of_each_stage(path):
     cluster = ExportCluster(path, 2.0)
-    cluster.run_until(lambda: cluster.exporter.received_bytes > 200_000)
+    cluster.run_into_download()
     step = cluster.exporter.step
     for names in cluster.members:
         cluster.silence_holder(names[0])
@@ -158,7 +158,7 @@ def test_download_survives_one_source_of_each_stage(path):
 
 def test_stage_that_loses_all_its_pins_restarts_the_export_at_a_newer_step(path):
     cluster = ExportCluster(path, 0.5)
-    cluster.run_until(lambda: cluster.exporter.received_bytes > 200_000)
+    cluster.run_into_download()
     step = cluster.exporter.step
     for name in cluster.members[1]:
         cluster.silence_holder(name)
@@ -206,7 +206,7 @@ def test_full_disk_keeps_the_older_file_and_releases_the_pins(path, monkeypatch,
 def test_stalled_disk_stops_the_download_without_failing_it(path, monkeypatch):
     monkeypatch.setattr(export, "MAX_UNWRITTEN_BYTES", 50_000)
     cluster, postponed = ExportCluster(path), []
-    cluster.run_until(lambda: cluster.exporter.received_bytes > 200_000)
+    cluster.run_into_download()
     received_bytes, submit = cluster.exporter.received_bytes, cluster.process.submit
     monkeypatch.setattr(cluster.process, "submit", lambda *arguments: postponed.append(arguments))
     cluster.scheduler.run_for(2 * export.DEFAULT_PROGRESS_TIMEOUT_S)

@@ -35,7 +35,7 @@ def export_snapshot(
         typer.Option(
             "--keep",
             min=1,
-            help=f"Add a full-state snapshot, and keep this many. Default with --every: {DEFAULT_KEEP_COUNT}.",
+            help=f"Add a full-state snapshot, and keep this many. With --every: {DEFAULT_KEEP_COUNT}.",
         ),
     ] = None,
     timeout_s: Annotated[float, typer.Option("--timeout", min=1, help="Seconds without progress.")] = 60.0,

@@ -1,7 +1,7 @@
 """One non-blocking TLS connection that carries frames.
 
-It uses `ssl.SSLSocket` with the loop's readiness callbacks. The loop's own TLS transport keeps a 256 KiB
-buffer for each connection and copies every payload twice more (journal/transport.md).
+It uses `ssl.SSLSocket` with the loop's readiness callbacks. The loop's own TLS transport keeps about 700 kB
+for each connection that has carried a tensor, and this class 67 kB (journal/transport.md).
 """
 
 import asyncio
@@ -11,6 +11,7 @@ from collections import deque
 from typing import Protocol
 
 from livestage.protocol.errors import InvalidInputError
+from livestage.transport import sockets
 from livestage.transport.frames import TLS_RECORD_BYTES, Channel, EncodedFrame, Frame, FrameParser
 from livestage.transport.rate_limiter import RateLimiter
 
@@ -44,7 +45,7 @@ class Connection:
         self.socket = tls_socket
         self.channel = channel
         self.is_closed = False
-        self.send_time = time.monotonic()
+        self.send_time = self._bbr_start_time = time.monotonic()
         self.receive_time = float("-inf")
         self._owner = owner
         self._loop = asyncio.get_running_loop()
@@ -62,6 +63,8 @@ class Connection:
         """Write or queue `frame`, after the handshake. Return false if the queue is full."""
         if self.is_closed or self._queued_bytes >= MAX_QUEUED_BYTES or len(self._queue) >= MAX_QUEUED_FRAMES:
             return False
+        if frame.tail and self.channel is Channel.LIVE:
+            self._avoid_bbr_pause()
         self._queue.append(frame)
         self._queued_bytes += frame.size
         if self._is_write_pending:
@@ -83,6 +86,11 @@ class Connection:
         self._unsent_parts.clear()
         self._parser = FrameParser()
         self._owner.handle_close(self, error)
+
+    def _avoid_bbr_pause(self) -> None:
+        if (now := time.monotonic()) - self._bbr_start_time >= sockets.BBR_RESTART_INTERVAL_S:
+            self._bbr_start_time = now
+            sockets.restart_bbr(self.socket)
 
     def _continue_handshake(self) -> None:
         if self.is_closed:
@@ -115,7 +123,10 @@ class Connection:
         limiter.request_turn(self.channel, read_throttled)
 
     def _read_turn(self, max_bytes: int) -> None:
-        """Read whole TLS records, so that OpenSSL never holds bytes of which the loop is unaware."""
+        """Read whole TLS records, so that OpenSSL never holds bytes of which the loop is unaware.
+
+        A short record does not end the turn: after a reset, uvloop reports the socket only once.
+        """
         owner, parser = self._owner, self._parser
         total_size = 0
         try:
@@ -132,8 +143,6 @@ class Connection:
                 for frame in parser.advance(size) if is_direct else parser.feed(buffer[:size]):
                     if not self.is_closed:
                         owner.handle_frame(self, frame)
-                if size < TLS_RECORD_BYTES:
-                    break  # Usually the end of a burst: polling costs less than a read that would block.
         except _WOULD_BLOCK:
             pass
         except (OSError, InvalidInputError) as error:

@@ -1,4 +1,4 @@
-"""TCP sockets: addresses, options, listening and dialing. journal/transport.md has the measurements."""
+"""TCP sockets: options, listening and dialing. journal/transport.md has the measurements."""
 
 import asyncio
 import contextlib
@@ -7,7 +7,8 @@ import os
 import socket
 from typing import Any
 
-from livestage.protocol.errors import InvalidInputError, LivestageError
+from livestage.protocol.errors import LivestageError
+from livestage.protocol.nodes import split_address
 from livestage.transport.frames import Channel
 
 UNACKNOWLEDGED_TIMEOUT_S = 3.0
@@ -15,6 +16,7 @@ UNACKNOWLEDGED_TIMEOUT_S = 3.0
 KEEPALIVE_IDLE_S = 5
 DIAL_INTERVAL_S = 0.25
 MAX_CONNECT_ATTEMPTS = 8
+BBR_RESTART_INTERVAL_S = 7.0
 LISTEN_BACKLOG = 4096
 
 # Linux 6.15 added these options, and the `socket` module has no names for them.
@@ -29,18 +31,10 @@ _REQUIRED_OPTIONS = (
     (socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1),
 )
 OPTIONAL_TCP_OPTIONS: dict[Channel, tuple[tuple[int, int | bytes], ...]] = {
-    Channel.LIVE: ((_TCP_RTO_MAX_MS, 1000), (_TCP_RTO_MIN_US, 60_000)),
-    Channel.BULK: ((_TCP_RTO_MAX_MS, 1000),),
+    Channel.LIVE: ((socket.TCP_CONGESTION, b"bbr"), (_TCP_RTO_MAX_MS, 1000), (_TCP_RTO_MIN_US, 60_000)),
+    Channel.BULK: ((socket.TCP_CONGESTION, b"bbr"), (_TCP_RTO_MAX_MS, 1000)),
 }
 """Options that improve latency. A kernel that lacks one keeps its default."""
-
-
-def parse_address(address: str) -> tuple[str, int]:
-    """Split `host:port`. An IPv6 host is in brackets."""
-    host, _, port = address.rpartition(":")
-    if not host or not (port.isascii() and port.isdigit() and len(port) <= 5 and int(port) < 1 << 16):
-        raise InvalidInputError(f"address = {address!r}: expected host:port")
-    return host.strip("[]"), int(port)
 
 
 def configure_socket(tcp_socket: socket.socket) -> None:
@@ -55,8 +49,21 @@ def tune_socket(tcp_socket: socket.socket, channel: Channel) -> None:
             tcp_socket.setsockopt(socket.IPPROTO_TCP, option, value)
 
 
+def restart_bbr(tcp_socket: socket.socket) -> None:
+    """Reset BBR's state, but not the congestion window.
+
+    When its minimum round-trip time is 10 s old, BBR sends 4 packets per round trip for 200 ms, also in the
+    middle of a tensor. A restart renews that sample. Live traffic is bursty, so it needs no such pause.
+    """
+    with contextlib.suppress(OSError):
+        if tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16).rstrip(b"\0") == b"bbr":
+            tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
+            tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
+
+
 def create_listener(address: str, listen_host: str | None) -> socket.socket:
-    host, port = parse_address(address)
+    """Port 0 selects a free port."""
+    host, port = (address.removesuffix(":0"), 0) if address.endswith(":0") else split_address(address)
     host = listen_host or host
     family = socket.AF_INET6 if ":" in host else socket.AF_INET
     try:
@@ -112,7 +119,7 @@ async def connect_socket(address: str) -> socket.socket:
 
 
 async def _resolve_address(address: str) -> list[tuple[int, Any]]:
-    host, port = parse_address(address)
+    host, port = split_address(address)
     try:
         version = ipaddress.ip_address(host).version
     except ValueError:
