@@ -101,7 +101,12 @@ class Cluster:
             )
             self.history.start_times[process.machine.incarnation] = self.scheduler.now
             process.call_later(EXIT_POLL_S, self._poll_exit, process)
-        process.machine.start()
+        try:
+            process.machine.start()
+        except OSError as error:  # The process exits, and its supervisor starts it again.
+            self.scheduler.log_event(node.name, "simulator.start_failed", error=error)
+            node.kill()
+            self.scheduler.call_later(EXIT_POLL_S, self.start_node, node)
 
     def kill_node(self, node: Node, is_power_loss: bool = False) -> None:
         self.scheduler.log_event(node.name, "simulator.power_loss" if is_power_loss else "simulator.kill")
@@ -134,6 +139,8 @@ class Cluster:
     def _create_executor(self, process: Process, stage: int) -> HashExecutor:
         def add_time(duration_s: float) -> None:
             process.compute_s += duration_s * process.node.compute_slowdown
+            if process.node.has_faulty_processor:
+                executor.output_fault = process.random.randbytes(8)
 
         executor = self.executors[process.node.name] = HashExecutor(self.settings.shape, stage, add_time)
         executor.on_capture = lambda image: self.on_capture(process.node, image)

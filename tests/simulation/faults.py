@@ -59,7 +59,7 @@ class FaultInjector:
         ]
 
     def start_permanent_fault(self, node: Node) -> None:
-        """Kill, freeze or cut off `node` until `heal`."""
+        """Make `node` useless in one way until `heal`."""
         names = frozenset([node.name])
         others = frozenset(other.name for other in self._cluster.workers) - names
         faults = (
@@ -68,6 +68,13 @@ class FaultInjector:
             lambda: self._cut_links(names, None),
             lambda: self._cut_links(names, others),
         )
+        if node in self._cluster.workers:
+            faults += (
+                lambda: self._set_temporarily(node.disk, "is_full", True, False),
+                lambda: self._set_temporarily(node, "disk_slowdown", 20_000, 1.0),
+                lambda: self._set_temporarily(node, "compute_slowdown", 1000, 1.0),
+                lambda: self._set_temporarily(node, "has_faulty_processor", True, False),
+            )
         self._default_duration_s = math.inf
         self._random.choice(faults)()
         self._default_duration_s = None

@@ -38,6 +38,7 @@ class Node:
         self.sync_s = generator.uniform(0.001, 0.008)
         self.disk_slowdown = 1.0
         self.compute_slowdown = 1.0
+        self.has_faulty_processor = False
         self.unix_offset_s = 1.8e9
         self.process: Process | None = None
         network.nodes[name] = self

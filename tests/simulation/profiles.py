@@ -128,6 +128,23 @@ def run_single_fault(simulation: Simulation) -> None:
     heal_and_require_progress(simulation, "faults")
 
 
+def run_mass_crash(simulation: Simulation) -> None:
+    """P4: up to a third of the servers vanish for good, and leave every stage at least one holder."""
+    cluster, generator = simulation.cluster, simulation.random
+    simulation.warm_up()
+    stages = range(simulation.settings.shape.stage_count)
+    count = generator.randint(1, max(1, len(cluster.workers) // 3))
+    while len(cluster.workers) - count < 2 * len(stages):
+        cluster.start_node(cluster.add_worker())
+    simulation.scheduler.run_for(generator.uniform(1, 6))
+    survivors = [generator.choice(cluster.get_holders(stage)) for stage in stages]
+    for node in generator.sample([node for node in cluster.workers if node not in survivors], count):
+        cluster.kill_node(node, is_power_loss=True)
+        simulation.scheduler.run_for(generator.choice((0, 0, 1 / count)))
+    simulation.require_progress("mass_crash")
+    heal_and_require_progress(simulation, "faults")
+
+
 def run_planned_changes(simulation: Simulation) -> None:
     """P4: joins and leaves with notice stall no step for more than 5 s."""
     cluster, generator, operations = simulation.cluster, simulation.random, Operations(simulation)
@@ -160,11 +177,15 @@ def run_stage_loss(simulation: Simulation) -> None:
     cluster, generator, history = simulation.cluster, simulation.random, simulation.history
     simulation.warm_up()
     stage = generator.randrange(simulation.settings.shape.stage_count)
-    simulation.scheduler.run_for(generator.uniform(0, 5))
+    old_disks = {node: node.disk.copy_durable() for node in cluster.workers if generator.random() < 0.5}
+    # Later than this, the adjacent stages no longer have the inputs that would roll an old disk forward.
+    last_step = history.head + simulation.settings.max_lag_steps + 2
+    simulation.wait_until(lambda: history.head > last_step, RESUME_LIMIT_S, "P4", "commits without a fault")
+    simulation.scheduler.run_for(generator.uniform(1, 3))
     members = [cluster.get_node(name) for name in history.get_members(stage)]
     disks = [node.disk for node in members]
     for node in members:
-        cluster.replace_disk(node)
+        cluster.replace_disk(node, old_disks.get(node))
         if generator.random() < 0.5:
             cluster.start_node(node)
     last_possible_step = history.head + 1
@@ -186,14 +207,17 @@ def run_stage_loss(simulation: Simulation) -> None:
     else:
         cluster.start_stopped_nodes()
         offer_recovered_state(simulation, stage)
+    if generator.random() < 0.3:
+        disturb_cluster(simulation, generator.uniform(1, 4))
     heal_and_require_progress(simulation, "stage_loss")
 
 
 PROFILES: dict[str, tuple[int, Callable[[Simulation], None]]] = {
-    "chaos": (50, run_chaos),
-    "one_survivor": (26, run_one_survivor),
+    "chaos": (47, run_chaos),
+    "one_survivor": (25, run_one_survivor),
     "single_fault": (9, run_single_fault),
-    "planned": (9, run_planned_changes),
+    "mass_crash": (5, run_mass_crash),
+    "planned": (8, run_planned_changes),
     "stage_loss": (6, run_stage_loss),
 }
 """Name to percentage of seeds, and function."""

@@ -153,11 +153,17 @@ def hold_votes(simulation: Simulation) -> LinkFault:
 
 def run_votes_of_old_generation(simulation: Simulation) -> None:
     """Every holder has voted for a step that the operator then skips."""
+    network = simulation.cluster.network
     simulation.warm_up()
     fault = hold_votes(simulation)
     simulation.apply_control(ControlKind.SKIP_STEP, simulation.history.head + 1)
     wait_for_setup(simulation, lambda: simulation.history.generation == 1, "a new generation")
-    simulation.cluster.network.remove_fault(fault)
+    new_votes = LinkFault(matches=lambda message: isinstance(message, Vote) and message.generation == 1)
+    new_votes.is_holding = True
+    network.add_fault(new_votes)
+    network.remove_fault(fault)
+    simulation.scheduler.run_for(0.5)
+    network.remove_fault(new_votes)
     heal_and_require_progress(simulation, "faults")
 
 

@@ -59,10 +59,13 @@ def draw_settings(generator: random.Random, server_count: int | None = None) -> 
         holders_per_stage, step_period_s = 5, 2.0
         step_compute_s = choose((0.4, 0.8)) / stage_count
     is_small = server_count < 50
+    # A copy of 24 chunks over a slow link takes several steps, and competes with the activations.
+    has_slow_copies = is_small and generator.random() < 0.25
+    link_rates = ((2e5, 5e5, 2e6), (1e6,), (1e7,)) if is_small else ((1e6, 1e7),)
     return Settings(
         shape=ModelShape(
             stage_count=stage_count,
-            chunk_count=choose((2, 3, 5, 8) if is_small else (2, 3)),
+            chunk_count=24 if has_slow_copies else choose((2, 3, 5, 8) if is_small else (2, 3)),
             is_sparse=generator.random() < 0.35,
             activation_bytes=choose((32, 256, 2048) if is_small else (32, 256)),
             step_compute_s=step_compute_s,
@@ -76,7 +79,7 @@ def draw_settings(generator: random.Random, server_count: int | None = None) -> 
         zone_count=choose((1, 2, 3)),
         step_period_s=step_period_s,
         producer_count=choose((1, 1, 2)),
-        link_bytes_per_s=choose(((2e5, 5e5, 2e6), (1e6,), (1e7,)) if is_small else ((1e6, 1e7),)),
+        link_bytes_per_s=(1e5, 2e5) if has_slow_copies else choose(link_rates),
         max_latency_s=choose((0.0005, 0.002, 0.01) if is_small else (0.0005, 0.002)),
         checkpoint_interval_steps=choose((2, 5, 12, 1000)),
         retained_record_bytes=choose((2048, 16384, 8 << 20)),

@@ -33,8 +33,8 @@ class Summary(msgspec.Struct):
     """How often each event was logged."""
     event_seed_counts: dict[str, int] = {}
     """How many seeds logged each event."""
-    maxima: dict[str, float] = {}
-    """The worst value of each measured duration."""
+    maxima: dict[str, tuple[float, int]] = {}
+    """The worst value of each measured duration, and its seed."""
     failures: list[Failure] = []
 
     def merge(self, other: "Summary") -> None:
@@ -60,7 +60,7 @@ def summarize_run(result: RunResult, server_count: int | None) -> Summary:
         seeds_by_size={str(server_count or "small"): 1},
         event_counts=result.coverage,
         event_seed_counts=dict.fromkeys(result.coverage, 1),
-        maxima=result.durations,
+        maxima={name: (round(value, 2), result.seed) for name, value in result.durations.items()},
         failures=[Failure(result.seed, server_count, result.profile, *violation) for violation in violations],
     )
 

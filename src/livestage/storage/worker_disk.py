@@ -71,6 +71,14 @@ def open_worker_disk(file_system: FileSystem, job_id: str) -> tuple[int | None, 
     return next((int(match[1]) for match in matches if match and match[3] == "checkpoint"), None), damage
 
 
+def delete_incomplete_files(file_system: FileSystem) -> None:
+    """Delete the temporary files and the partial copy that a worker without a stage has no use for."""
+    for directory in (CHECKPOINT_DIRECTORY, RECORD_DIRECTORY):
+        for name in file_system.list_directory(directory):
+            if name.endswith((TEMPORARY_SUFFIX, ".partial")):
+                file_system.delete(f"{directory}/{name}")
+
+
 def claim_stage_files(file_system: FileSystem, stage: int) -> StageFiles:
     """Delete temporary files and the files of other stages, and list the rest."""
     files = StageFiles([], {})

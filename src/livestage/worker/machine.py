@@ -13,7 +13,12 @@ from livestage.protocol.job import JobManifest
 from livestage.protocol.messages import NO_VERSION, Heartbeat, Message, ReadRequest, ReadResponse, Role, View
 from livestage.protocol.nodes import WorkerConfig
 from livestage.protocol.state import StageExecutor
-from livestage.storage.worker_disk import StageFiles, claim_stage_files, open_worker_disk
+from livestage.storage.worker_disk import (
+    StageFiles,
+    claim_stage_files,
+    delete_incomplete_files,
+    open_worker_disk,
+)
 from livestage.worker.context import StageContext, WorkerReport
 from livestage.worker.scope import Scope, ignore_result
 from livestage.worker.session import StageSession
@@ -115,6 +120,9 @@ class Worker:
         elif self.session is not None:
             self.session.context.leader = sender
             self.session.handle_view(view)
+        if stage is None and (old is None or _get_member_stage(old) is not None):
+            delete_files = partial(delete_incomplete_files, self._file_system)
+            self._environment.submit(Lane.BULK_DISK, delete_files, ignore_result, ignore_result)
 
     def _close_session(self) -> None:
         if self.session is not None:

@@ -1,8 +1,11 @@
 """Decides where a worker's state comes from: its own checkpoint, the job's seed, or a copy."""
 
+from functools import partial
+
 from livestage.protocol.environment import Lane
 from livestage.protocol.messages import NO_VERSION, PinResponse
 from livestage.protocol.state import StageExecutor, StateImage
+from livestage.storage.worker_disk import get_partial_path
 from livestage.transfer.reader import RangeReader
 from livestage.worker.checkpointer import Checkpointer
 from livestage.worker.commit_cache import CommitCache
@@ -44,6 +47,7 @@ class StateSupplier:
         """The choice for step records is made, and stands for as long as they arrive."""
         self._finished_chunk_bytes = 0
         self._copy_retry_s = 0.0
+        self._may_have_old_partial_file = True
         self._initial_image: StateImage | None = None
 
     @property
@@ -82,10 +86,19 @@ class StateSupplier:
             self._find_state()
         elif stepper.version >= self._context.view.head:
             self._is_catching_up = False
+            self._delete_old_partial_file()
         elif checkpointer.versions[-1] >= stepper.next_step and not self._has_input_record(stepper.next_step):
             self._load_checkpoint(checkpointer.versions[-1])  # A damaged record precedes it.
         elif self.copy is None and self._is_copy_better(input_wait_s):
             self._start_copy()
+
+    def _delete_old_partial_file(self) -> None:
+        """An earlier process may have left a copy that step records have made unnecessary."""
+        if self._may_have_old_partial_file and self.copy is None:
+            self._may_have_old_partial_file = False
+            context = self._context
+            delete_file = partial(context.file_system.delete, get_partial_path(context.stage))
+            context.environment.submit(Lane.BULK_DISK, delete_file, ignore_result, ignore_result)
 
     def _has_input_record(self, step: int) -> bool:
         run = self._stepper.run
