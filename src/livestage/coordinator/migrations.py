@@ -32,9 +32,16 @@ class Migration:
     remaining_bytes: int
     lowest_remaining_bytes: int | None = None
     progress: CopyProgress = _NO_PROGRESS
+    sources: tuple[str, ...] = ()
+    """The last that the learner named."""
     activity: object = None
     samples: deque[tuple[float, int, int]] = field(default_factory=lambda: deque(maxlen=TREND_SAMPLE_COUNT))
     """Time, remaining bytes and received bytes, since bytes began to arrive."""
+
+    @property
+    def is_reported(self) -> bool:
+        """Neither a learner that has not been heard nor one that initializes itself is migrating."""
+        return self.progress.received_bytes > 0 if self.is_initial else self.progress is not _NO_PROGRESS
 
     def get_rates(self) -> tuple[float, float] | None:
         """Return the bytes per second by which the remainder shrinks, and that are received."""
@@ -66,7 +73,7 @@ class Migrations:
                 return
             del self.running[member.name]
             is_completed = member.role is Role.HOLDER
-            if not migration.is_initial or migration.progress.received_bytes:
+            if migration.is_reported:
                 ended_unix_s = self._context.environment.get_unix_time()
                 self._ended.append(self._create_status(migration, ended_unix_s, is_completed))
         if member.role is Role.LEARNER and member.stage is not None:
@@ -84,6 +91,7 @@ class Migrations:
             return
         now_s = self._context.get_time()
         progress = migration.progress = report.progress
+        migration.sources = progress.sources or migration.sources
         activity = (progress.received_bytes, report.durable_version, report.counters.step_count)
         if activity != migration.activity:
             migration.activity, migration.active_s = activity, now_s
@@ -121,7 +129,7 @@ class Migrations:
         running = (
             self._create_status(migration, None, False)
             for migration in self.running.values()
-            if not migration.is_initial or migration.progress.received_bytes
+            if migration.is_reported
         )
         return (*self._ended, *running)
 
@@ -144,7 +152,7 @@ class Migrations:
             migration_id=f"{member.name}-{member.migration_version}",
             stage=migration.stage,
             learner=member.name,
-            sources=migration.progress.sources,
+            sources=migration.sources,
             state_bytes=self._context.manifest.stages[migration.stage].state_bytes,
             received_bytes=migration.progress.received_bytes,
             chunk_bytes=migration.progress.chunk_bytes,

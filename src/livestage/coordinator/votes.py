@@ -1,5 +1,6 @@
 """Pure functions that judge one step's votes."""
 
+import itertools
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
@@ -98,11 +99,7 @@ def find_outvoted_workers(votes: StageVotes, parent_digest: bytes) -> list[str]:
     for name, vote in valid.items():
         opponents = [other for other in valid.values() if is_contradicted(vote, other)]
         is_alone = sum(other.result == vote.result for other in valid.values()) == 1
-        if is_alone and any(
-            first is not second and not is_contradicted(first, second)
-            for first in opponents
-            for second in opponents
-        ):
+        if is_alone and not all(itertools.starmap(is_contradicted, itertools.combinations(opponents, 2))):
             outvoted.append(name)
     return outvoted
 

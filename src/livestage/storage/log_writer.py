@@ -80,7 +80,7 @@ class LogWriter:
         problems = []
         path = self._get_path(log_format.MANIFEST_FILE)
         try:
-            data = self._file_system.read(path)
+            data = bytes(self._file_system.read(path))
         except FileNotFoundError:
             data = None
         if data != self._manifest_data:

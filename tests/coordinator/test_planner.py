@@ -1,0 +1,107 @@
+from collections import Counter
+
+import pytest
+
+from livestage.coordinator.drains import start_recovery
+from livestage.coordinator.planner import plan_assignments
+from livestage.coordinator.schema import DrainKind
+from livestage.protocol.messages import Role
+from tests.coordinator.rosters import (
+    create_holder,
+    create_holders,
+    create_roster,
+    create_server,
+    create_spares,
+)
+
+
+def test_start_spreads_stages_over_zones_and_permanent_servers() -> None:
+    servers = [create_server(f"s{i:03d}", zone=f"z{i % 30}", is_permanent=i >= 216) for i in range(240)]
+    roster = create_roster(servers, 24, 5, head=0)
+    assignments = plan_assignments(roster)
+    for stage in range(24):
+        members = [roster.servers[name].member for name in assignments if assignments[name] == stage]
+        assert len({member.zone for member in members}) == len(members) == 5
+        assert sum(member.is_permanent for member in members) == 1
+    assert all(server.member.role is Role.SPARE for server in servers)
+
+
+def test_small_fleet_is_divided_evenly() -> None:
+    assignments = plan_assignments(create_roster(create_spares(11), 4, 5, head=0))
+    assert sorted(Counter(assignments.values()).values()) == [2, 3, 3, 3]
+
+
+@pytest.mark.parametrize("source_count", [1, 2])
+def test_each_source_serves_one_copy(source_count: int) -> None:
+    roster = create_roster(create_holders(0, source_count) + create_spares(40), target=5)
+    assert len(plan_assignments(roster)) == source_count
+
+
+def test_stage_with_fewest_holders_goes_first() -> None:
+    roster = create_roster(create_holders(0, 2) + create_holders(1, 1) + create_spares(1), 2)
+    assert plan_assignments(roster) == {"s0": 1}
+
+
+@pytest.mark.parametrize(
+    ("live_count", "silent_s", "expected_count"),
+    [(1, 1.0, 1), (2, 12.0, 0), (2, 30.0, 1), (4, 30.0, 0), (4, 70.0, 1)],
+)
+def test_offline_holder_is_awaited(live_count: int, silent_s: float, expected_count: int) -> None:
+    offline = create_holder("offline", 0, is_live=False, silent_s=silent_s)
+    roster = create_roster(
+        [*create_holders(0, live_count), offline, *create_spares(3)], target=live_count + 1
+    )
+    assert len(plan_assignments(roster)) == expected_count
+
+
+@pytest.mark.parametrize(("drain", "expected_count"), [(DrainKind.OPERATOR, 1), (DrainKind.SIGNAL, 0)])
+def test_only_an_operator_drain_is_replaced_at_once(drain: DrainKind, expected_count: int) -> None:
+    roster = create_roster(
+        [*create_holders(0, 2), create_holder("leaver", 0, drain=drain), *create_spares(2)]
+    )
+    assert len(plan_assignments(roster)) == expected_count
+
+
+def test_needed_disk_is_not_reassigned() -> None:
+    spares = [create_server("a", disk_stage=1)]
+    assert plan_assignments(create_roster(create_holders(0, 1) + create_holders(1, 1) + spares, 2)) == {
+        "a": 1
+    }
+
+
+def test_halt_allows_only_a_returning_copy_and_a_recovery() -> None:
+    lost = create_holder("lost", 1, is_live=False, silent_s=100.0)
+    servers = [*create_holders(0, 1), lost, *create_spares(3), create_server("returned", disk_stage=1)]
+    roster = create_roster(servers, 2)
+    assert plan_assignments(roster) == {"returned": 1}
+    start_recovery(roster, 1)
+    assert plan_assignments(roster) == {"returned": 1, "s0": 1, "s1": 1}
+    assert roster.stages[1].holders == []
+
+
+@pytest.mark.parametrize(("donor_count", "expected"), [(2, []), (3, [1])])
+def test_richer_stage_gives_a_holder_but_keeps_two(donor_count: int, expected: list[int]) -> None:
+    roster = create_roster(create_holders(0, donor_count) + create_holders(1, 1), 2)
+    assert list(plan_assignments(roster).values()) == expected
+
+
+def test_donor_keeps_its_only_two_copies_of_the_head() -> None:
+    servers = [*create_holders(0, 2), create_holder("lagging", 0, version=98), *create_holders(1, 1)]
+    assert plan_assignments(create_roster(servers, 2)) == {"lagging": 1}
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"failure_count": 3},
+        {"has_disk_error": True},
+        {"is_refused": True},
+        {"is_cooling_down": True},
+        {"is_live": False},
+        {"silent_s": 0.9},
+        {"drain": DrainKind.OPERATOR},
+    ],
+)
+def test_better_spare_is_chosen(fields: dict[str, object]) -> None:
+    servers = [*create_holders(0, 1), create_server("a", **fields), create_server("b")]
+    assert plan_assignments(create_roster(servers)) == {"b": 0}

@@ -1,0 +1,172 @@
+import json
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from livestage.protocol.digests import compute_secure_digest
+from livestage.protocol.errors import InvalidInputError, LivestageError
+from livestage.protocol.job import JobConfig, JobManifest, StageManifest
+from livestage.protocol.records import BatchRecord, CommitRecord, Reduction, StageResult, StepSpec
+from livestage.storage import log_format
+from livestage.storage.files import LocalFileSystem
+from livestage.storage.log import LogDamageError, LogEntry, LogReader, LogWriter, compute_genesis_hash
+
+MANIFEST = JobManifest(
+    job_id="job",
+    config=JobConfig(name="job", model="module:Model", stage_count=1),
+    numerics_profile="profile",
+    fingerprint={},
+    batch_schema={},
+    stages=(StageManifest(bytes(16), 1, 1),),
+)
+
+
+@pytest.fixture(autouse=True)
+def use_short_segments(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(log_format, "STEPS_PER_SEGMENT", 4)
+
+
+def create_entries(count: int) -> list[LogEntry]:
+    entries, previous_hash = [], compute_genesis_hash(MANIFEST.job_id)
+    for step in range(1, count + 1):
+        batch = bytes([step]) * (3 * step)
+        digest = compute_secure_digest(batch)
+        record = CommitRecord(
+            previous_hash,
+            BatchRecord(step, digest, 1, "feed", step),
+            StepSpec(step, digest, 1, 1),
+            Reduction(0.5, 2.0),
+            (StageResult(b"a", b"b", b"c", b"d", b"e"),),
+            (("w0", "w1"),),
+            (),
+            1,
+            0,
+            100.0 + step,
+        )
+        entries.append(LogEntry(record, batch))
+        previous_hash = record.compute_hash()
+    return entries
+
+
+def open_writer(directory: Path, manifest: JobManifest = MANIFEST) -> LogWriter:
+    return LogWriter(LocalFileSystem(directory), manifest, "")
+
+
+def read_entries(directory: Path) -> list[LogEntry]:
+    return list(LogReader.open_directory(directory).iterate_entries())
+
+
+def flip_byte(path: Path, offset: int) -> None:
+    data = bytearray(path.read_bytes())
+    data[offset] ^= 1
+    path.write_bytes(data)
+
+
+def write_base_snapshot(directory: Path, step: int) -> None:
+    header = json.dumps({"__metadata__": {"step": str(step)}}).encode()
+    (directory / "base.safetensors").write_bytes(len(header).to_bytes(8, "little") + header)
+
+
+@pytest.mark.parametrize("count", [0, 1, 4, 5, 9])
+def test_entries_survive_reopening(tmp_path: Path, count: int) -> None:
+    entries = create_entries(count + 3)
+    open_writer(tmp_path).append_entries(entries[:count])
+    assert read_entries(tmp_path) == entries[:count]
+    writer = open_writer(tmp_path)
+    assert (writer.last_step, writer.problems) == (count, [])
+    writer.append_entries(entries)
+    assert read_entries(tmp_path) == entries
+
+
+def test_append_refuses_gap_fork_and_wrong_batch(tmp_path: Path) -> None:
+    entries, writer = create_entries(3), open_writer(tmp_path)
+    writer.append_entries(entries[:1])
+    forked = msgspec.structs.replace(entries[1].record, previous_hash=bytes(32))
+    for entry in (entries[2], LogEntry(forked, entries[1].batch), LogEntry(entries[1].record, b"other")):
+        with pytest.raises(LogDamageError):
+            writer.append_entries([entry])
+    assert read_entries(tmp_path) == entries[:1]
+
+
+def test_every_torn_tail_is_dropped_and_reported(tmp_path: Path) -> None:
+    entries, path = create_entries(6), tmp_path / "000000000005.segment"
+    writer = open_writer(tmp_path)
+    writer.append_entries(entries[:5])
+    intact_size = path.stat().st_size
+    writer.append_entries(entries)
+    data = path.read_bytes()
+    for size in range(intact_size + 1, len(data), 13):
+        path.write_bytes(data[:size])
+        assert read_entries(tmp_path) == entries[:5]
+        writer = open_writer(tmp_path)
+        assert (writer.last_step, len(writer.problems)) == (5, 1)
+        assert path.stat().st_size == intact_size
+
+
+def test_every_flipped_byte_is_detected(tmp_path: Path) -> None:
+    open_writer(tmp_path).append_entries(create_entries(2))
+    path = tmp_path / "000000000001.segment"
+    for offset in range(path.stat().st_size):
+        flip_byte(path, offset)
+        with pytest.raises(LogDamageError):
+            read_entries(tmp_path)
+        flip_byte(path, offset)
+
+
+@pytest.mark.parametrize("offset", [5, 80])
+def test_entries_after_a_damaged_one_return_with_it(tmp_path: Path, offset: int) -> None:
+    entries = create_entries(7)
+    open_writer(tmp_path).append_entries(entries)
+    flip_byte(tmp_path / "000000000005.segment", offset)
+    writer = open_writer(tmp_path)
+    assert writer.last_step == 4
+    writer.append_entries(entries[:5])
+    assert writer.last_step == 7
+    assert read_entries(tmp_path) == entries
+
+
+def test_repair_restores_a_deleted_segment(tmp_path: Path) -> None:
+    entries = create_entries(10)
+    open_writer(tmp_path).append_entries(entries)
+    (tmp_path / "000000000005.segment").unlink()
+    with pytest.raises(LogDamageError) as failure:
+        read_entries(tmp_path)
+    assert failure.value.step == 5
+    open_writer(tmp_path).repair_entries(entries[4:8])
+    assert read_entries(tmp_path) == entries
+
+
+def test_trim_needs_a_snapshot_and_keeps_its_step(tmp_path: Path) -> None:
+    entries, writer = create_entries(10), open_writer(tmp_path)
+    writer.append_entries(entries)
+    with pytest.raises(InvalidInputError, match=r"base\.safetensors"):
+        writer.trim_segments()
+    write_base_snapshot(tmp_path, 11)
+    with pytest.raises(InvalidInputError, match="step 11"):
+        writer.trim_segments()
+    write_base_snapshot(tmp_path, 8)
+    assert writer.trim_segments() == 5
+    assert read_entries(tmp_path) == entries[4:]
+    assert not (tmp_path / "000000000001.segment").exists()
+
+
+def test_damaged_manifest_and_trim_marker_are_rewritten(tmp_path: Path) -> None:
+    entries, writer = create_entries(10), open_writer(tmp_path)
+    writer.append_entries(entries)
+    write_base_snapshot(tmp_path, 8)
+    writer.trim_segments()
+    marker = tmp_path / "trim.json"
+    marker.write_text(marker.read_text().replace('"first_step":5', '"first_step":9'))
+    with pytest.raises(LivestageError, match="checksum"):
+        read_entries(tmp_path)
+    flip_byte(tmp_path / "manifest.json", 0)
+    assert len(open_writer(tmp_path).problems) == 2
+    assert read_entries(tmp_path) == entries[4:]
+
+
+def test_log_of_another_job_is_refused(tmp_path: Path) -> None:
+    open_writer(tmp_path).append_entries(create_entries(1))
+    with pytest.raises(InvalidInputError, match="'job', expected 'other'"):
+        open_writer(tmp_path, msgspec.structs.replace(MANIFEST, job_id="other"))
+    assert LogReader.open_directory(tmp_path).manifest == MANIFEST
