@@ -219,9 +219,9 @@ class _NodeWriter:
     def _write_etcd_member(
         self, member: FleetCoordinator, authority: CertificateAuthority, directory: Path
     ) -> StoreConfig:
-        authority.issue_certificate(
-            member.name, CertificateRole.STORE_SERVER, directory, [member.host], "etcd-"
-        )
+        # etcd checks a peer's source address against its certificate, and all of 127/8 sends from 127.0.0.1.
+        hosts = [member.host, *(["127.0.0.1"] if member.host.startswith("127.") else [])]
+        authority.issue_certificate(member.name, CertificateRole.STORE_SERVER, directory, hosts, "etcd-")
         authority.issue_certificate(member.name, CertificateRole.STORE_CLIENT, directory, (), "etcd-client-")
         settings = _create_etcd_settings(member, self._fleet, self._manifest.job_id)
         settings["data-dir"] = f"{self._get_data_directory(member.name)}-etcd"
