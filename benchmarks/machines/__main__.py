@@ -3,14 +3,14 @@
 The scenario gives the job, the fleet's size and the planned events: `leave` drains, `start` uncordons and
 `export` exports. Link limits, power losses and partitions come from whatever controls the machines.
 
-    python -m benchmarks.machines prepare SCENARIO FLEET --host-pattern 'host{}' --data-root /data
-    python -m benchmarks.machines observe OUTPUT --listen-host HOST      # on the client machine
-    python -m benchmarks.machines node FLEET INDEX --observer HOST       # on each other machine and boot
+    python -m benchmarks.machines prepare SCENARIO FLEET HOST... --data-root /data
+    python -m benchmarks.machines observe OUTPUT --listen-host CLIENT    # on the client machine
+    python -m benchmarks.machines node FLEET HOST --observer CLIENT      # on each other machine and boot
     python -m benchmarks.machines run SCENARIO FLEET OUTPUT              # on the client machine
-    python -m benchmarks.machines report FLEET INDEX --observer HOST     # on each, once its node is killed
+    python -m benchmarks.machines report FLEET HOST --observer CLIENT    # on each, once its node is killed
     python -m benchmarks.machines judge SCENARIO OUTPUT
 
-Machine 0 is the client, then come the coordinators, then the servers.
+`prepare` takes the coordinators' hosts first, then the servers'.
 """
 
 import gc
@@ -53,7 +53,7 @@ RUN_FILE = "run.json"
 def prepare_fleet(
     scenario_path: Path,
     directory: Path,
-    host_pattern: str = "host{}",
+    hosts: list[str],
     data_root: str = "/data",
     core_count: int = 1,
 ) -> None:
@@ -64,15 +64,13 @@ def prepare_fleet(
     count = scenario.fleet.coordinator_count
     fleet = FleetConfig(
         coordinators=tuple(
-            FleetCoordinator(
-                name=f"coordinator-{index}", host=host_pattern.format(1 + index), listen_host="0.0.0.0"
-            )
+            FleetCoordinator(name=f"coordinator-{index}", host=hosts[index], listen_host="0.0.0.0")
             for index in range(count)
         ),
         workers=tuple(
             FleetWorker(
                 name=f"server-{index}",
-                host=host_pattern.format(1 + count + index),
+                host=hosts[count + index],
                 zone=str(index % scenario.fleet.zone_count),
             )
             for index in range(scenario.fleet.server_count)
@@ -88,16 +86,16 @@ def observe_machines(output: Path, listen_host: str = "127.0.0.1") -> None:
     observation.serve_observer(listen_host, output)
 
 
-def find_node(directory: Path, index: int) -> tuple[str, bool, Path]:
+def find_node(directory: Path, host: str) -> tuple[str, bool, Path]:
     """Return the machine's node name, whether it is a coordinator, and its data directory."""
     fleet = load_config(directory / FLEET_NAME, FleetConfig)
-    name = [*fleet.coordinators, *fleet.workers][index - 1].name
-    return name, index <= len(fleet.coordinators), Path(fleet.data_root, name)
+    node = next(node for node in (*fleet.coordinators, *fleet.workers) if node.host == host)
+    return node.name, node in fleet.coordinators, Path(fleet.data_root, node.name)
 
 
 @app.command("node")
-def run_node(directory: Path, index: int, observer: str = "127.0.0.1", check_disk: bool = True) -> None:
-    name, is_coordinator, data_directory = find_node(directory, index)
+def run_node(directory: Path, host: str, observer: str = "127.0.0.1", check_disk: bool = True) -> None:
+    name, is_coordinator, data_directory = find_node(directory, host)
     boot_id, has_data = secrets.token_hex(8), data_directory.exists()
     arguments = (observer, name, boot_id, "keep" if has_data else "empty")
     threading.Thread(target=observation.send_beacons, args=arguments, daemon=True).start()
@@ -118,8 +116,8 @@ def run_node(directory: Path, index: int, observer: str = "127.0.0.1", check_dis
 
 
 @app.command("report")
-def report_disk(directory: Path, index: int, observer: str = "127.0.0.1") -> None:
-    name, is_coordinator, data_directory = find_node(directory, index)
+def report_disk(directory: Path, host: str, observer: str = "127.0.0.1") -> None:
+    name, is_coordinator, data_directory = find_node(directory, host)
     if is_coordinator:
         report = {"kind": "log", "node": name, "hashes": inspect_coordinator_log(data_directory)}
     else:
