@@ -12,7 +12,7 @@ from livestage.protocol.environment import Environment
 from livestage.protocol.errors import CorruptDataError, LivestageError
 from livestage.protocol.messages import Message, ReadRequest
 from livestage.protocol.state import StateImage
-from livestage.protocol.status import ClusterStatus, HaltReason
+from livestage.protocol.status import ClusterStatus
 from livestage.transfer.pins import PinServer
 
 if TYPE_CHECKING:
@@ -44,9 +44,15 @@ class _OfferServer:
         for stage in stages:
             learners = status.stages[stage].learners
             if self._environment.get_time() - self.read_times_s[stage] < WIDE_OFFER_DELAY_S:
-                learners = learners[: REQUIRED_HOLDER_COUNT - len(status.stages[stage].holders)]
+                learners = learners[: max(1, REQUIRED_HOLDER_COUNT - len(status.stages[stage].holders))]
             for learner in learners:
                 self._servers[stage].send_offer(learner, self._version)
+
+
+def count_current_holders(status: ClusterStatus) -> list[int]:
+    """Return, for each stage, the number of live holders that have the head."""
+    current = {worker.name for worker in status.workers if worker.durable_version >= status.head}
+    return [len(current.intersection(stage.holders)) for stage in status.stages]
 
 
 def offer_states(
@@ -66,7 +72,8 @@ def offer_states(
         server = peer.call(lambda: _OfferServer(peer.environment, version, images))
         peer.call(lambda: peer.environment.set_message_handler(server.handle_message))
         while status.head <= version:
-            stages = [stage for stage in images if len(status.stages[stage].holders) < REQUIRED_HOLDER_COUNT]
+            holder_counts = count_current_holders(status)
+            stages = [stage for stage in images if holder_counts[stage] < REQUIRED_HOLDER_COUNT]
             if on_progress is not None:
                 on_progress(len(images) - len(stages), len(images))
             if not stages:
@@ -80,18 +87,12 @@ def offer_states(
             peer.update_addresses(status)
             peer.call(partial(server.send_offers, status, stages))
             with contextlib.suppress(UnavailableError):
-                _request_learners(client, status, stages)
+                # Repeated, because a new leader does not know of an earlier request.
+                if lost_stages := [stage for stage in stages if holder_counts[stage] == 0]:
+                    client.start_recovery(lost_stages)
             time.sleep(OFFER_INTERVAL_S)
             with contextlib.suppress(UnavailableError):
                 status = client.get_status(STATUS_TIMEOUT_S)
-
-
-def _request_learners(client: "Client", status: ClusterStatus, stages: list[int]) -> None:
-    """Repeated, because a new leader does not know of an earlier request."""
-    halt = status.halt
-    is_stage_lost = halt is not None and halt.reason is HaltReason.STAGE_LOST
-    if is_stage_lost and (lost := [stage for stage in stages if not status.stages[stage].holders]):
-        client.start_recovery(lost)
 
 
 def _raise_corrupt_image(version: int, chunk_index: int) -> None:

@@ -7,11 +7,11 @@ from functools import partial
 from pathlib import Path
 
 from livestage.client import Client
-from livestage.client.offer import DEFAULT_PROGRESS_TIMEOUT_S, offer_states
+from livestage.client.offer import DEFAULT_PROGRESS_TIMEOUT_S, count_current_holders, offer_states
 from livestage.compute.manifest import create_initial_image, find_refusal
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.state import StateImage
-from livestage.protocol.status import ClusterStatus
+from livestage.protocol.status import ClusterStatus, HaltReason
 from livestage.replay.runner import replay_states
 from livestage.storage.log import BASE_SNAPSHOT_FILE
 
@@ -46,7 +46,8 @@ def recover_stages(
     snapshot `from_snapshot` or else from the log's start. The cluster changes only after the replay matches.
     """
     status = client.get_status()
-    if not _find_lost_stages(status):
+    is_stage_lost = status.halt is not None and status.halt.reason is HaltReason.STAGE_LOST
+    if not is_stage_lost and all(stage.holders for stage in status.stages):
         return RecoveryResult(status.head, ())
     if status.head == 0:
         return seed_initial_state(client, from_snapshot, timeout_s=timeout_s, on_progress=on_progress)
@@ -101,4 +102,5 @@ def seed_initial_state(
 
 
 def _find_lost_stages(status: ClusterStatus) -> tuple[int, ...]:
-    return tuple(stage.stage for stage in status.stages if not stage.holders)
+    """A stage whose holders all lag counts too, since a rebuilt neighbor has no outputs of past steps."""
+    return tuple(stage for stage, count in enumerate(count_current_holders(status)) if count == 0)
