@@ -13,6 +13,8 @@ from tests.simulation.scheduler import ProcessKilled, Scheduler
 
 THREAD_SWITCH_S = 0.0001
 DISK_BYTES_PER_S = 20e6
+SLOWDOWN_POLL_S = 1.0
+"""No function takes longer than this without a slowdown."""
 
 
 class Node:
@@ -145,7 +147,17 @@ class Process:
         # A function takes effect at one instant. Disk work waits first, so that a crash can precede it.
         node = self.node
         wait_s = THREAD_SWITCH_S if lane is Lane.COMPUTE else node.sync_s * node.disk_slowdown
-        self._scheduler.call_later(wait_s * (0.5 + node.random.random()), self._run_function, lane, queue)
+        self._wait_for_hardware(wait_s * (0.5 + node.random.random()), self._run_function, lane, queue)
+
+    def _wait_for_hardware(self, duration_s: float, callback: Callable[..., None], *arguments: Any) -> None:
+        """A long wait ends with the slowdown that caused it."""
+        if duration_s > SLOWDOWN_POLL_S and max(self.node.disk_slowdown, self.node.compute_slowdown) > 1:
+            remaining_s = duration_s - SLOWDOWN_POLL_S
+            self._scheduler.call_later(
+                SLOWDOWN_POLL_S, self._wait_for_hardware, remaining_s, callback, *arguments
+            )
+        else:
+            self._scheduler.call_later(min(duration_s, SLOWDOWN_POLL_S), callback, *arguments)
 
     def _run_function(self, lane: Lane, queue: deque[tuple[Callable[..., Any], ...]]) -> None:
         if not self.is_running:
@@ -162,7 +174,7 @@ class Process:
             return
         disk_s = disk.transferred_bytes / DISK_BYTES_PER_S + disk.sync_count * node.sync_s / 2
         duration_s, self.compute_s = self.compute_s + disk_s * node.disk_slowdown, 0.0
-        self._scheduler.call_later(duration_s, self._finish_function, lane, queue, callback, result)
+        self._wait_for_hardware(duration_s, self._finish_function, lane, queue, callback, result)
 
     def _finish_function(
         self,

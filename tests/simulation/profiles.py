@@ -177,7 +177,11 @@ def run_stage_loss(simulation: Simulation) -> None:
     cluster, generator, history = simulation.cluster, simulation.random, simulation.history
     simulation.warm_up()
     stage = generator.randrange(simulation.settings.shape.stage_count)
-    old_disks = {node: node.disk.copy_durable() for node in cluster.workers if generator.random() < 0.5}
+    # A model of one stage has all its inputs in the log, so any old disk rolls forward.
+    probability = 0.5 if simulation.settings.shape.stage_count > 1 else 0.0
+    old_disks = {
+        node: node.disk.copy_durable() for node in cluster.workers if generator.random() < probability
+    }
     # Later than this, the adjacent stages no longer have the inputs that would roll an old disk forward.
     last_step = history.head + simulation.settings.max_lag_steps + 2
     simulation.wait_until(lambda: history.head > last_step, RESUME_LIMIT_S, "P4", "commits without a fault")

@@ -42,6 +42,7 @@ class WorkerState:
     replaced_incarnations: list[int] = field(default_factory=list)
     cooldown_end_s: float = 0.0
     failed_migration_count: int = 0
+    is_copy_deferred: bool = False
     problem: str | None = None
 
     @property

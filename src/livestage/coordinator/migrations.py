@@ -104,7 +104,8 @@ class Migrations:
             migration.samples.append((now_s, remaining_bytes, progress.received_bytes))
 
     def handle_tick(self) -> None:
-        """Stop the timeouts of learners that are offline, have no source, or wait at the head."""
+        """Stop the timeouts of learners that are offline, deferred, have no source, or wait at the head."""
+        self._defer_copies()
         now_s = self._context.get_time()
         is_seeded = self._state.head == 0 and self._context.job.initial_snapshot is not None
         for name, migration in self.running.items():
@@ -112,7 +113,8 @@ class Migrations:
             has_source = bool(self._fleet.stages[migration.stage].get_live_holders()) or (
                 self._state.head == 0 and not is_seeded
             )
-            if not worker.is_live or not has_source or worker.version >= self._state.head:
+            is_waiting = worker.is_copy_deferred or worker.version >= self._state.head
+            if not worker.is_live or not has_source or is_waiting:
                 migration.active_s = migration.converging_s = now_s
                 migration.lowest_remaining_bytes = None
 
@@ -132,6 +134,32 @@ class Migrations:
             if migration.is_reported
         )
         return (*self._ended, *running)
+
+    def _defer_copies(self) -> None:
+        """A stage's only holder serves one learner first, since commits wait for the first copy to end."""
+        for index in {migration.stage for migration in self.running.values()}:
+            stage = self._fleet.stages[index]
+            waiting: list[WorkerState] = []
+            if len(stage.get_live_holders()) == 1:
+                waiting = [worker for worker in stage.learners if self._can_progress(worker)]
+            if waiting:
+                waiting.remove(min(waiting, key=self._rank_learner))
+            for worker in stage.holders + stage.learners:
+                if worker.is_copy_deferred != (worker in waiting):
+                    worker.is_copy_deferred = worker in waiting
+                    self._fleet.changed_stages.add(index)
+                    if worker.is_copy_deferred:
+                        self._context.environment.log_event("copy_deferred", worker=worker.member.name)
+
+    def _can_progress(self, worker: WorkerState) -> bool:
+        has_disk_error = worker.report is not None and worker.report.disk_error is not None
+        is_behind = worker.version < self._state.head
+        return worker.is_live and is_behind and not (has_disk_error or self.is_stalled(worker.member.name))
+
+    def _rank_learner(self, worker: WorkerState) -> tuple[bool, bool, int, float]:
+        member = worker.member
+        remaining_bytes = self.running[member.name].remaining_bytes
+        return worker.is_copy_deferred, member.drain is not None, remaining_bytes, -(member.link_mbps or 0.0)
 
     def _find_problem(self, name: str, idle_limit_s: float, diverging_limit_s: float) -> str | None:
         migration = self.running.get(name)

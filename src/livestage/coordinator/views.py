@@ -118,6 +118,7 @@ class Views:
             members=stage_view.members,
             downstream=stage_view.downstream,
             revoked=self._revoked,
+            is_copy_deferred=worker.is_copy_deferred,
         )
         if member.role is Role.HOLDER and not worker.holder_view_sequence:
             worker.holder_view_sequence = self._sequence

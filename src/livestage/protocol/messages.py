@@ -172,6 +172,8 @@ class View(Message, frozen=True, kw_only=True):
     """Each stage's members: its holders in pipeline replica order, then its learners."""
     revoked: tuple[str, ...] = ()
     """Names whose certificates are no longer accepted."""
+    is_copy_deferred: bool = False
+    """Commits wait for another learner, which gets the whole link of the stage's only holder."""
 
 
 class CommitResponse(Message, frozen=True):

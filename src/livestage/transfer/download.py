@@ -68,6 +68,10 @@ class StateDownload:
         self._read.add_source(source)
         self._reader.send_requests()
 
+    def remove_sources(self) -> None:
+        """Request nothing more until a source is added again."""
+        self._read.sources.clear()
+
     def cancel(self) -> None:
         self._reader.remove_read(self._read)
 

@@ -115,6 +115,10 @@ class StateCopy:
         """`own_version` is the version that the worker has without this copy."""
         if self.phase not in (CopyPhase.REQUESTING, CopyPhase.DOWNLOADING):
             return
+        if self._context.view.is_copy_deferred and self.remaining_bytes:
+            if self._download is not None:
+                self._download.remove_sources()
+            return
         for sender, offer in list(self._offers.items()):
             if offer.version <= own_version:
                 del self._offers[sender]
