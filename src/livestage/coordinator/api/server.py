@@ -23,10 +23,16 @@ from livestage.transport.identity import CertificateRole, create_server_context,
 MAX_CONCURRENT_REQUESTS = 512
 KEEPALIVE_TIMEOUT_S = 60.0
 SHUTDOWN_TIMEOUT_S = 0.05
+_DISCOVERY_PATHS = ("/v1/leader", "/metrics")
+"""Until it knows a leader, a coordinator reveals nothing about the job at these."""
 
 
 class _RequestGuard:
-    def __init__(self, config: CoordinatorConfig, is_revoked: Callable[[str], bool]) -> None:
+    def __init__(
+        self, coordinator: Coordinator, config: CoordinatorConfig, is_revoked: Callable[[str], bool]
+    ) -> None:
+        self._coordinator = coordinator
+        self._has_revocations = False
         self._config = config
         self._is_revoked = is_revoked
         self._request_count = 0
@@ -40,6 +46,8 @@ class _RequestGuard:
                 raise UnavailableError(f"concurrent requests exceed the limit of {MAX_CONCURRENT_REQUESTS}")
             if request.match_info.http_exception is not None:
                 raise ApiError(ErrorCode.NOT_FOUND, f"no route {request.method} {format_value(request.path)}")
+            if request.path not in _DISCOVERY_PATHS:
+                self._check_revocations_known()
             return await handler(request)
         except LivestageError as error:
             return create_error_response(error, self._config)
@@ -49,6 +57,15 @@ class _RequestGuard:
             raise
         finally:
             self._request_count -= 1
+
+    def _check_revocations_known(self) -> None:
+        """A new process learns the revoked names by leading, or from the leader's first heartbeat."""
+        if self._has_revocations:
+            return
+        node, leader = self._coordinator.node, self._coordinator.get_leader()
+        if not (self._coordinator.is_leader or (node is not None and leader in node.peers.get_live_peers())):
+            raise UnavailableError(f"{self._config.name} has not heard from a leader since it started")
+        self._has_revocations = True
 
     def _authorize_request(self, request: web.Request) -> str:
         """Checked on every request, so that a revocation also ends the use of an open connection."""
@@ -71,7 +88,7 @@ async def serve_api(
 ) -> AsyncIterator[None]:
     """Serve the API on `address` while the context is open."""
     notifier = ChangeNotifier(coordinator)
-    application = web.Application(middlewares=[_RequestGuard(config, is_revoked).handle_request])
+    application = web.Application(middlewares=[_RequestGuard(coordinator, config, is_revoked).handle_request])
     application.add_routes(ClusterRoutes(coordinator, config, notifier).list_routes())
     application.add_routes(LogRoutes(coordinator, config).list_routes())
     application.add_routes(list_dashboard_routes())
