@@ -11,6 +11,7 @@ import time
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from livestage.client import Client
 from livestage.forecasting.jobs import create_forecaster_job, iterate_batches
@@ -159,3 +160,65 @@ def test_only_an_unexpected_exit_is_reported(tmp_path):
         cluster.check_processes()
         os.kill(cluster.get_pid("server-1"), signal.SIGKILL)
         cluster.wait_until(lambda: False)
+
+
+def test_cluster_up_starts_from_an_initial_snapshot(tmp_path):
+    import torch
+    from safetensors.torch import load_file, save_file
+
+    from livestage.compute.manifest import build_manifest, create_initial_image
+    from livestage.storage.snapshots import write_snapshot
+
+    path = tmp_path / "initial.safetensors"
+    write_snapshot(path, 0, [create_initial_image(build_manifest(JOB), 0)])
+    weights = {name: tensor + 1 for name, tensor in load_file(path).items()}
+    save_file(weights, tmp_path / "shifted.safetensors")
+    save_config(tmp_path / "job.toml", replace(JOB, initial_snapshot="shifted.safetensors"))
+    with start_command("cluster", "up", "job.toml", "--workers", 2, cwd=tmp_path) as process:
+        wait_for_line(process, "is ready")
+        with Client.from_file(tmp_path / "livestage-cluster/operator/client.toml") as client:
+            assert client.export_snapshot(tmp_path / "export.safetensors") == 0
+    torch.testing.assert_close(load_file(tmp_path / "export.safetensors"), weights, rtol=0, atol=0)
+
+
+FAULT_SCENARIO = """
+name = "faults"
+duration_s = 19
+job = {stage_count = 2, stage_state_mb = 100, activation_mb = 2, step_period_s = 0.5, holders_per_stage = 3}
+fleet = {server_count = 10, zone_count = 5, coordinator_count = 1, scale = 100}
+expect = {outcome = "halts_then_resumes"}
+events = [
+    {at_s = 0.1, action = "leave", select = "holders:0", count = 2, notice_s = 0.3, label = "late"},
+    {at_s = 0.2, action = "pause", select = "migration_target", count = 1, duration_s = 1},
+    {at_s = 0.2, action = "start", select = "all"},
+    {at_s = 1, action = "throttle_cpu", select = "owner:1", cpu_share = 0.5, duration_s = 2},
+    {at_s = 2, action = "set_link", select = "zone:1", link_mbps = 500, duration_s = 1},
+    {at_s = 5, action = "start", select = "label:late", count = 1, disk = "corrupt"},
+    {at_s = 6, action = "start", select = "label:late", disk = "stale"},
+    {at_s = 7, action = "partition", select = "owner:1", duration_s = 1},
+    {at_s = 11.1, action = "kill", select = "holders:1", label = "lost"},
+    {at_s = 16, action = "start", select = "label:lost"},
+]
+"""
+
+
+def test_faults_are_injected_and_a_lost_stage_halts_the_job(tmp_path):
+    (tmp_path / "faults.toml").write_text(FAULT_SCENARIO)
+    result = run_command(
+        "scenario", "run", tmp_path / "faults.toml", "--output", tmp_path, "--store", "sqlite"
+    )
+    assert result.returncode == 0, result.stdout + result.stderr
+    report = json.loads((tmp_path / "report.json").read_text())
+    assert [event["event_index"] for event in report["events_not_exercised"]] == [2]
+    assert report["halts"][-1]["stages"] == [1]
+    assert report["seconds_without_live_copy"] > 4
+    assert not any(drain["released"] for drain in report["drains"])
+    actions = [event["action"] for event in read_lines(tmp_path / "events.jsonl")]
+    assert (actions.count("deadline_kill"), actions.count("heal")) == (1, 4)
+
+
+def test_demo_migrates_survives_a_crash_and_matches_its_replay():
+    result = run_command("demo")
+    assert result.returncode == 0, result.stdout + result.stderr
+    for text in ("leave server-", "release server-", "kill server-", "start server-", "byte for byte"):
+        assert text in result.stdout
