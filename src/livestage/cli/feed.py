@@ -5,7 +5,6 @@ import dataclasses
 import os
 import re
 import sys
-import tempfile
 import time
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -116,7 +115,7 @@ def feed_batches(
     """Submit batches made from CSV rows. Run it again to resume, with no batch repeated or skipped."""
     from livestage.forecasting.batchers import create_batcher
     from livestage.forecasting.csv_options import CsvOptions
-    from livestage.forecasting.feed import BatchReceiver, Submitter, feed_steps, feed_stream
+    from livestage.forecasting.feed import BatchReceiver, StreamFeed, Submitter, feed_steps
     from livestage.forecasting.read_log import ReadLog
     from livestage.forecasting.sources import open_source
     from livestage.protocol.config_files import load_config
@@ -149,33 +148,30 @@ def feed_batches(
 
     with contextlib.ExitStack() as resources:
         receiver: BatchReceiver
+        read_log = None
         if dry_run is not None:
             job, client = load_config(dry_run, JobConfig), None
             receiver = digests = DigestReceiver()
-            log_directory = Path(resources.enter_context(tempfile.TemporaryDirectory()))
         else:
             receiver = client = resources.enter_context(create_client(config))
             manifest = client.get_manifest()
-            job, log_directory = (
-                manifest.config,
-                (state_directory or get_default_state_directory()) / manifest.job_id,
-            )
+            job = manifest.config
+            if not steps:
+                # The lock precedes the query, so that no earlier feed still advances the sequence number.
+                directory = (state_directory or get_default_state_directory()) / manifest.job_id
+                read_log = resources.enter_context(ReadLog(directory / f"{producer}.jsonl"))
         batcher = create_batcher(job, csv_options, rows_per_batch, seed)
         on_progress = ProgressPrinter().print_progress if client else lambda _: None
-        # The lock comes first, so that a feed that is still exiting cannot advance the sequence number.
-        read_log = None if steps else resources.enter_context(ReadLog(log_directory / f"{producer}.jsonl"))
         submitter = Submitter(receiver, producer, print_notice, period, timeout, on_progress)
         progress = submitter.progress
         if progress.resumed_sequence:
             print_notice(f"producer {producer!r} resumes after batch {progress.resumed_sequence}")
 
-        if read_log is None:
+        if steps:
             extents = filter(None, opened_source.read_extents(should_follow=False))
-            feed_steps(
-                batcher.iterate_fixed_batches(str(path), extents, train_fraction), submitter, steps or 0
-            )
+            feed_steps(batcher.iterate_fixed_batches(str(path), extents, train_fraction), submitter, steps)
         else:
-            feed_stream(opened_source, batcher, submitter, read_log, follow)
+            StreamFeed(opened_source, batcher, submitter, read_log).run(follow)
             batcher.check_usable(str(path))
             if remainder := batcher.row_count % batcher.rows_per_batch:
                 print_notice(f"the last {remainder} rows await a full batch of {batcher.rows_per_batch}")

@@ -43,6 +43,7 @@ class Batcher(abc.ABC):
         self.rows_per_batch = rows_per_batch
         self.row_count = 0
         self._readers: dict[str, TableReader] = {}
+        self._parts: list[tuple[str, pd.DataFrame]] = []
 
     def read_extent(self, extent: Extent) -> pd.DataFrame | None:
         if extent.name not in self._readers:
@@ -54,15 +55,21 @@ class Batcher(abc.ABC):
             reader.check_unambiguous()
 
     def add_rows(self, source_name: str, rows: pd.DataFrame) -> Iterator[BatchBuilder]:
-        """Yield the batches that `rows` completes."""
+        """Yield the batches that `rows` completes. Call `pop_parts` after each."""
         start = 0
         while start < len(rows):
             part = rows.iloc[start : start + self.rows_per_batch - self.row_count % self.rows_per_batch]
             start += len(part)
             self.row_count += len(part)
+            self._parts.append((source_name, part))
             self._store_rows(source_name, part)
             if self.row_count % self.rows_per_batch == 0 and (builder := self._complete_batch()):
                 yield builder
+
+    def pop_parts(self) -> list[tuple[str, pd.DataFrame]]:
+        """Return the rows that were added since the last call, with their files' names."""
+        parts, self._parts = self._parts, []
+        return parts
 
     def check_usable(self, source_name: str) -> None:
         """Raise `InvalidInputError` if the rows so far are not enough for a batch."""
@@ -80,8 +87,8 @@ class Batcher(abc.ABC):
     @abc.abstractmethod
     def _create_reader(self, source_name: str) -> TableReader: ...
 
-    @abc.abstractmethod
-    def _store_rows(self, source_name: str, rows: pd.DataFrame) -> None: ...
+    def _store_rows(self, source_name: str, rows: pd.DataFrame) -> None:  # noqa: B027
+        """Override it to keep rows beyond their own batch."""
 
     @abc.abstractmethod
     def _complete_batch(self) -> BatchBuilder | None: ...
@@ -145,7 +152,6 @@ class RowBatcher(Batcher):
         self._model = model
         self._csv_options = csv_options
         self._tensor_names = {normalize_name(name): name for name in example}
-        self._parts: list[tuple[str, pd.DataFrame]] = []
         self._first_columns: dict[str, Column] = {}
 
     def iterate_fixed_batches(
@@ -154,7 +160,9 @@ class RowBatcher(Batcher):
         builders: list[BatchBuilder] = []
         for extent in extents:
             if (rows := self.read_extent(extent)) is not None:
-                builders += self.add_rows(extent.name, rows)
+                for builder in self.add_rows(extent.name, rows):
+                    builders.append(builder)
+                    self.pop_parts()
         self.check_usable(source_name)
         count = int(train_fraction * self.row_count) // self.rows_per_batch
         if not count:
@@ -182,12 +190,8 @@ class RowBatcher(Batcher):
             )
         return [replace(column, kind=self._first_columns[column.name].kind) for column in columns]
 
-    def _store_rows(self, source_name: str, rows: pd.DataFrame) -> None:
-        self._parts.append((source_name, rows))
-
     def _complete_batch(self) -> BatchBuilder:
-        parts, self._parts = self._parts, []
-        return partial(self._build_batch, parts)
+        return partial(self._build_batch, tuple(self._parts))
 
     def _build_batch(self, parts: Sequence[tuple[str, pd.DataFrame]]) -> bytes:
         rows = pd.concat([part for _, part in parts], ignore_index=True).rename(columns=self._tensor_names)

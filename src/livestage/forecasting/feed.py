@@ -7,13 +7,16 @@ repetition only if it is the same batch, which proves the alignment before anyth
 
 import itertools
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Protocol
 
+import pandas as pd
+
 from livestage.client.errors import BackpressureError, ConflictError, UnavailableError
 from livestage.forecasting.batchers import BatchBuilder, Batcher
-from livestage.forecasting.read_log import ReadEntry, ReadLog, describe_extent
+from livestage.forecasting.read_log import ReadEntry, ReadLog, describe_rows
 from livestage.forecasting.sources import Extent, Source, SourceChangedError
 from livestage.protocol.errors import InvalidInputError
 
@@ -105,50 +108,104 @@ class Submitter:
                     reported_error = type(error)
 
 
-def feed_stream(
-    source: Source, batcher: Batcher, submitter: Submitter, read_log: ReadLog, should_follow: bool
-) -> None:
-    """Submit each batch as soon as its rows exist. Rows that complete no batch are left for the next run."""
-    if submitter.progress.resumed_sequence == 0:
-        read_log.clear()
-    for extent in read_log.replay_extents(source):
-        for builder in _iterate_builders(batcher, extent):
-            submitter.submit_next(builder)
+class StreamFeed:
+    """Submits each batch as soon as its rows exist. Rows that complete no batch are left for the next run."""
 
-    # An extent is logged only once a batch depends on it, so until then the user may still correct it.
-    entries: list[ReadEntry] = []
+    def __init__(
+        self, source: Source, batcher: Batcher, submitter: Submitter, read_log: ReadLog | None
+    ) -> None:
+        self._source = source
+        self._batcher = batcher
+        self._submitter = submitter
+        self._read_log = read_log
+        self._unlogged_entries: list[ReadEntry] = []
+        self._read_ahead: dict[str, pd.DataFrame] = {}
+        """Rows that were parsed while repeating the read log, and that it has not asked for yet."""
 
-    def log_entries() -> None:
-        if entries:
-            read_log.append_entries(entries)
-            entries.clear()
+    def run(self, should_follow: bool) -> None:
+        if self._read_log is not None:
+            self._repeat_read_log(self._read_log)
+        for name, rows in self._read_ahead.items():
+            self._submit_rows(name, rows)
+        self._read_ahead.clear()
+        for extent in self._source.read_extents(should_follow):
+            if extent is None:
+                self._check_exhausted_source()
+            elif (new_rows := self._parse_extent(extent)) is not None:
+                self._submit_rows(extent.name, new_rows)
+        self._check_exhausted_source()
 
-    for new_extent in source.read_extents(should_follow):
-        if new_extent is None:
-            batcher.check_unambiguous()
-            submitter.check_resumed()
-            continue
+    def _check_exhausted_source(self) -> None:
+        self._batcher.check_unambiguous()
+        self._submitter.check_resumed()
+
+    def _parse_extent(self, extent: Extent) -> pd.DataFrame | None:
         try:
-            builders = _iterate_builders(batcher, new_extent)
+            return self._batcher.read_extent(extent)
         except InvalidInputError as error:
-            if not (new_extent.is_end and new_extent.data):
+            if not (extent.is_end and extent.data):
                 raise
-            submitter.report(f"left an unterminated last line for the next run: {error}")
-            continue
-        entries.append(describe_extent(new_extent))
-        for builder in builders:
-            submitter.submit_next(builder, log_entries)
-    batcher.check_unambiguous()
-    submitter.check_resumed()
+            self._submitter.report(f"left an unterminated last line for the next run: {error}")
+            return None
+
+    def _submit_rows(self, name: str, rows: pd.DataFrame) -> None:
+        for builder in self._batcher.add_rows(name, rows):
+            parts = self._batcher.pop_parts()
+            if self._read_log is not None:
+                ranges = tuple(describe_rows(*part) for part in parts)
+                self._unlogged_entries.append(ReadEntry(self._submitter.progress.last_sequence + 1, ranges))
+            self._submitter.submit_next(builder, self._log_entries)
+
+    def _log_entries(self) -> None:
+        if self._read_log is not None:
+            self._read_log.append_entries(self._unlogged_entries)
+            self._unlogged_entries.clear()
+
+    def _repeat_read_log(self, read_log: ReadLog) -> None:
+        for entry in read_log.iterate_entries():
+            try:
+                parts = self._take_logged_rows(entry)
+            except SourceChangedError:
+                # The cluster did not acknowledge this batch, so the user may have corrected its rows.
+                if entry.sequence <= self._submitter.progress.resumed_sequence:
+                    raise
+                read_log.truncate_at_entry()
+                return
+            for name, rows in parts:
+                for builder in self._batcher.add_rows(name, rows):
+                    self._batcher.pop_parts()
+                    self._submitter.submit_next(builder)
+
+    def _take_logged_rows(self, entry: ReadEntry) -> list[tuple[str, pd.DataFrame]]:
+        """Remove the rows of `entry` from the read-ahead. If they differ, raise and remove none."""
+        parts = []
+        taken_counts: Counter[str] = Counter()
+        for logged in entry.ranges:
+            start = taken_counts[logged.name]
+            taken_counts[logged.name] += logged.row_count
+            rows = self._fill_read_ahead(logged.name, taken_counts[logged.name]).iloc[
+                start : start + logged.row_count
+            ]
+            if describe_rows(logged.name, rows) != logged:
+                raise SourceChangedError(
+                    f"{logged.name}: lines {rows.index[0]} to {rows.index[-1]} differ from those fed earlier"
+                )
+            parts.append((logged.name, rows))
+        for name, count in taken_counts.items():
+            self._read_ahead[name] = self._read_ahead[name].iloc[count:]
+        return parts
+
+    def _fill_read_ahead(self, name: str, row_count: int) -> pd.DataFrame:
+        extents = self._source.read_file(name)
+        while len(self._read_ahead.get(name, ())) < row_count:
+            if (extent := next(extents, None)) is None:
+                raise SourceChangedError(f"{name} has fewer rows than were fed earlier")
+            if (rows := self._batcher.read_extent(extent)) is not None:
+                self._read_ahead[name] = pd.concat([self._read_ahead.get(name, rows.iloc[:0]), rows])
+        return self._read_ahead[name]
 
 
 def feed_steps(builders: Iterator[BatchBuilder], submitter: Submitter, step_count: int) -> None:
     """Submit batches until the producer has `step_count` in total."""
     for builder in itertools.islice(builders, max(step_count, submitter.progress.resumed_sequence)):
         submitter.submit_next(builder)
-
-
-def _iterate_builders(batcher: Batcher, extent: Extent) -> Iterator[BatchBuilder]:
-    """Parse `extent` now, and return the batches that it completes."""
-    rows = batcher.read_extent(extent)
-    return iter(()) if rows is None else batcher.add_rows(extent.name, rows)

@@ -1,9 +1,9 @@
-"""The feed's record of which bytes it read from which file, in which order.
+"""The feed's record of which rows of which files went into each batch.
 
 The files of a directory grow independently, so their final contents do not determine the order of the rows.
-A restarted feed repeats the logged reads, checks their digests, and so arrives at the same batches.
+A restarted feed takes the rows in the logged order, checks their digests, and so arrives at the same batches.
 
-The file is JSON lines: a header with the format version, then one entry per extent.
+The file is JSON lines: a header with the format version, then one entry per batch.
 """
 
 import fcntl
@@ -14,24 +14,42 @@ from typing import Self
 
 import blake3
 import msgspec
+import numpy as np
+import pandas as pd
 from msgspec import Struct
 
-from livestage.forecasting.sources import Extent, Source, SourceChangedError
 from livestage.protocol.errors import CorruptDataError, InvalidInputError
 
 READ_LOG_FORMAT_VERSION = 1
+DIGEST_BYTES = 12
 _HEADER = msgspec.json.encode({"format_version": READ_LOG_FORMAT_VERSION}) + b"\n"
 
 
-class ReadEntry(Struct, frozen=True, array_like=True):
+class RowRange(Struct, frozen=True, array_like=True):
+    """The next `row_count` rows of the file `name`."""
+
     name: str
-    size: int
+    row_count: int
     digest: bytes
-    is_end: bool
 
 
-def describe_extent(extent: Extent) -> ReadEntry:
-    return ReadEntry(extent.name, len(extent.data), blake3.blake3(extent.data).digest(16), extent.is_end)
+class ReadEntry(Struct, frozen=True, array_like=True):
+    sequence: int
+    ranges: tuple[RowRange, ...]
+
+
+def describe_rows(name: str, rows: pd.DataFrame) -> RowRange:
+    """The digest covers parsed values, so saving a file in another notation does not change it."""
+    hasher = blake3.blake3()
+    for column in sorted(rows.columns):
+        values = rows[column]
+        if values.dtype.kind in "fM":
+            hasher.update(
+                values.to_numpy("datetime64[us]" if values.dtype.kind == "M" else np.float64).tobytes()
+            )
+        else:
+            hasher.update(msgspec.json.encode(values.tolist()))
+    return RowRange(name, len(rows), hasher.digest(DIGEST_BYTES))
 
 
 class ReadLog:
@@ -39,6 +57,7 @@ class ReadLog:
 
     def __init__(self, path: Path) -> None:
         self._path = path
+        self._entry_offset = 0
         path.parent.mkdir(parents=True, exist_ok=True)
         self._file = path.open("a+b")
         try:
@@ -60,40 +79,34 @@ class ReadLog:
     def __exit__(self, *_: object) -> None:
         self._file.close()
 
-    def clear(self) -> None:
-        self._file.truncate(0)
+    def iterate_entries(self) -> Iterator[ReadEntry]:
+        self._file.seek(0)
+        self._entry_offset = 0
+        while line := self._file.readline():
+            if not line.endswith(b"\n"):  # A crash interrupted the write, so its batch was not submitted.
+                self.truncate_at_entry()
+                return
+            if self._entry_offset:
+                yield self._decode_entry(line)
+            elif line != _HEADER:
+                raise CorruptDataError(f"{self._path} starts with {line[:40]!r}, expected {_HEADER!r}")
+            self._entry_offset += len(line)
+
+    def truncate_at_entry(self) -> None:
+        """Delete the entry that `iterate_entries` yielded last, and all after it."""
+        self._file.truncate(self._entry_offset)
 
     def append_entries(self, entries: Sequence[ReadEntry]) -> None:
-        """Return once `entries` are durable. That must precede the submission of any batch made from them."""
+        """Return once `entries` are durable, which must precede the submission of their batches."""
         header = b"" if self._file.seek(0, os.SEEK_END) else _HEADER
         self._file.write(header + msgspec.json.Encoder().encode_lines(entries))
         self._file.flush()
-        os.fsync(self._file.fileno())
+        os.fdatasync(self._file.fileno())
 
-    def replay_extents(self, source: Source) -> Iterator[Extent]:
-        """Repeat the logged reads. Raise `SourceChangedError` at the first that gives other bytes."""
-        offsets: dict[str, int] = {}
-        for entry in self._read_entries():
-            extent = Extent(entry.name, source.reread(entry.name, entry.size), entry.is_end)
-            start = offsets.get(entry.name, 0)
-            offsets[entry.name] = start + entry.size
-            if describe_extent(extent) != entry:
-                raise SourceChangedError(
-                    f"bytes {start} to {start + entry.size} of {entry.name} differ from those fed earlier"
-                )
-            yield extent
-
-    def _read_entries(self) -> list[ReadEntry]:
-        self._file.seek(0)
-        content = self._file.read()
-        # A crash can leave an incomplete line, from which no batch was submitted.
-        content = content[: content.rfind(b"\n") + 1]
-        self._file.truncate(len(content))
-        if content and not content.startswith(_HEADER):
-            raise CorruptDataError(f"{self._path} starts with {content[:40]!r}, expected {_HEADER!r}")
+    def _decode_entry(self, line: bytes) -> ReadEntry:
         try:
-            return msgspec.json.Decoder(ReadEntry).decode_lines(content[len(_HEADER) :])
+            return msgspec.json.decode(line, type=ReadEntry)
         except msgspec.DecodeError as error:
             raise CorruptDataError(
-                f"{self._path} is corrupt: {error}. Delete it and start the feed again"
+                f"{self._path} is corrupt at byte {self._entry_offset}: {error}. Delete it and feed again"
             ) from error

@@ -39,8 +39,8 @@ class SourceChangedError(InvalidInputError):
 
 
 class Source(Protocol):
-    def reread(self, name: str, size: int) -> bytes:
-        """Return the next `size` bytes of `name`, or fewer if it ends. Precedes `read_extents`."""
+    def read_file(self, name: str) -> Iterator[Extent]:
+        """Yield the remaining data of one file. What the caller does not take stays unread."""
 
     def read_extents(self, should_follow: bool) -> Iterator[Extent | None]:
         """Yield the remaining data, and `None` each time that followed files have been read to their ends."""
@@ -81,10 +81,11 @@ class FileSource:
         self._is_directory = path.is_dir()
         self._cursors: dict[str, _Cursor] = {}
 
-    def reread(self, name: str, size: int) -> bytes:
-        data = self._read(name, size)
-        self._cursors[name].advance(data)
-        return data
+    def read_file(self, name: str) -> Iterator[Extent]:
+        if not self._get_path(name).is_file() or not (self._is_directory or name == self._path.name):
+            raise SourceChangedError(f"{name} was removed from {self._path} or renamed")
+        yield from self._read_lines(name)
+        yield from self._read_last_line(name)
 
     def read_extents(self, should_follow: bool) -> Iterator[Extent | None]:
         while True:
@@ -98,9 +99,7 @@ class FileSource:
             if missing:
                 raise SourceChangedError(f"{self._get_path(min(missing))} was removed or renamed")
             for name in names:
-                yield from self._read_lines(name)
-                if not should_follow:
-                    yield from self._read_last_line(name)
+                yield from self._read_lines(name) if should_follow else self.read_file(name)
             if not should_follow:
                 return
             yield None
@@ -126,7 +125,7 @@ class FileSource:
         status = self._get_path(name).stat()
         signature = (status.st_ino, status.st_size, status.st_mtime_ns)
         while signature != cursor.signature:
-            data = self._read(name, MAX_EXTENT_BYTES)
+            data = self._read(name)
             size = _find_end_of_lines(data)
             if not size or cursor.offset + len(data) >= status.st_size:
                 cursor.signature = signature
@@ -135,17 +134,17 @@ class FileSource:
                 yield Extent(name, data[:size])
 
     def _read_last_line(self, name: str) -> Iterator[Extent]:
-        data = self._read(name, MAX_EXTENT_BYTES)
+        data = self._read(name)
         if data:
             age_s = time.time() - self._get_path(name).stat().st_mtime
             time.sleep(min(SETTLE_TIME_S, max(0.0, SETTLE_TIME_S - age_s)))
-            if self._read(name, MAX_EXTENT_BYTES) != data or b"\n" in data:
+            if self._read(name) != data or b"\n" in data:
                 yield from self._read_lines(name)  # A writer is active, so its last line may be incomplete.
                 return
         self._cursors[name].advance(data)
         yield Extent(name, data, is_end=True)
 
-    def _read(self, name: str, size: int) -> bytes:
+    def _read(self, name: str) -> bytes:
         cursor = self._cursors.setdefault(name, _Cursor())
         path = self._get_path(name)
         try:
@@ -153,7 +152,7 @@ class FileSource:
                 file.seek(cursor.offset - len(cursor.overlap))
                 if file.read(len(cursor.overlap)) != cursor.overlap:
                     raise SourceChangedError(f"{path} was truncated or rewritten before byte {cursor.offset}")
-                return file.read(size)
+                return file.read(MAX_EXTENT_BYTES)
         except FileNotFoundError as error:
             raise SourceChangedError(f"{path} was removed or renamed") from error
 
@@ -163,17 +162,19 @@ class StreamSource:
 
     def __init__(self, name: str, descriptor: int) -> None:
         self._name = name
-        self._descriptor = descriptor
+        self._extents = self._read_until_closed(descriptor)
 
-    def reread(self, name: str, size: int) -> bytes:
-        data = bytearray()
-        while len(data) < size and (part := os.read(self._descriptor, size - len(data))):
-            data += part
-        return bytes(data)
+    def read_file(self, name: str) -> Iterator[Extent]:
+        if name != self._name:
+            raise SourceChangedError(f"the source is {self._name}, but it was {name} earlier")
+        return self._extents
 
     def read_extents(self, should_follow: bool) -> Iterator[Extent | None]:
+        return self._extents
+
+    def _read_until_closed(self, descriptor: int) -> Iterator[Extent]:
         data = b""
-        while part := os.read(self._descriptor, MAX_EXTENT_BYTES):
+        while part := os.read(descriptor, MAX_EXTENT_BYTES):
             data += part
             if size := _find_end_of_lines(data):
                 yield Extent(self._name, data[:size])

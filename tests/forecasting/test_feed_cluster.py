@@ -1,0 +1,93 @@
+"""`livestage feed` and `livestage evaluate` against a running cluster."""
+
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from livestage.forecasting.jobs import create_forecaster_job
+from livestage.protocol.batches import encode_batch
+from livestage.protocol.config_files import load_config
+from livestage.protocol.digests import compute_secure_digest
+from livestage.protocol.job import JobConfig
+from livestage.testbed.cluster import LocalCluster
+
+pytestmark = pytest.mark.cluster
+
+LIVESTAGE = [sys.executable, "-m", "livestage.cli.main"]
+ALARM_EXAMPLE = Path(__file__).parents[2] / "examples" / "alarm_model"
+
+
+@pytest.fixture(autouse=True)
+def isolate_state_directory(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+
+
+def run_command(*arguments, **options):
+    return subprocess.run(
+        [*LIVESTAGE, *map(str, arguments)], capture_output=True, text=True, timeout=120, **options
+    )
+
+
+def run_json_command(*arguments, **options):
+    result = run_command(*arguments, "--json", **options)
+    assert result.returncode == 0, result.stderr
+    return json.loads(result.stdout)
+
+
+def test_killed_feed_of_an_own_model_resumes_with_every_row_once(tmp_path, monkeypatch):
+    monkeypatch.syspath_prepend(ALARM_EXAMPLE)
+    monkeypatch.setenv("PYTHONPATH", str(ALARM_EXAMPLE), prepend=os.pathsep)
+    job = load_config(ALARM_EXAMPLE / "job.toml", JobConfig)
+    counters = np.random.default_rng(0).normal(size=(320, 3)).round(4)
+    alarms = (counters[:, 0] > 0).astype(np.int64)
+    table = pd.DataFrame(counters, columns=["Load", "Drop rate", "Temperature"]).assign(Alarm=alarms)
+    text = table.to_csv(index=False, sep=";", decimal=",")
+    path, cut = tmp_path / "counters.csv", text.index(",", len(text) * 3 // 4)
+    path.write_text(text[:cut])
+
+    with LocalCluster(tmp_path / "cluster", job, 2 * job.stage_count) as cluster:
+        arguments = ["feed", str(path), f"--config={cluster.client_config_path}"]
+        with subprocess.Popen([*LIVESTAGE, *arguments, "--follow", "--period=0.2"]) as feed:
+            try:
+                cluster.client.wait_for_commit(2, timeout_s=120)
+            finally:
+                feed.kill()
+        path.write_text(text)
+        result = run_json_command(*arguments, "--wait")
+        assert 2 <= result["resumed_sequence"] < result["last_sequence"] == result["last_step"] == 10
+        assert run_json_command(*arguments)["resumed_sequence"] == 10
+
+        path.write_text(text.replace("\n", "\n0;0;0;0\n", 1))
+        refused = run_command(*arguments)
+        assert (refused.returncode, "differ from those fed earlier" in refused.stderr) == (1, True)
+        digests = [commit.batch_digest for commit in cluster.client.get_commits(1)]
+
+    batches = [
+        encode_batch({"counters": counters[rows].astype(np.float32), "alarm": alarms[rows]})
+        for rows in np.split(np.arange(320), 10)
+    ]
+    assert digests == [compute_secure_digest(batch).hex() for batch in batches]
+
+
+def test_forecaster_trains_from_standard_input_and_its_export_is_evaluated(tmp_path):
+    times = pd.date_range("2024-01-01", periods=1600, freq="h")
+    daily_noise = np.random.default_rng(0).normal(0, 0.2, len(times))
+    table = pd.DataFrame({"time": times, "bytes": 5 + np.sin(times.hour * np.pi / 12) + daily_noise})
+    table.to_csv(tmp_path / "traffic.csv", index=False)
+    job = create_forecaster_job(2, 2, patch_count=4, learning_rate=0.01, decay_steps=80)
+
+    with LocalCluster(tmp_path / "cluster", job, 4) as cluster:
+        arguments = ["feed", "-", f"--config={cluster.client_config_path}", "--rows-per-batch=16", "--wait"]
+        assert run_json_command(*arguments, input=table[:1280].to_csv(index=False))["last_step"] == 79
+        assert cluster.client.export_snapshot(tmp_path / "model.safetensors") == 79
+
+    evaluation = run_json_command(
+        "evaluate", tmp_path / "model.safetensors", "--data", tmp_path / "traffic.csv"
+    )
+    assert evaluation["improvement"] > 0.1
