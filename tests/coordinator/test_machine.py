@@ -177,6 +177,28 @@ def test_lost_store_does_not_restart_the_job(simulation: Simulation) -> None:
             node.process.machine.get_status()
 
 
+@pytest.mark.parametrize("is_worker_restarted", [False, True])
+def test_lost_store_and_logs_leave_the_workers_state_alone(
+    simulation: Simulation, is_worker_restarted: bool
+) -> None:
+    stop_feed(simulation)
+    cluster = simulation.cluster
+    for node in cluster.coordinators:
+        cluster.replace_disk(node)
+    for node in cluster.workers if is_worker_restarted else ():
+        cluster.kill_node(node)
+    cluster.store.values.clear()
+    cluster.store.on_apply = lambda name, transaction: None  # The history checker assumes one store.
+    for node in cluster.workers + cluster.coordinators:
+        cluster.start_node(node)
+    simulation.scheduler.run_for(10)
+    with pytest.raises(UnavailableError, match="has no record of"):
+        next(
+            node for node in cluster.coordinators if node.process.machine.is_leader
+        ).process.machine.get_status()
+    assert simulation.scheduler.coverage["learner_added"] == 6
+
+
 def test_scrub_repairs_an_old_segment_and_reports_it(simulation: Simulation) -> None:
     simulation.scheduler.run_for(10)
     stop_feed(simulation)

@@ -1,11 +1,12 @@
 """The operator's changes to the membership, and the forecast of a drain."""
 
+import math
 from collections.abc import Mapping, Sequence
 
 from livestage.coordinator.migrations import Migration
 from livestage.coordinator.planner import plan_assignments
 from livestage.coordinator.roster import Roster, Server
-from livestage.coordinator.schema import DrainKind
+from livestage.coordinator.schema import DrainKind, Member
 from livestage.coordinator.votes import REQUIRED_VOTE_COUNT
 from livestage.protocol.job import JobManifest
 from livestage.protocol.messages import Role
@@ -48,63 +49,65 @@ def start_recovery(roster: Roster, stage_index: int) -> None:
         roster.recovering_stages.add(stage_index)
 
 
-def forecast_drains(
-    roster: Roster, names: Sequence[str], migrations: Mapping[str, Migration], manifest: JobManifest
-) -> list[DrainStatus]:
-    """Estimate each release. This adds to `roster` the learners that placement would add."""
-    for name, stage in plan_assignments(roster).items():
-        roster.assign_stage(roster.servers[name], stage, "learner_added")
-    has_spares = any(
-        s.member.role is Role.SPARE and s.is_staying and not s.is_refused for s in roster.servers.values()
-    )
-    statuses = []
-    for name in names:
-        member = roster.servers[name].member
+class DrainForecast:
+    """Estimates releases. It adds to `roster` the learners that placement would add."""
+
+    def __init__(self, roster: Roster, migrations: Mapping[str, Migration], manifest: JobManifest) -> None:
+        for name, stage in plan_assignments(roster).items():
+            roster.assign_stage(roster.servers[name], stage, "learner_added")
+        servers = roster.servers.values()
+        self._roster = roster
+        self._migrations = migrations
+        self._manifest = manifest
+        self._has_spares = any(
+            s.member.role is Role.SPARE and s.is_staying and not s.is_refused for s in servers
+        )
+        self._link_mbps = min(
+            (s.member.link_mbps for s in servers if s.member.link_mbps), default=DEFAULT_LINK_MBPS
+        )
+
+    def get_statuses(self, names: Sequence[str]) -> list[DrainStatus]:
+        return [
+            self._get_status(self._roster.servers[name].member)
+            for name in names
+            if name in self._roster.servers
+        ]
+
+    def _get_status(self, member: Member) -> DrainStatus:
+        roster = self._roster
         expected_s, risk = 0.0, None
         if member.role in (Role.HOLDER, Role.LEARNER) and member.stage is not None and roster.head > 0:
-            expected_s, risk = _forecast_stage(roster, member.stage, has_spares, migrations, manifest)
-            if member.role is Role.LEARNER and roster.stages[member.stage].get_live_holders():
-                expected_s, risk = 0.0, None
-        deadline_unix_s = member.drain_deadline_unix_s
-        if (
-            risk is None
-            and expected_s
-            and deadline_unix_s is not None
-            and roster.unix_s + expected_s > deadline_unix_s
-        ):
+            if not roster.stages[member.stage].get_live_holders():
+                risk = f"stage {member.stage} has no live holder, and this server may have its only copy"
+            elif member.role is Role.HOLDER:
+                expected_s, risk = self._forecast_stage(member.stage)
+        time_left_s = max(0.0, (member.drain_deadline_unix_s or math.inf) - roster.unix_s)
+        if risk is None and expected_s > time_left_s:
             risk = (
                 f"stage {member.stage} needs a copy of about {expected_s:.0f} s, but the deadline is in "
-                f"{max(0.0, deadline_unix_s - roster.unix_s):.0f} s; commits will wait for the copy"
+                f"{time_left_s:.0f} s; commits will wait for the copy"
             )
         is_released = member.role is Role.RELEASED
-        statuses.append(
-            DrainStatus(worker=name, is_released=is_released, expected_release_s=expected_s, risk=risk)
+        return DrainStatus(
+            worker=member.name, is_released=is_released, expected_release_s=expected_s, risk=risk
         )
-    return statuses
 
+    def _forecast_stage(self, index: int) -> tuple[float, str | None]:
+        stage = self._roster.stages[index]
+        missing_count = REQUIRED_VOTE_COUNT - len(stage.get_staying_holders())
+        if missing_count <= 0:
+            return 0.0, None
+        copy_s = CATCH_UP_FACTOR * self._manifest.stages[index].state_bytes * 8e-6 / self._link_mbps
+        times_s = [
+            self._estimate_promotion_time(s.member.name, copy_s) for s in stage.learners if s.is_staying
+        ]
+        if len(times_s) >= missing_count:
+            return sorted(times_s)[missing_count - 1], None
+        if times_s and self._has_spares:
+            return max(times_s) + copy_s, None
+        return copy_s, f"no server can take over stage {index}, which would have fewer than two holders"
 
-def _forecast_stage(
-    roster: Roster, index: int, has_spares: bool, migrations: Mapping[str, Migration], manifest: JobManifest
-) -> tuple[float, str | None]:
-    stage = roster.stages[index]
-    missing_count = REQUIRED_VOTE_COUNT - len(stage.get_staying_holders())
-    if missing_count <= 0:
-        return 0.0, None
-    if not stage.get_live_holders():
-        return 0.0, f"stage {index} has no live holder, and this server may have its only copy"
-    state_bytes = manifest.stages[index].state_bytes
-    rates_mbps = [s.member.link_mbps for s in roster.servers.values() if s.member.link_mbps]
-    copy_s = CATCH_UP_FACTOR * state_bytes * 8e-6 / min(rates_mbps, default=DEFAULT_LINK_MBPS)
-    times_s = []
-    for learner in stage.learners:
-        if learner.is_staying:
-            migration = migrations.get(learner.member.name)
-            rates = None if migration is None else migration.get_rates()
-            times_s.append(
-                migration.remaining_bytes / rates[0] if migration and rates and rates[0] > 0 else copy_s
-            )
-    if len(times_s) >= missing_count:
-        return sorted(times_s)[missing_count - 1], None
-    if times_s and has_spares:
-        return max(times_s) + copy_s, None
-    return copy_s, f"no server can take over stage {index}, which would have fewer than two holders"
+    def _estimate_promotion_time(self, name: str, copy_s: float) -> float:
+        migration = self._migrations.get(name)
+        rates = None if migration is None else migration.get_rates()
+        return migration.remaining_bytes / rates[0] if migration and rates and rates[0] > 0 else copy_s

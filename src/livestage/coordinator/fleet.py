@@ -82,6 +82,7 @@ class Fleet:
         self.changed_stages: set[int] = set()
         """Stages whose members or their liveness changed since the views were last sent."""
         self.changed_workers: dict[str, None] = {}
+        self._rollback_evidence = ("", -math.inf)
         self.apply_members(state.members, ())
         for worker in self.workers.values():
             worker.heard_s += TAKEOVER_GRACE_S
@@ -105,12 +106,20 @@ class Fleet:
             and member.name not in self.registrations
         )
 
+    def get_rollback_evidence(self) -> str | None:
+        """Describe a live worker that is ahead of the store. Unless this leader is deposed, data was lost."""
+        message, heard_s = self._rollback_evidence
+        return message if self._context.get_time() - heard_s < SPARE_TIMEOUT_S else None
+
     def count_live_workers(self) -> int:
         return sum(worker.is_live for worker in self.workers.values())
 
     def handle_heartbeat(self, sender: str, heartbeat: Heartbeat) -> WorkerState | None:
         """Record the heartbeat. Return the worker, unless its incarnation is not the stored one."""
         worker = self.workers.get(sender)
+        if self._is_ahead_of_store(heartbeat, worker):
+            self._record_rollback_evidence(sender)
+            return None
         if worker is None or worker.member.incarnation != heartbeat.incarnation:
             self._add_registration(sender, heartbeat, worker)
             return None
@@ -213,6 +222,19 @@ class Fleet:
             ):
                 self._mark_stage_changed(worker)
             worker.needed_version = heartbeat.progress.needed_version
+
+    def _is_ahead_of_store(self, heartbeat: Heartbeat, worker: WorkerState | None) -> bool:
+        has_unexplained_disk = worker is None and self._state.head == 0 and heartbeat.disk_stage is not None
+        return has_unexplained_disk or heartbeat.durable_version > self._state.head
+
+    def _record_rollback_evidence(self, sender: str) -> None:
+        message = (
+            f"{sender} has state that the metadata store, at head {self._state.head}, has no record of. "
+            "Restore the store and the coordinators' logs, or empty that worker's data_directory"
+        )
+        if self.get_rollback_evidence() is None:
+            self._context.environment.log_event("worker_ahead_of_store", worker=sender)
+        self._rollback_evidence = (message, self._context.get_time())
 
     def _add_registration(self, sender: str, heartbeat: Heartbeat, worker: WorkerState | None) -> None:
         if worker is not None and worker.is_live and heartbeat.incarnation in worker.replaced_incarnations:

@@ -119,6 +119,12 @@ class Leader:
         elif any(holder.member.drain for holder in self.fleet.stages[worker.member.stage].holders):
             self._request_pass()
 
+    def handle_request(self) -> None:
+        """Start storing what an operator's request has queued."""
+        self.writer.request_write()
+        if self.membership.has_edits():
+            self._request_pass()
+
     def handle_tick(self) -> None:
         self.fleet.update_liveness()
         self.membership.is_pass_requested |= bool(self.fleet.changed_stages)
@@ -148,6 +154,9 @@ class Leader:
 
     def _build_draft(self, draft: Draft) -> None:
         """Add one of a command, a commit and a membership change, since each reads what the others write."""
+        if self.fleet.get_rollback_evidence() is not None:
+            self.controls.add_command(draft)  # A worker that reports falsely can still be revoked.
+            return
         if self.controls.add_command(draft) or (self._was_commit_last and self.membership.add_changes(draft)):
             self._was_commit_last = False
         else:

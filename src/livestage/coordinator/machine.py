@@ -133,6 +133,8 @@ class Coordinator:
 
     def get_status(self) -> ClusterStatus:
         leader, node = self._get_working_leader(), self._get_node()
+        if (evidence := leader.fleet.get_rollback_evidence()) is not None:
+            raise UnavailableError(evidence)
         status = create_status(leader, tuple(sorted([self._context.name, *node.peers.get_live_peers()])))
         is_stopped = status.state in (JobState.HALTED, JobState.DEGRADED)
         if is_stopped and node.election.get_unconfirmed_time() > MAX_HALT_CONFIRMATION_AGE_S:
@@ -171,10 +173,14 @@ class Coordinator:
             if is_dry_run:
                 roster = leader.membership.create_roster()
                 start_drains(roster)
-                done(drains.forecast_drains(roster, workers, leader.migrations.running, self.manifest))
+                done(
+                    drains.DrainForecast(roster, leader.migrations.running, self.manifest).get_statuses(
+                        workers
+                    )
+                )
             else:
                 leader.membership.request_edit(
-                    start_drains, lambda: done(self._forecast_drains(leader, workers))
+                    start_drains, lambda: done(leader.membership.get_forecast().get_statuses(workers))
                 )
 
         self._run_request(drain, callback)
@@ -182,7 +188,7 @@ class Coordinator:
     def get_drain_status(self, workers: Sequence[str]) -> list[DrainStatus]:
         leader = self._get_working_leader()
         _check_workers(leader, workers)
-        return self._forecast_drains(leader, workers)
+        return leader.membership.get_forecast().get_statuses(workers)
 
     def uncordon_workers(self, workers: Sequence[str], callback: ResultCallback[None]) -> None:
         """Cancel the drain or quarantine of each worker, and return a released one to the fleet."""
@@ -329,7 +335,7 @@ class Coordinator:
             if len(self._waiting_requests) > MAX_WAITING_REQUESTS:
                 raise BackpressureError(f"{MAX_WAITING_REQUESTS} requests are waiting")
             request(leader, finish)
-            leader.writer.request_write()
+            leader.handle_request()
         except LivestageError as error:
             finish(error)
 
@@ -337,11 +343,6 @@ class Coordinator:
         callbacks, self._waiting_requests = self._waiting_requests, {}
         for callback in callbacks.values():
             callback(NotLeaderError(None))
-
-    def _forecast_drains(self, leader: Leader, workers: Sequence[str]) -> list[DrainStatus]:
-        roster = leader.membership.create_roster()
-        known = [name for name in workers if name in roster.servers]
-        return drains.forecast_drains(roster, known, leader.migrations.running, self.manifest)
 
 
 def _check_name(field: str, name: str) -> None:

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from livestage.coordinator import promotion, retirement, schema
 from livestage.coordinator.committer import Committer
 from livestage.coordinator.context import Context
-from livestage.coordinator.drains import start_drain
+from livestage.coordinator.drains import DrainForecast, start_drain
 from livestage.coordinator.fleet import Fleet, WorkerState
 from livestage.coordinator.head_history import HeadHistory
 from livestage.coordinator.migrations import Migrations
@@ -48,6 +48,7 @@ class Membership:
         self._edits: list[tuple[Callable[[Roster], None], Callable[[], None]]] = []
         self._faulty_workers: dict[str, int] = {}
         self._pass_s = -math.inf
+        self._forecast: DrainForecast | None = None
         self.is_pass_requested = False
         self.extra_holders: dict[int, int] = {}
         self.registration_s = self.change_s = self._placement_s = context.get_time()
@@ -63,9 +64,7 @@ class Membership:
 
     def get_pass_delay(self) -> float:
         """Return the seconds until the next pass is due."""
-        if self._edits:
-            return 0.0
-        is_requested = self.is_pass_requested or self._fleet.registrations
+        is_requested = self.is_pass_requested or self._fleet.registrations or self._edits
         interval_s = PASS_COST_PER_WORKER_S * len(self._fleet.workers) if is_requested else PASS_INTERVAL_S
         return max(0.0, self._pass_s + interval_s - self._context.get_time())
 
@@ -81,12 +80,23 @@ class Membership:
             extra_holders=self.extra_holders,
         )
 
+    def has_edits(self) -> bool:
+        return bool(self._edits)
+
+    def get_forecast(self) -> DrainForecast:
+        """Return a forecast that is as recent as the last pass, so that polling it costs little."""
+        if self._forecast is None:
+            self._forecast = DrainForecast(
+                self.create_roster(), self._migrations.running, self._context.manifest
+            )
+        return self._forecast
+
     def add_changes(self, draft: Draft) -> bool:
         """Run a pass if one is due, and add its result to `draft`. Return whether anything changed."""
         if self.get_pass_delay() > 0:
             return False
         now_s = self._pass_s = self._context.get_time()
-        self.is_pass_requested = False
+        self.is_pass_requested, self._forecast = False, None
         roster = self.create_roster()
         for name, heartbeat in self._fleet.registrations.items():
             self._register_worker(roster, name, heartbeat)
@@ -245,6 +255,7 @@ class Membership:
         def apply_membership() -> None:
             self._state.members, self.change_s = members, self._context.get_time()
             self._fleet.apply_members(changed, removed)
+            self._forecast = None
             for member in changed:
                 self._migrations.handle_member(member)
                 if member.role is Role.HOLDER:

@@ -15,6 +15,8 @@ TREND_SAMPLE_COUNT = 9
 STALLED_IDLE_S = 8.0
 FAILED_IDLE_S = 60.0
 """Time without a received byte or an executed step."""
+MIN_LOAD_BYTES_PER_S = 150e6
+"""Building, loading and syncing a state shows no progress, so the idle timeouts grow with its size."""
 STALLED_DIVERGING_S = 90.0
 FAILED_DIVERGING_S = 300.0
 """Time without a new minimum of the remaining bytes."""
@@ -61,6 +63,7 @@ class Migrations:
         self._context = context
         self._state = state
         self._fleet = fleet
+        self._load_s = max(stage.state_bytes for stage in context.manifest.stages) / MIN_LOAD_BYTES_PER_S
         self.running: dict[str, Migration] = {}
         self._ended: deque[MigrationStatus] = deque(maxlen=MAX_ENDED_MIGRATIONS)
         for member in state.members:
@@ -119,12 +122,12 @@ class Migrations:
                 migration.lowest_remaining_bytes = None
 
     def is_stalled(self, name: str) -> bool:
-        idle_limit_s = STALLED_IDLE_S if self._state.head > 0 else FAILED_IDLE_S
+        idle_limit_s = STALLED_IDLE_S + self._load_s if self._state.head > 0 else FAILED_IDLE_S + self._load_s
         return self._find_problem(name, idle_limit_s, STALLED_DIVERGING_S) is not None
 
     def find_failure(self, name: str) -> str | None:
         """Return why the learner's migration has failed, if it has."""
-        idle_limit_s = FAILED_IDLE_S if self._state.head > 0 else FAILED_DIVERGING_S
+        idle_limit_s = FAILED_IDLE_S + self._load_s if self._state.head > 0 else FAILED_DIVERGING_S
         return self._find_problem(name, idle_limit_s, FAILED_DIVERGING_S)
 
     def get_statuses(self) -> tuple[MigrationStatus, ...]:

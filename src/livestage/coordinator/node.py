@@ -200,7 +200,8 @@ class Node:
             and now_s - self._yield_s > YIELD_INTERVAL_S
             and leader.health.get_short_stages()
         )
-        if leader.fleet.registrations or not (2 * own_count < peer_count or is_blocked):
+        is_count_incomplete = leader.fleet.registrations or leader.fleet.get_rollback_evidence()
+        if is_count_incomplete or not (2 * own_count < peer_count or is_blocked):
             self._connected_s = now_s
         elif now_s - self._connected_s > ISOLATION_TIMEOUT_S:
             self._yield_s = now_s
