@@ -74,7 +74,7 @@ def test_seed_step_and_microbatch_select_the_random_stream():
 
 
 def test_core_count_does_not_change_the_bits():
-    job = create_job(width=613, max_gradient_norm=0.1)
+    job = create_job(width=1301, max_gradient_norm=0.1)
     expected = run_undisturbed(job, BATCHES[:3])
     activate_profile(3)
     try:

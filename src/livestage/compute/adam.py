@@ -1,6 +1,7 @@
 """Adam and AdamW as one pass over memory: copy a block to the next image, update it, and hash it.
 
-Each block stays in the cache between the three operations. Blocks do not depend on the core count.
+Each block stays in the cache between the three operations. The block size does not change the bits:
+it is a multiple of the vector width, so only a parameter's last elements take the kernel's scalar path.
 """
 
 import functools
@@ -16,6 +17,8 @@ from livestage.compute.numerics import get_core_count, run_parallel
 from livestage.storage.state_layout import StateLayout, TensorEntry, TensorKind
 
 BLOCK_ELEMENT_COUNT = 1 << 17
+THREADED_BLOCK_ELEMENT_COUNT = 1 << 19
+"""Threads hand over the GIL around every call, so they gain more from fewer calls than from the cache."""
 _MOMENT_KEYS = ("exp_avg", "exp_avg_sq")
 _FLOAT_SIZE = 4
 
@@ -68,6 +71,7 @@ class BlockwiseAdam:
         self._step_indices: dict[nn.Parameter, int] = {}
         self._plans: dict[tuple[int, int], list[list[tuple[_Block, list[int]]]]] = {}
         written_entries = set()
+        block_size = BLOCK_ELEMENT_COUNT if get_core_count() == 1 else THREADED_BLOCK_ELEMENT_COUNT
         for group_index, group in enumerate(groups):
             self._blocks.append(_Block(group_index, []))
             for weight, parameter in group.items():
@@ -75,9 +79,9 @@ class BlockwiseAdam:
                 *offsets, step_index = (layout.ranges[entry].start // _FLOAT_SIZE for entry in entries)
                 self._step_indices[parameter] = step_index
                 written_entries.update(entries[:-1])
-                for start in range(0, parameter.numel(), BLOCK_ELEMENT_COUNT):
-                    stop = min(parameter.numel(), start + BLOCK_ELEMENT_COUNT)
-                    if self._blocks[-1].element_count >= BLOCK_ELEMENT_COUNT:
+                for start in range(0, parameter.numel(), block_size):
+                    stop = min(parameter.numel(), start + block_size)
+                    if self._blocks[-1].element_count >= block_size:
                         self._blocks.append(_Block(group_index, []))
                     ranges = tuple(slice(offset + start, offset + stop) for offset in offsets)
                     self._blocks[-1].segments.append(

@@ -4,6 +4,7 @@ import contextlib
 import mmap
 import multiprocessing
 import multiprocessing.connection
+import multiprocessing.util
 import os
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -13,6 +14,7 @@ from pathlib import Path
 from livestage.compute.manifest import find_refusal
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.state import StateDescriptor, StateImage
+from livestage.replay.mailbox import Channels
 from livestage.replay.origin import choose_origin
 from livestage.replay.stages import ReplayPlan, StageFailure, StageFinished, run_stages
 from livestage.replay.verification import StageReport, verify_step
@@ -83,14 +85,13 @@ def replay_states(
     stages = log.manifest.stages
     process_count = min(core_count, len(stages))
     useful_thread_count = max(stage.state_bytes for stage in stages) // MIN_STATE_BYTES_PER_THREAD
-    context = multiprocessing.get_context("fork")
     with contextlib.ExitStack() as stack:
         files = [stack.enter_context(open(os.memfd_create("image"), "rb")) for _ in stages]
         plan = ReplayPlan(
             log_directory,
             origin,
             last_step,
-            inboxes=[context.Queue() for _ in range(process_count)],
+            channels=Channels.open(stack, process_count),
             image_descriptors=[file.fileno() for file in files],
             thread_count=max(1, min(core_count // process_count, useful_thread_count)),
             parent_pid=os.getpid(),
@@ -115,6 +116,8 @@ def replay_states(
 def _start_process(stack: contextlib.ExitStack, plan: ReplayPlan, index: int) -> Connection:
     receiver, sender = multiprocessing.Pipe(duplex=False)
     stack.enter_context(receiver)
+    # With a copy of this end, a child would block on a full pipe after the parent has exited.
+    multiprocessing.util.register_after_fork(receiver, Connection.close)
     with sender:
         process = multiprocessing.get_context("fork").Process(target=run_stages, args=(plan, index, sender))
         process.start()

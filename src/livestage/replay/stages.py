@@ -6,16 +6,12 @@ stage waits for it, and weight gradients and updates run whenever the process ha
 
 import contextlib
 import gc
-import heapq
-import itertools
 import os
-import queue
 import signal
 import traceback
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from multiprocessing.connection import Connection
-from multiprocessing.queues import Queue
 from pathlib import Path
 from typing import NamedTuple
 
@@ -24,17 +20,12 @@ from livestage.protocol.digests import Buffer, compute_digest
 from livestage.protocol.errors import LivestageError
 from livestage.protocol.records import Reduction
 from livestage.protocol.state import StateDescriptor
+from livestage.replay.mailbox import Channels, Mailbox, Transfer
 from livestage.replay.origin import Origin
 from livestage.replay.verification import StageReport
 from livestage.storage.log import LogReader
 
 PARENT_CHECK_INTERVAL_S = 1.0
-
-
-class Transfer(NamedTuple):
-    stage: int
-    is_forward: bool
-    payload: Buffer
 
 
 class StageFailure(NamedTuple):
@@ -55,50 +46,16 @@ class ReplayPlan:
     log_directory: Path
     origin: Origin
     last_step: int
-    inboxes: Sequence["Queue[Transfer]"]
+    channels: Channels
     image_descriptors: Sequence[int]
     """One file descriptor per stage."""
     thread_count: int
     parent_pid: int
 
 
-class _Mailbox:
-    """Orders a process's work: forward passes from its lowest stage, then backward passes from its highest.
-
-    A stage thus runs its microbatches back to back, while its weights are in the cache.
-    """
-
-    def __init__(self, inboxes: Sequence["Queue[Transfer]"], process_index: int) -> None:
-        self._inboxes = inboxes
-        self._own_inbox = inboxes[process_index]
-        self._heap: list[tuple[bool, int, int, Transfer]] = []
-        self._arrivals = itertools.count()
-
-    def send(self, transfer: Transfer) -> None:
-        inbox = self._inboxes[transfer.stage % len(self._inboxes)]
-        if inbox is self._own_inbox:
-            self._push(transfer)
-        else:
-            inbox.put(transfer)
-
-    def take_transfer(self) -> Transfer | None:
-        if not self._heap:  # Polling before every transfer costs more than a better order gains.
-            while not self._own_inbox.empty():
-                self._push(self._own_inbox.get())
-        return heapq.heappop(self._heap)[-1] if self._heap else None
-
-    def wait_for_transfer(self) -> None:
-        with contextlib.suppress(queue.Empty):
-            self._push(self._own_inbox.get(timeout=PARENT_CHECK_INTERVAL_S))
-
-    def _push(self, transfer: Transfer) -> None:
-        rank = transfer.stage if transfer.is_forward else -transfer.stage
-        heapq.heappush(self._heap, (not transfer.is_forward, rank, next(self._arrivals), transfer))
-
-
 class _StageReplay:
     def __init__(
-        self, plan: ReplayPlan, log: LogReader, stage: int, mailbox: _Mailbox, reports: Connection
+        self, plan: ReplayPlan, log: LogReader, stage: int, mailbox: Mailbox, reports: Connection
     ) -> None:
         self.stage = stage
         self.step = plan.origin.step
@@ -134,8 +91,8 @@ class _StageReplay:
             self._report = StageReport(self.step, self.stage)
             self._executor.begin_step(self._record.spec, batch)
             if not self._record.spec.is_skipped:
-                for _ in range(self._record.spec.microbatch_count if self.stage == 0 else 0):
-                    self._mailbox.send(Transfer(0, True, b""))
+                for index in range(self._record.spec.microbatch_count if self.stage == 0 else 0):
+                    self._mailbox.send(Transfer(0, True, index, b""))
                 return
             self._apply(Reduction())
         image = self._executor.capture()
@@ -150,23 +107,23 @@ class _StageReplay:
         if self.needs_update:
             self.update()
         if transfer.is_forward:
-            self._run_forward(transfer.payload)
+            self._run_forward(transfer.microbatch, transfer.payload)
         else:
-            self._run_backward(transfer.payload)
+            self._run_backward(transfer.microbatch, transfer.payload)
 
-    def _run_forward(self, payload: Buffer) -> None:
-        activation = self._executor.forward(len(self._report.activations), payload)
+    def _run_forward(self, index: int, payload: Buffer) -> None:
+        activation = self._executor.forward(index, payload)
         self._report.activations.append(compute_digest(activation))
         if self._is_last:
-            self._mailbox.send(Transfer(self.stage, False, b""))
+            self._mailbox.send(Transfer(self.stage, False, index, b""))
         else:
-            self._mailbox.send(Transfer(self.stage + 1, True, activation))
+            self._mailbox.send(Transfer(self.stage + 1, True, index, activation))
 
-    def _run_backward(self, payload: Buffer) -> None:
-        gradient = self._executor.backward(len(self._report.gradients), payload)
+    def _run_backward(self, index: int, payload: Buffer) -> None:
+        gradient = self._executor.backward(index, payload)
         self._report.gradients.append(compute_digest(gradient))
         if self.stage > 0:
-            self._mailbox.send(Transfer(self.stage - 1, False, gradient))
+            self._mailbox.send(Transfer(self.stage - 1, False, index, gradient))
         self.needs_update = len(self._report.gradients) == self._record.spec.microbatch_count
 
     def update(self) -> None:
@@ -186,22 +143,20 @@ def run_stages(plan: ReplayPlan, process_index: int, reports: Connection) -> Non
     gc.freeze()  # A collection would copy every page of the objects that the parent has.
     activate_profile(plan.thread_count)
     log = LogReader.open_directory(plan.log_directory)
-    indices = range(process_index, len(log.manifest.stages), len(plan.inboxes))
-    mailbox = _Mailbox(plan.inboxes, process_index)
+    indices = range(process_index, len(log.manifest.stages), len(plan.channels.pipes))
+    mailbox = Mailbox(plan.channels, process_index)
     stages = {index: _StageReplay(plan, log, index, mailbox, reports) for index in indices}
     for stage in stages.values():
         with stage.report_failure():
             stage.start()
     while os.getppid() == plan.parent_pid:
-        transfer = mailbox.take_transfer()
+        # The lowest stage is the first that the next step needs.
+        due = next((stage for stage in stages.values() if stage.needs_update), None)
+        transfer = mailbox.receive(PARENT_CHECK_INTERVAL_S if due is None else 0)
         if transfer is not None:
             if not (stage := stages[transfer.stage]).has_ended:
                 with stage.report_failure():
                     stage.handle_transfer(transfer)
-        # The lowest stage is the first that the next step needs.
-        elif due := next((stage for stage in stages.values() if stage.needs_update), None):
+        elif due is not None:
             with due.report_failure():
                 due.update()
-        else:
-            mailbox.wait_for_transfer()
-    os._exit(1)  # A normal exit would wait for queues that nobody reads.
