@@ -51,6 +51,17 @@ assumed to be the retention floor, so it blocks the promotion of a neighbor with
 adjacent stages, each with one dead holder and one restarted copy, would block each other for good. A live
 learner that is verified at the head now also allows the demotion.
 
+## A release that lost a stage
+
+One simulator seed in about 3,000 ended halted for good. Each stage had kept one holder. That of stage 1 was
+four steps behind and had restarted, which made it a learner, so the promotion rules no longer protected it.
+Stage 2 promoted two fresh copies and released its survivor, the only server that could recompute the
+gradients of those four steps.
+
+Blocking the promotions instead would deadlock two adjacent stages that both restart. Now no member leaves a
+stage while an adjacent stage has no live holder, or has a holder that restarted after the last commit and
+has not reached the head.
+
 ## Start-up
 
 A server that joins after step 1 needs a copy. Step 1 waits until every stage has its holders, or until no

@@ -99,6 +99,19 @@ def test_leaver_stays_as_third_holder_while_its_deadline_allows(
     assert leaver.member.role is expected
 
 
+@pytest.mark.parametrize(
+    ("holder_count", "restart_head", "expected"),
+    [(0, HEAD - 1, Role.HOLDER), (1, HEAD, Role.HOLDER), (1, HEAD - 1, Role.RELEASED)],
+)
+def test_leaver_stays_while_a_restarted_neighbor_may_need_its_outputs(
+    holder_count: int, restart_head: int, expected: Role
+) -> None:
+    leaver = create_holder("leaver", 0, drain=DrainKind.QUARANTINE)
+    neighbors = [*create_holders(1, holder_count), create_learner(1, version=96, restart_head=restart_head)]
+    release_servers(create_roster([*create_holders(0, 3), leaver, *neighbors], 2))
+    assert leaver.member.role is expected
+
+
 def test_surplus_is_trimmed_except_during_a_halt() -> None:
     servers = [*create_holders(0, 4), create_learner()]
     trim_surplus(create_roster(servers, 2))

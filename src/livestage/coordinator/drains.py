@@ -79,6 +79,8 @@ class DrainForecast:
         if member.role in (Role.HOLDER, Role.LEARNER) and member.stage is not None and roster.head > 0:
             if not roster.stages[member.stage].get_live_holders():
                 risk = f"stage {member.stage} has no live holder, and this server may have its only copy"
+            elif roster.is_halted() and roster.is_needed_by_neighbor(member.stage):
+                risk = f"a stage next to stage {member.stage} is lost, and may need this server's outputs"
             elif member.role is Role.HOLDER:
                 expected_s, risk = self._forecast_stage(member.stage)
         time_left_s = max(0.0, (member.drain_deadline_unix_s or math.inf) - roster.unix_s)

@@ -160,7 +160,7 @@ def _take_from_richest_stage(plan: _StagePlan, plans: list[_StagePlan], roster: 
     for donor in sorted(donors, key=lambda donor: -donor.count):
         if roster.head == 0:
             servers = donor.learners + donor.holders
-        elif len(donor.holders) < REQUIRED_VOTE_COUNT:
+        elif len(donor.holders) < REQUIRED_VOTE_COUNT or roster.is_needed_by_neighbor(donor.index):
             continue
         else:
             current = [server for server in donor.holders if server.version >= roster.head]

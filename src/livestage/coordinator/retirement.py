@@ -20,6 +20,8 @@ def can_release(server: Server, roster: Roster) -> bool:
     member = server.member
     if member.stage is None or roster.head == 0:
         return True
+    if roster.is_needed_by_neighbor(member.stage):
+        return False
     stage = roster.stages[member.stage]
     if member.role is Role.LEARNER:
         if not stage.get_live_holders():
@@ -64,7 +66,7 @@ def trim_surplus(roster: Roster) -> None:
     if roster.is_halted():
         return
     for index, stage in enumerate(roster.stages):
-        if not stage.is_short_of_holders() or roster.head == 0:
+        if roster.head == 0 or not (stage.is_short_of_holders() or roster.is_needed_by_neighbor(index)):
             _trim_stage(roster, stage, roster.get_target(index))
     for server in list(roster.servers.values()):
         if server.member.role is Role.SPARE and server.silent_s > ABSENT_SPARE_TIMEOUT_S:

@@ -104,8 +104,18 @@ class Roster:
         return self.head > 0 and not all(stage.get_live_holders() for stage in self.stages)
 
     def get_adjacent_holders(self, stage: int) -> list[Server]:
-        indexes = [index for index in (stage - 1, stage + 1) if 0 <= index < len(self.stages)]
-        return [server for index in indexes for server in self.stages[index].holders]
+        return [server for neighbor in self._get_adjacent_stages(stage) for server in neighbor.holders]
+
+    def is_needed_by_neighbor(self, stage: int) -> bool:
+        """Return whether an adjacent stage's only copy may be one that needs this stage's old outputs.
+
+        The promotion rules protect holders, but a holder that has restarted is a learner.
+        """
+        return self.head > 0 and any(
+            not neighbor.get_live_holders()
+            or any(s.member.restart_head == self.head > s.version and s.is_staying for s in neighbor.learners)
+            for neighbor in self._get_adjacent_stages(stage)
+        )
 
     def can_retire(self, holder: Server) -> bool:
         """Return whether two other live holders that are not draining have voted for the head."""
@@ -158,6 +168,9 @@ class Roster:
             migration_unix_s=self.unix_s,
             **changes,
         )
+
+    def _get_adjacent_stages(self, stage: int) -> list[StageServers]:
+        return [self.stages[index] for index in (stage - 1, stage + 1) if 0 <= index < len(self.stages)]
 
     def _leave_stage(self, server: Server) -> None:
         if server.member.stage is not None:

@@ -86,6 +86,8 @@ class Member(Struct, frozen=True, kw_only=True, array_like=True):
     migration_version: int = 0
     """The membership version at which the worker last became a learner."""
     migration_unix_s: float = 0.0
+    restart_head: int = NO_VERSION
+    """The head when a restart last made this worker a learner instead of a holder."""
 
 
 class Settings(Struct, frozen=True):
