@@ -171,7 +171,10 @@ class Membership:
             roster.remove_server(previous)
             if member.role is Role.HOLDER:
                 member = replace(
-                    member, last_version=previous.version, failure_count=member.failure_count + 1
+                    member,
+                    last_version=previous.version,
+                    restart_head=roster.head,
+                    failure_count=member.failure_count + 1,
                 )
         deadline_unix_s = member.drain_deadline_unix_s
         is_drain_over = member.role is Role.RELEASED or (
