@@ -7,15 +7,12 @@ does not belong to a library that selects code by CPU model.
 
 import contextlib
 import json
-import multiprocessing
 import re
 import subprocess
 import sys
 import warnings
 from collections import defaultdict
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
-from concurrent.futures.process import BrokenProcessPool
-from functools import partial
+from concurrent.futures import ThreadPoolExecutor
 from itertools import islice
 
 import torch
@@ -29,7 +26,8 @@ from tests.numerics.emulation import EMULATED_CPUS, create_python_command
 from tests.numerics.workloads import WORKLOADS, run_workload
 
 SHARD_COUNT = 4
-SKIPPED_SAMPLES = re.compile("jiterator|sparse")  # These need CUDA, or compressed sparse layouts.
+# These need CUDA or compressed sparse layouts, or crash qemu 7.2.
+SKIPPED_SAMPLES = re.compile("jiterator|sparse|grid_sample$|grid_sampler_2d")
 MAX_SAMPLE_COUNTS = {torch.float32: 8, torch.float64: 2, torch.bfloat16: 2, torch.int64: 1}
 
 # Small samples can agree by chance, so operators that reach LAPACK, MKL's FFT or sparse BLAS, FBGEMM or
@@ -93,16 +91,6 @@ def run_samples(operator_info, dtype: torch.dtype, recorder: CallRecorder) -> No
                     output.backward(torch.rand_like(output))
 
 
-def record_operator(index: int) -> Calls:
-    from torch.testing._internal.common_methods_invocations import op_db
-
-    recorder = CallRecorder()
-    for dtype in MAX_SAMPLE_COUNTS:
-        if op_db[index].supports_dtype(dtype, "cpu") and not SKIPPED_SAMPLES.search(op_db[index].name):
-            run_samples(op_db[index], dtype, recorder)
-    return recorder.calls
-
-
 def record_shard(shard_index: int) -> Calls:
     from torch.testing._internal.common_methods_invocations import op_db
 
@@ -110,17 +98,10 @@ def record_shard(shard_index: int) -> Calls:
     with CallRecorder() as recorder:
         for recorder.sample_name in list(WORKLOADS)[shard_index::SHARD_COUNT]:
             run_workload(recorder.sample_name)
-    # qemu 7.2 faults on the unused lanes of a masked load, so a child process runs the samples.
-    create_executor = partial(ProcessPoolExecutor, 1, multiprocessing.get_context("fork"))
-    executor = create_executor()
-    for index in range(shard_index, len(op_db), SHARD_COUNT):
-        try:
-            for name, calls in executor.submit(record_operator, index).result().items():
-                recorder.calls[name].update(calls)
-        except BrokenProcessPool:
-            print(f"The samples of {op_db[index].full_name} crashed the process", file=sys.stderr)
-            executor = create_executor()
-    executor.shutdown()
+    for operator_info in op_db[shard_index::SHARD_COUNT]:
+        for dtype in MAX_SAMPLE_COUNTS:
+            if operator_info.supports_dtype(dtype, "cpu") and not SKIPPED_SAMPLES.search(operator_info.name):
+                run_samples(operator_info, dtype, recorder)
     return recorder.calls
 
 
