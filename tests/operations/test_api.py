@@ -25,7 +25,7 @@ from tests.operations.helpers import (
     send_request,
 )
 
-pytestmark = [pytest.mark.cluster, pytest.mark.xdist_group("operations-api")]
+pytestmark = pytest.mark.cluster
 
 
 @pytest.fixture(scope="module")

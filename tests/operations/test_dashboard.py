@@ -47,7 +47,10 @@ def start_browser():
 
 
 def get_texts(browser, selector):
-    script = "return [...document.querySelectorAll(arguments[0])].filter(e => e.checkVisibility()).map(e => e.textContent)"
+    script = """
+        const elements = [...document.querySelectorAll(arguments[0])];
+        return elements.filter((element) => element.checkVisibility()).map((element) => element.textContent);
+    """
     return browser.execute_script(script, selector)
 
 

@@ -36,6 +36,9 @@ def initialize_fleet(
     from livestage.protocol.job import JobConfig
 
     fleet = load_config(fleet_file, FleetConfig)
+    hosts = sorted({coordinator.host for coordinator in fleet.coordinators})
+    if (fleet.external_store.kind if fleet.external_store else fleet.store) == "sqlite" and len(hosts) > 1:
+        raise InvalidInputError(f"store = 'sqlite': it needs all coordinators on one host, not on {hosts}")
     if is_update or reissued_names:
         if job_file is not None:
             raise InvalidInputError(f"JOB.toml = {str(job_file)!r}: omit it, since an update keeps the job")

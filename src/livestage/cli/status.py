@@ -8,7 +8,7 @@ import typer
 
 from livestage.cli.options import ConfigOption, JsonOption, create_client, print_json
 from livestage.cli.output import MAX_LISTED_NAMES, escape_text, format_names, format_table
-from livestage.protocol.status import ClusterStatus, JobState, WorkerStatus
+from livestage.protocol.status import ClusterStatus, HaltReason, JobState, WorkerStatus
 
 EXIT_NOT_COMMITTING = 3
 _STATE_COLORS = {JobState.RUNNING: "green", JobState.DEGRADED: "red", JobState.HALTED: "red"}
@@ -46,7 +46,12 @@ def show_status(
 def format_details(status: ClusterStatus, coordinator_count: int) -> Iterator[str]:
     if status.advice:
         yield f"What to do: {status.advice}"
-    if status.halt is not None and status.halt.detail:
+    if status.halt is not None:
+        holders = (
+            f" Last holders: {format_names(status.halt.last_holders)}." if status.halt.last_holders else ""
+        )
+        yield f"Reason: {status.halt.reason.value}.{holders}"
+    if status.halt is not None and status.halt.reason is HaltReason.MODEL_ERROR:
         yield f"\n{status.halt.detail.rstrip()}"
     yield ""
     for label, text in _describe_rows(status, coordinator_count):

@@ -31,6 +31,15 @@ function setText(id, text) {
   if (element.textContent !== (text ?? "")) element.textContent = text;
 }
 
+// The advice quotes commands in backticks.
+function setAdvice(advice) {
+  const parts = (advice ?? "").split("`");
+  const element = getElement("advice");
+  element.hidden = !advice;
+  if (element.textContent === parts.join("")) return;
+  element.replaceChildren(...parts.map((part, index) => (index % 2 ? createElement("code", "", part) : part)));
+}
+
 async function fetchJson(path) {
   const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
   const body = await response.json();
@@ -78,7 +87,7 @@ function renderHealth(status) {
   getElement("health").dataset.level = isBlocked ? "bad" : status.state === "running" && !status.advice ? "good" : "";
   setText("state", status.state);
   setText("summary", status.summary);
-  setText("advice", status.advice);
+  setAdvice(status.advice);
   const halt = status.halt;
   const holders = halt?.last_holders.length ? ` Last holders: ${halt.last_holders.join(", ")}.` : "";
   setText("halt", halt && `Reason: ${halt.reason}.${holders}`);
@@ -104,7 +113,6 @@ function renderFigures(status) {
   const intervals = commits.slice(1).map(
     (commit, index) => [commit.step, Math.max(0, commit.committed_unix_s - commits[index].committed_unix_s)]);
   drawChart("step-time-chart", intervals, { formatX: formatStep, formatY: formatSeconds, minimum: 0 });
-  getElement("step-time-chart").title = "Time between commits, including waits for the feed";
   const losses = commits.filter((commit) => commit.loss !== null).map((commit) => [commit.step, commit.loss]);
   drawChart("loss-chart", losses, { formatX: formatStep, formatY: formatNumber });
   drawChart("backlog-chart", backlogSamples, { formatX: formatTime, formatY: String, minimum: 0, maximum: 4 });
@@ -181,8 +189,10 @@ function renderLists(status) {
   const getOrder = (migration) => migration.ended_unix_s ?? Number.MAX_VALUE;
   const migrations = [...status.migrations].sort((a, b) => getOrder(b) - getOrder(a));
   renderList("migrations", migrations.map(describeMigration), "No migration yet.");
-  const problems = status.workers.filter((worker) => worker.problem).map(
-    (worker) => [createElement("span", "problem", worker.name), createElement("span", "", worker.problem)]);
+  const getProblem = (worker) =>
+    worker.problem ?? (!worker.is_live && worker.stage !== null ? `offline, a member of stage ${worker.stage}` : null);
+  const problems = status.workers.filter(getProblem).map(
+    (worker) => [createElement("span", "problem", worker.name), createElement("span", "", getProblem(worker))]);
   const incidents = [...status.incidents].reverse().map(
     (incident) => [createElement("span", "muted", formatTime(incident.unix_s)), createElement("span", "", incident.message)]);
   renderList("incidents", [...problems, ...incidents], "Nothing to report.");

@@ -1,0 +1,130 @@
+"""Follows docs/deployment.md, api.md and operations.md, with the fleet's addresses moved to loopback."""
+
+import contextlib
+import json
+import os
+import random
+import re
+import shutil
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+
+from livestage.client import Client
+from livestage.protocol.config_files import save_config
+from tests.operations.helpers import ROOT, Producer, create_job, send_request
+
+pytestmark = [
+    pytest.mark.cluster,
+    pytest.mark.skipif(
+        not all(map(shutil.which, ("etcd", "etcdctl", "curl"))), reason="needs etcd, etcdctl and curl"
+    ),
+]
+
+
+class Manual:
+    def __init__(self, directory, cleanup):
+        self.directory = directory
+        self._cleanup = cleanup
+        self._subnet = "127.{}.{}.".format(*random.SystemRandom().sample(range(1, 255), 2))
+        self._environment = os.environ | {
+            "PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}",
+            "PYTHONPATH": str(ROOT),
+            "LIVESTAGE_CONFIG": "fleet/operator",
+            "no_proxy": "*",
+        }
+
+    def read_blocks(self, page, language):
+        text = (ROOT / "docs" / page).read_text().replace("10.0.0.", self._subnet)
+        text = text.replace("/var/lib/livestage", str(self.directory / "data"))
+        return re.findall(rf"^```{language}\n(.*?)^```", text, re.MULTILINE | re.DOTALL)
+
+    def run_script(self, script, directory=".", interpreter=("bash", "-e")):
+        result = subprocess.run(
+            [*interpreter, "-c", script],
+            cwd=self.directory / directory,
+            env=self._environment,
+            capture_output=True,
+            text=True,
+            timeout=120,
+        )
+        assert result.returncode == 0, script + result.stdout + result.stderr
+        return result.stdout
+
+    def start_process(self, name, command):
+        directory = self.directory / "hosts" / name
+        if not directory.exists():
+            shutil.copytree(self.directory / "fleet" / "nodes" / name, directory)
+        with (directory / "output.log").open("a") as log:
+            process = subprocess.Popen(command.split(), cwd=directory, env=self._environment, stderr=log)
+        self._cleanup.enter_context(process)
+        self._cleanup.callback(process.kill)
+        return process
+
+
+def wait_until(condition, timeout_s=90):
+    deadline = time.monotonic() + timeout_s
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.1)
+
+
+def replace_etcd_member(manual, members, producer):
+    """The runbook for a member that lost its disk. Stopping another member then shows that it votes."""
+    members["core-3"].kill()
+    members["core-3"].wait()
+    producer.wait_for_commits(3)
+    shutil.rmtree(manual.directory / "data" / "core-3-etcd")
+    (block,) = manual.read_blocks("operations.md", "console")
+    script = block.replace("$ ", "").replace(
+        "remove ID", "remove $(etcdctl member list | grep core-3 | cut -d, -f1)"
+    )
+    manual.run_script(script, "hosts/core-1")
+    path = manual.directory / "hosts" / "core-3" / "etcd.yaml"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"initial-cluster-state": "existing"}))
+    manual.start_process("core-3", "etcd --config-file etcd.yaml")
+
+
+def test_manual_examples_run_on_a_fleet_from_init(tmp_path):
+    with contextlib.ExitStack() as cleanup:
+        manual = Manual(tmp_path, cleanup)
+        save_config(tmp_path / "job.toml", create_job(holders_per_stage=4))
+        (tmp_path / "fleet.toml").write_text(*manual.read_blocks("deployment.md", "toml"))
+        init_script, *deployment_scripts = manual.read_blocks("deployment.md", "sh")
+        manual.run_script(init_script)
+        members = {}
+        for name in sorted(path.name for path in (tmp_path / "fleet" / "nodes").iterdir()):
+            if name.startswith("core"):
+                members[name] = manual.start_process(name, "etcd --config-file etcd.yaml")
+            manual.start_process(name, "livestage coordinator" if name in members else "livestage worker")
+        for script in deployment_scripts:
+            manual.run_script(script)
+
+        client = cleanup.enter_context(Client.from_file(tmp_path / "fleet" / "feed" / "client.toml"))
+        wait_until(lambda: len(client.get_status().stages[0].holders) == 4)
+        (python_example,) = manual.read_blocks("api.md", "python")
+        assert manual.run_script(python_example, interpreter=[sys.executable]).startswith("1 ")
+        assert json.loads(manual.run_script(*manual.read_blocks("api.md", "sh")))["name"] == "core-1"
+        with Producer(client, period_s=0.1) as producer:
+            for script in manual.read_blocks("operations.md", "sh"):
+                manual.run_script(script)
+            replace_etcd_member(manual, members, producer)
+            members["core-2"].kill()
+            producer.wait_for_commits(3)
+        assert (tmp_path / "replayed.safetensors").is_file()
+        assert client.get_status().learning_rate_scale == 0.5
+
+        endpoint = next(e for e in client.config.coordinators if e.name == client.get_status().leader)
+        metrics = send_request(client.config.tls, endpoint, "GET", "/metrics")[1].decode()
+        served, documented, alerted = (
+            set(re.findall(r"livestage_\w+", text))
+            for text in (
+                metrics,
+                (ROOT / "docs/operations.md").read_text(),
+                (ROOT / "deploy/alerts.yml").read_text(),
+            )
+        )
+        assert alerted <= served == documented
