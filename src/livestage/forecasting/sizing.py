@@ -25,17 +25,13 @@ EXPERT_UTILIZATION = 0.13
 SATURATED_STEP_PERIOD_S = 2.0
 """Stands in for a step period of 0."""
 
-DENSE_MICROBATCH_COUNT = 16
+DENSE_MICROBATCH_COUNT = 8
+STAGES_PER_MICROBATCH = 4
+"""Each microbatch reads all weights, so only a long pipeline gets more, to shorten its bubble."""
 EXPERT_MICROBATCH_COUNT = 8
 MAX_PATCH_COUNT = 64
 TARGET_CONTEXT_LENGTH = 160
 MAX_BATCH_TO_ACTIVATION_RATIO = 1 / 24
-
-
-def compute_stage_state_bytes(options: ForecasterOptions, stage: int) -> int:
-    """The size of the weights and optimizer moments of `stage`, in a job with one block per stage."""
-    hidden_bytes = options.get_hidden_width(stage) * _compute_bytes_per_hidden_unit(options)
-    return _compute_fixed_bytes(options, stage) + hidden_bytes
 
 
 def compute_activation_bytes(options: ForecasterOptions) -> int:
@@ -59,7 +55,9 @@ def choose_dimensions(
     # Dense blocks keep a transformer's usual proportions, with 12 x width^2 parameters.
     width = math.sqrt(parameter_count / 12)
     dense_flops = FLOPS_PER_PARAMETER_AND_TOKEN * parameter_count * value_count / width
-    microbatch_count = DENSE_MICROBATCH_COUNT
+    microbatch_count = DENSE_MICROBATCH_COUNT * (
+        1 + (stage_count > STAGES_PER_MICROBATCH * DENSE_MICROBATCH_COUNT)
+    )
     row_counts = [microbatch_count * multiple for multiple in range(1, 257)] + [8, 4, 2, 1]
     if dense_flops > MAX_DENSE_UTILIZATION * step_flops:
         # Every parameter sees the same number of tokens, which the budget fixes. The experts are square.

@@ -10,7 +10,19 @@ from functools import partial
 
 from livestage.protocol.environment import Environment, FileSystem, Lane
 from livestage.protocol.job import JobManifest
-from livestage.protocol.messages import NO_VERSION, Heartbeat, Message, ReadRequest, ReadResponse, Role, View
+from livestage.protocol.messages import (
+    NO_VERSION,
+    Announce,
+    Heartbeat,
+    Message,
+    ReadRequest,
+    ReadResponse,
+    Role,
+    StreamPayload,
+    Subscribe,
+    Unsubscribe,
+    View,
+)
 from livestage.protocol.nodes import WorkerConfig
 from livestage.protocol.state import StageExecutor
 from livestage.storage.worker_disk import (
@@ -89,6 +101,10 @@ class Worker:
             self._handle_view(sender, message)
         elif self.session is not None:
             self.session.handle_message(sender, message)
+            if isinstance(message, Announce | Subscribe | Unsubscribe):
+                return
+            if isinstance(message, StreamPayload) and self.session.advance_running_step():
+                return
         elif isinstance(message, ReadRequest):
             self._environment.send(sender, ReadResponse(message.request_id, None, memoryview(b"")))
         self._advance()
@@ -134,7 +150,7 @@ class Worker:
         self._report.disk_errors.clear()
 
     def _open_session(self, stage: int) -> None:
-        scope = self._scope = Scope(self._environment, self._advance)
+        scope = self._scope = Scope(self._environment, self._handle_callback)
         if self._disk_stage != stage:
             self._disk_stage = None
 
@@ -176,6 +192,10 @@ class Worker:
         if is_broadcast or self._scope is not None or self._drain_deadline_s is not None:
             self._send_heartbeat(is_broadcast)
         self._environment.call_later(MEMBER_HEARTBEAT_INTERVAL_S, self._handle_tick)
+
+    def _handle_callback(self) -> None:
+        if self.session is None or not self.session.advance_running_step():
+            self._advance()
 
     def _advance(self) -> None:
         """Advance the session, and report at once what the leader may be waiting for."""

@@ -3,12 +3,21 @@
 import math
 from dataclasses import dataclass
 
-from livestage.protocol.messages import VERIFIED_GENERATION, Announce, Direction, StreamPayload, Subscribe
+from livestage.protocol.messages import (
+    VERIFIED_GENERATION,
+    Announce,
+    Direction,
+    Peer,
+    StreamPayload,
+    Subscribe,
+)
 from livestage.worker.context import StageContext
 from livestage.worker.step_run import StepOutputs, get_stream_length
 
-ANNOUNCE_INTERVAL_S = 1.0
-_SUBSCRIBER_LIFETIME_S = 5.0
+REPEAT_INTERVAL_S = 0.7
+IDLE_REPEAT_INTERVAL_S = 10.0
+"""Keeps the connections to all possible sources open."""
+_SUBSCRIBER_LIFETIME_S = 2.5 * IDLE_REPEAT_INTERVAL_S
 
 
 @dataclass
@@ -30,6 +39,7 @@ class Publication:
         self._subscribers: dict[str, _Subscriber] = {}
         self._announced_position = (0, 0, 0)
         self._announce_s = -math.inf
+        self._peers: tuple[Peer, ...] = ()
 
     def handle_subscribe(self, sender: str, message: Subscribe) -> None:
         if message.count < 0:
@@ -46,8 +56,8 @@ class Publication:
             )
         subscriber.last_step = message.step + 1
         subscriber.expiry_s = self._context.environment.get_time() + _SUBSCRIBER_LIFETIME_S
+        self._send_payloads(sender, subscriber)
         if message.is_probe:
-            self._send_payloads(sender, subscriber)
             self._context.environment.send(sender, self._create_announcement())
 
     def handle_unsubscribe(self, sender: str) -> None:
@@ -62,18 +72,26 @@ class Publication:
         # reduction show a late source soon enough.
         newest = self._outputs[next(reversed(self._outputs))]
         count = len(newest.streams[self._direction])
-        milestone = count if count >= newest.spec.microbatch_count else min(count, 1)
+        # The backward reduction follows the last gradient closely, so one announcement serves both.
+        first_late_count = newest.spec.microbatch_count + (self._direction is Direction.BACKWARD)
+        milestone = count if count >= first_late_count else min(count, 1)
         position = (self._context.view.generation, newest.spec.step, milestone)
         if milestone and position != self._announced_position:
             self._announced_position = position
             self._announce(is_periodic=False)
 
-    def handle_tick(self, now_s: float) -> None:
+    def handle_tick(self, now_s: float, interval_s: float) -> None:
         self._subscribers = {
             name: value for name, value in self._subscribers.items() if value.expiry_s > now_s
         }
-        if now_s - self._announce_s >= ANNOUNCE_INTERVAL_S:
+        peers = self._get_peers()
+        if now_s - self._announce_s >= interval_s or peers != self._peers:
+            self._peers = peers
             self._announce(is_periodic=True)
+
+    def _get_peers(self) -> tuple[Peer, ...]:
+        view = self._context.view
+        return view.downstream if self._direction is Direction.FORWARD else view.upstream
 
     def _send_payloads(self, name: str, subscriber: _Subscriber) -> None:
         context = self._context
@@ -106,9 +124,7 @@ class Publication:
         message = self._create_announcement()
         if is_periodic:
             self._announce_s = context.environment.get_time()
-        for peer in (
-            context.view.downstream if self._direction is Direction.FORWARD else context.view.upstream
-        ):
+        for peer in self._get_peers():
             is_subscriber = peer.name in self._subscribers
             if (
                 (peer.is_live or is_subscriber)

@@ -14,7 +14,7 @@ from livestage.worker.scope import ignore_result
 
 MIN_RETAINED_BYTES = 8 << 20
 MAX_RETAINED_RECORDS = 4096
-_LEARNER_RETENTION_FACTOR = 4
+LEARNER_RETENTION_FACTOR = 4
 _WRITE_RETRY_DELAY_S = 0.5
 _MAX_QUEUED_READS = 256
 _FILE_KIND = "step record"
@@ -111,7 +111,7 @@ class RecordStore:
         """Delete the records that neither the checkpoint nor, within a byte limit, a learner needs."""
         context = self._context
         spare_bytes = self.catch_up_limit_bytes
-        learner_bytes = _LEARNER_RETENTION_FACTOR * spare_bytes
+        learner_bytes = LEARNER_RETENTION_FACTOR * spare_bytes
         if context.config.max_disk_mb is not None:
             available = int(context.config.max_disk_mb * 1e6) - 2 * context.state_bytes
             spare_bytes, learner_bytes = min(spare_bytes, available), min(learner_bytes, available)

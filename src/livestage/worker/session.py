@@ -27,7 +27,7 @@ from livestage.worker.checkpointer import Checkpointer
 from livestage.worker.commit_cache import CommitCache
 from livestage.worker.context import StageContext
 from livestage.worker.inbox import Inbox
-from livestage.worker.publication import Publication
+from livestage.worker.publication import IDLE_REPEAT_INTERVAL_S, REPEAT_INTERVAL_S, Publication
 from livestage.worker.record_fetcher import RecordFetcher
 from livestage.worker.record_store import RecordStore
 from livestage.worker.state_supplier import StateSupplier
@@ -38,6 +38,9 @@ from livestage.worker.subscription import Subscription
 _FALLBACK_DELAY_S = 0.6
 """A committed step waits this long for its usual input, streams or a record, before it uses both."""
 _PRUNE_INTERVAL_S = 1.0
+_STUCK_AFTER_S = 1.4
+"""After this long on one step, a worker repeats announcements and subscriptions more often."""
+_CUT_OFF_TIMEOUT_S = 2.5 * REPEAT_INTERVAL_S
 
 
 class StageSession:
@@ -74,6 +77,8 @@ class StageSession:
         self._waiting_since_s = 0.0
         self._fallback_step = NO_VERSION
         self._prune_s = 0.0
+        self._ticked_version = NO_VERSION
+        self._progress_s = context.environment.get_time()
         self._progress_start = (0, 0)
         self.handle_view(context.view)
 
@@ -83,6 +88,9 @@ class StageSession:
         if view.head_commit is not None:
             self._commits.add_commit(view.head_commit)
         self.reader.is_urgent = view.is_urgent
+        # Exports must not keep a learner waiting, nor any old pin one that commits wait for.
+        is_only_holder = not any(peer.is_holder for peer in context.get_other_members())
+        self._pins.extra_versions = {peer.name: 1 + is_only_holder for peer in view.members}
         if view.generation != old_view.generation:
             self.stepper.handle_new_generation()
         if view.role is not old_view.role or view.epoch != old_view.epoch:
@@ -121,10 +129,15 @@ class StageSession:
     def handle_tick(self) -> None:
         context, stepper = self.context, self.stepper
         now_s = context.environment.get_time()
+        view = context.view
+        if (stepper.version == view.head and not view.pending) or stepper.version != self._ticked_version:
+            self._ticked_version, self._progress_s = stepper.version, now_s
+        is_stuck = now_s - self._progress_s >= _STUCK_AFTER_S or not context.is_holder
+        interval_s = REPEAT_INTERVAL_S if is_stuck else IDLE_REPEAT_INTERVAL_S
         for publication in self._publications.values():
-            publication.handle_tick(now_s)
+            publication.handle_tick(now_s, interval_s)
         for subscription in self._subscriptions.values():
-            subscription.handle_tick(now_s)
+            subscription.handle_tick(now_s, interval_s)
         self._pins.expire_leases()
         if now_s >= self._prune_s and stepper.version != NO_VERSION:
             self._prune_s = now_s + _PRUNE_INTERVAL_S
@@ -134,6 +147,22 @@ class StageSession:
             self._pins.first_record_step = min(self._records.sizes, default=stepper.version + 1)
             self._pins.record_bytes = self._records.record_bytes
             self._pins.step_compute_s = stepper.last_compute_s
+
+    def advance_running_step(self) -> bool:
+        """Do the part of `advance` that a payload or a finished pass needs, if that is all there is to do.
+
+        Return whether it was. Most events are of this kind, and the next tick makes up for any other.
+        """
+        stepper, run = self.stepper, self.stepper.run
+        if run is None or run.is_applying or stepper.applied is not None or run.inputs.record is not None:
+            return False
+        run.advance()
+        if run.error is not None or run.is_ready_to_apply:
+            return False
+        for publication in self._publications.values():
+            publication.advance()
+        self._update_subscriptions(is_starting=False)
+        return True
 
     def advance(self) -> None:
         context, stepper = self.context, self.stepper
@@ -163,7 +192,9 @@ class StageSession:
 
     def is_waiting_for_input(self) -> bool:
         now_s = self.context.environment.get_time()
-        return self.stepper.run is not None and any(s.is_cut_off(now_s) for s in self._subscriptions.values())
+        since_s = now_s - _CUT_OFF_TIMEOUT_S
+        is_stuck = self.stepper.run is not None and self._progress_s + _STUCK_AFTER_S < since_s
+        return is_stuck and any(item.is_cut_off(since_s) for item in self._subscriptions.values())
 
     def get_progress(self) -> CopyProgress | None:
         if self.context.is_holder:
@@ -213,14 +244,19 @@ class StageSession:
             not context.is_holder or step == self._fallback_step
         )
         self._fetcher.advance(step + 1 if run is not None and run.has_all_inputs else step, can_download)
-        if not self._can_use_streams():
+        if self._can_use_streams():
+            self._update_subscriptions(is_starting=True)
+        else:
             self._stop_subscriptions()
-            return
+
+    def _update_subscriptions(self, is_starting: bool) -> None:
+        stepper, step, run = self.stepper, self.stepper.next_step, self.stepper.run
         streams = self._inbox.get_inputs(step).streams
         for direction, subscription in self._subscriptions.items():
-            count = len(streams[direction])
-            is_complete = run is not None and count >= get_stream_length(run.spec)
-            subscription.set_position(step, count, is_complete, stepper.discard_count)
+            if is_starting or subscription.source is not None:
+                count = len(streams[direction].payloads)
+                is_complete = run is not None and count >= get_stream_length(run.spec)
+                subscription.set_position(step, count, is_complete, stepper.discard_count)
 
     def _stop_subscriptions(self) -> None:
         for subscription in self._subscriptions.values():

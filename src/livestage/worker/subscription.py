@@ -9,7 +9,6 @@ import math
 
 from livestage.protocol.messages import Announce, Direction, Peer, Subscribe, Unsubscribe
 from livestage.worker.context import StageContext
-from livestage.worker.publication import ANNOUNCE_INTERVAL_S
 
 PROBE_DELAY_S = 0.04
 PROBE_TIMEOUT_S = 0.12
@@ -17,9 +16,7 @@ MIN_LATENESS_LIMIT_S = 0.45
 _LATENESS_FACTOR = 3.0
 _LATENESS_SMOOTHING = 0.2
 _MAX_LATENESS_LIMIT_S = 8.0
-_REFRESH_INTERVAL_S = 1.0
 _MAX_RETURN_DELAY_STEPS = 64
-_CUT_OFF_TIMEOUT_S = 2.5 * ANNOUNCE_INTERVAL_S
 
 
 class Subscription:
@@ -34,7 +31,7 @@ class Subscription:
         self._is_complete = False
         self._announcements: dict[str, Announce] = {}
         self._heard_s = context.environment.get_time()
-        self._refresh_s = 0.0
+        self._subscribed_s = 0.0
         self._late_since_s: float | None = None
         self._probe_s = -math.inf
         self._typical_lateness_s = 0.0
@@ -44,9 +41,10 @@ class Subscription:
         self._return_delay_steps = 1
         self._is_timer_set = False
 
-    def is_cut_off(self, now_s: float) -> bool:
-        is_stuck = self._switch_count > 1 and now_s - self.progress_s > _CUT_OFF_TIMEOUT_S
-        return self.source is not None and (is_stuck or now_s - self._heard_s > _CUT_OFF_TIMEOUT_S)
+    def is_cut_off(self, since_s: float) -> bool:
+        """Return whether, since `since_s`, the adjacent stage was silent or no member of it delivered."""
+        is_unserved = self._switch_count > 1 or self._heard_s < since_s
+        return self.source is not None and self.progress_s < since_s and is_unserved
 
     def handle_announce(self, sender: str, message: Announce) -> None:
         self._heard_s = self._context.environment.get_time()
@@ -93,10 +91,12 @@ class Subscription:
             self._set_source(preferred)
         elif is_new_step or is_restart:
             self._subscribe(is_restart=is_restart)
+        elif self._late_since_s is None:
+            return  # More payloads cannot make the source late.
         self._update_lateness()
 
-    def handle_tick(self, now_s: float) -> None:
-        if now_s >= self._refresh_s:
+    def handle_tick(self, now_s: float, interval_s: float) -> None:
+        if now_s - self._subscribed_s >= interval_s:
             self._subscribe()
         self._update_lateness()
 
@@ -215,7 +215,7 @@ class Subscription:
     def _subscribe(self, is_restart: bool = False, is_probe: bool = False) -> None:
         if self.source is not None:
             environment, generation = self._context.environment, self._context.view.generation
-            self._refresh_s = environment.get_time() + _REFRESH_INTERVAL_S
+            self._subscribed_s = environment.get_time()
             message = Subscribe(
                 self.source_stage, self._direction, generation, self._step, self._count, is_restart, is_probe
             )
