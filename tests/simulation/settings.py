@@ -3,13 +3,13 @@
 import contextlib
 import random
 from collections.abc import Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 import pytest
 
+from livestage.protocol.state import MIN_CHUNK_SIZE
 from livestage.storage import log_format
-from livestage.worker import checkpointer
-from livestage.worker.record_store import RecordStore
+from livestage.worker import checkpointer, record_store
 from tests.simulation.executor import ModelShape
 
 LARGE_FLEET_STAGE_COUNTS = {240: 24, 1000: 96}
@@ -42,8 +42,25 @@ def scale_down_limits(settings: Settings) -> Iterator[None]:
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(checkpointer, "MAX_REPLAY_STEPS", settings.checkpoint_interval_steps)
         patch.setattr(log_format, "STEPS_PER_SEGMENT", settings.steps_per_segment)
-        patch.setattr(RecordStore, "catch_up_limit_bytes", settings.retained_record_bytes)
+        retained_bytes = settings.retained_record_bytes
+        patch.setattr(record_store.RecordStore, "catch_up_limit_bytes", retained_bytes)
+        # Records for a learner keep their ratio to the state.
+        factor = record_store.LEARNER_RETENTION_FACTOR * max(1, settings.shape.state_bytes / retained_bytes)
+        patch.setattr(record_store, "LEARNER_RETENTION_FACTOR", factor)
         yield
+
+
+def _use_fleet_ratios(settings: Settings, generator: random.Random) -> Settings:
+    """As with 1.5 GB and 16 MB of activations over 1 Gbps, a copy takes 12 s and a stream 0.13 s."""
+    step_compute_s = generator.choice((0.4, 1.0)) / settings.shape.stage_count
+    return replace(
+        settings,
+        shape=replace(settings.shape, chunk_count=73, activation_bytes=6400, step_compute_s=step_compute_s),
+        microbatch_count=2,
+        step_period_s=2.0,
+        link_bytes_per_s=generator.choice(((1e5,), (1e5, 1e6))),
+        retained_record_bytes=73 * MIN_CHUNK_SIZE,
+    )
 
 
 def draw_settings(generator: random.Random, server_count: int | None = None) -> Settings:
@@ -62,7 +79,7 @@ def draw_settings(generator: random.Random, server_count: int | None = None) -> 
     # A copy of 24 chunks over a slow link takes several steps, and competes with the activations.
     has_slow_copies = is_small and generator.random() < 0.25
     link_rates = ((2e5, 5e5, 2e6), (1e6,), (1e7,)) if is_small else ((1e6, 1e7),)
-    return Settings(
+    settings = Settings(
         shape=ModelShape(
             stage_count=stage_count,
             chunk_count=24 if has_slow_copies else choose((2, 3, 5, 8) if is_small else (2, 3)),
@@ -85,3 +102,4 @@ def draw_settings(generator: random.Random, server_count: int | None = None) -> 
         retained_record_bytes=choose((2048, 16384, 8 << 20)),
         steps_per_segment=choose((4, 16, 256)),
     )
+    return _use_fleet_ratios(settings, generator) if is_small and generator.random() < 0.1 else settings

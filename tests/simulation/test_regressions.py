@@ -1,6 +1,9 @@
 """Each bug that the simulator found, as a directed scenario. journal/simulation.md has the causes."""
 
+import pytest
+
 from livestage.protocol.messages import ReadResponse
+from livestage.transfer.pins import MAX_PINNED_VERSIONS
 from tests.simulation.executor import ModelShape
 from tests.simulation.network import LinkFault
 from tests.simulation.node import Node
@@ -66,3 +69,39 @@ def test_sole_holder_serves_one_copy_first_when_the_others_return_empty() -> Non
         simulation.require_progress("one_survivor")
         assert simulation.durations["resume_after_one_survivor_s"] < 15
         simulation.require_full_stages()
+
+
+@pytest.mark.parametrize("is_planned", [False, True])
+def test_pins_of_exports_do_not_block_a_copy(is_planned: bool) -> None:
+    with create_simulation(settings=Settings(server_count=5, holders_per_stage=2)) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        for _ in range(MAX_PINNED_VERSIONS):
+            client = simulation.start_export()
+            wait_for_setup(simulation, lambda client=client: client.exporter.received_bytes, "a download")
+            client.node.kill()
+            simulation.require_progress("export")
+        node, head = cluster.get_holders(0)[0], simulation.history.head
+        if is_planned:
+            Operations(simulation).drain_worker(node, 60, is_signal=True)
+        else:
+            cluster.kill_node(node)
+        simulation.scheduler.run_for(5)
+        assert node.process is None
+        assert simulation.history.head > head + 1
+
+
+def test_draining_holder_stays_while_a_lost_adjacent_stage_needs_its_outputs() -> None:
+    with create_simulation(settings=Settings(server_count=6)) as simulation:
+        cluster, history = simulation.cluster, simulation.history
+        simulation.warm_up()
+        lagging, leaver, head = cluster.get_holders(0)[-1], cluster.get_holders(1)[0], history.head
+        cluster.kill_node(lagging)
+        wait_for_setup(simulation, lambda: history.head >= head + 3, "a lag")
+        destroy_all_but(simulation, [lagging, leaver], has_power_loss=False)
+        lagging.compute_slowdown = 1000
+        cluster.start_stopped_nodes()
+        Operations(simulation).drain_worker(leaver, 60, is_signal=False)
+        simulation.scheduler.run_for(3)
+        lagging.compute_slowdown = 1
+        simulation.require_progress("one_survivor")

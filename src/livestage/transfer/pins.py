@@ -31,6 +31,8 @@ class PinServer:
         self.first_record_step = 0
         self.record_bytes = 0
         self.step_compute_s = 0.0
+        self.extra_versions: dict[str, int] = {}
+        """How many versions beyond `MAX_PINNED_VERSIONS` may be pinned for the sake of each peer."""
         self._environment = environment
         self._stage = stage
         self._on_corrupt_image = on_corrupt_image
@@ -86,7 +88,8 @@ class PinServer:
             if lease.version is not None:
                 continue
             pinned = self.get_pinned_images()
-            candidates = pinned if len(pinned) >= MAX_PINNED_VERSIONS else self._images
+            is_full = len(pinned) >= MAX_PINNED_VERSIONS + self.extra_versions.get(peer, 0)
+            candidates = pinned if is_full else self._images
             lease.version = min(
                 (version for version in candidates if version >= lease.min_version), default=None
             )
