@@ -172,6 +172,15 @@ def test_long_and_wide_tables_give_the_same_series(tmp_path):
     ]
 
 
+def test_varying_text_column_needs_a_stated_role(tmp_path):
+    text = pd.DataFrame({"time": TIMES, "kind": ["up", "down"] * 36, "bytes": VALUES}).to_csv(index=False)
+    with pytest.raises(InvalidInputError, match="line 3: column 'kind' has both 'up' and 'down'"):
+        load_text(tmp_path, text)
+    assert load_text(tmp_path, text, id_columns=("kind",))[1].values.tolist() == VALUES[::2]
+    assert load_text(tmp_path, text, id_columns=("none",))[0].values.tolist() == VALUES
+    assert load_text(tmp_path, text.replace("down", "up"))[0].values.tolist() == VALUES
+
+
 def test_gaps_stay_unobserved_and_repeated_times_are_averaged(tmp_path):
     lines = CLEAN.replace("934.5", "n/a").splitlines(True)
     [series] = load_text(tmp_path, "".join(lines[:5] + lines[7:]) + "2024-01-11 01:20:00,1000.75\n")

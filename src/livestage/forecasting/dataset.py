@@ -9,7 +9,7 @@ from pathlib import Path, PurePosixPath
 import numpy as np
 import pandas as pd
 
-from livestage.forecasting.csv_options import CsvOptions
+from livestage.forecasting.csv_options import NO_ID_COLUMN, CsvOptions
 from livestage.forecasting.records import Header
 from livestage.forecasting.series import FloatArray, Series, build_series
 from livestage.forecasting.series_columns import SeriesColumns, choose_series_columns
@@ -49,6 +49,7 @@ class SeriesStore:
         self._columns: dict[str, SeriesColumns] = {}
         self._observations: dict[SeriesKey, _Observations] = {}
         self._seconds_per_index: dict[str, float] = {}
+        self._first_texts: dict[tuple[str, str], str] = {}
 
     def create_reader(self, source_name: str) -> TableReader:
         """Return the reader whose rows `add_rows` accepts for `source_name`."""
@@ -85,6 +86,8 @@ class SeriesStore:
                 duration_s = (times[-1] - times[0]) / (index[-1] - index[0])
                 self._seconds_per_index.setdefault(columns.time_index.name, float(duration_s))
             return
+        for column in columns.possible_ids:
+            self._check_constant_column(source_name, rows, column.name)
         values = np.stack([rows[column.name].to_numpy(np.float64) for column in columns.values], axis=1)
         has_value = ~np.isnan(values).all(axis=1)
         _check_rows(source_name, rows, np.isnan(times) & has_value, f"column {columns.time.name!r} is empty")
@@ -118,6 +121,15 @@ class SeriesStore:
                 f"{len(longest.values)} observations, and {MIN_OBSERVATION_COUNT} are needed. "
                 "--id-column and --merge-files set which rows form a series"
             )
+
+    def _check_constant_column(self, source_name: str, rows: pd.DataFrame, name: str) -> None:
+        for line_number, cell in rows[name].items():
+            if cell and (first := self._first_texts.setdefault((source_name, name), cell)) != cell:
+                raise InvalidInputError(
+                    f"{source_name}, line {line_number}: column {name!r} has both {first[:80]!r} and "
+                    f"{cell[:80]!r}. Pass --id-column {name} if these are separate series, or else "
+                    f"--id-column {NO_ID_COLUMN}"
+                )
 
     def _group_rows(
         self, source_name: str, rows: pd.DataFrame, has_value: np.ndarray

@@ -3,7 +3,9 @@
 import codecs
 import csv
 import io
+import itertools
 import re
+from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -17,7 +19,9 @@ DELIMITERS = "\t;|,"
 SAMPLE_RECORD_COUNT = 3
 """The data records that must follow a line before it is accepted as the header."""
 MAX_PREAMBLE_LINES = 100
-MAX_RECORD_CHARACTERS = 1 << 22
+MAX_RECORD_CHARACTERS = 1 << 20
+MAX_PREAMBLE_CHARACTERS = 1 << 21
+"""The header and its sample records count too."""
 
 _SUMMARY_LABEL = re.compile(r"(grand |sub)?(totals?|sum|average|mean):?", re.IGNORECASE)
 
@@ -88,6 +92,9 @@ class RecordReader:
 
     def _find_header(self, is_end: bool) -> None:
         max_line_count = MAX_PREAMBLE_LINES + (self._options.header_line or 0)
+        sizes = itertools.accumulate(map(len, self._lines[:max_line_count]))
+        oversized = (index for index, size in enumerate(sizes) if size > MAX_PREAMBLE_CHARACTERS)
+        max_line_count = next(oversized, max_line_count)
         # Trying each prefix in turn gives the same header however many lines have arrived.
         while self.header is None and self._searched_line_count < min(len(self._lines), max_line_count):
             self._searched_line_count += 1
@@ -98,8 +105,7 @@ class RecordReader:
         if self.header is not None:
             self._consumed_line_count = self.header.sample[0].line_number - 1
             del self._lines[: self._consumed_line_count]
-            names = [name for name in self.header.names if name]
-            if repeated := sorted({name for name in names if names.count(name) > 1}):
+            if repeated := [name for name, count in Counter(self.header.names).items() if name and count > 1]:
                 raise InvalidInputError(f"{self._source_name}: the header repeats the columns {repeated}")
             return
         lines = [line.strip() for line in self._lines if line.strip()]

@@ -1,12 +1,13 @@
 """Decides which columns of a long or wide table hold the time, the series ids and the values."""
 
 import re
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 from livestage.forecasting.cells import CLOCK_TIME
 from livestage.forecasting.csv_options import NO_ID_COLUMN, CsvOptions
 from livestage.forecasting.records import Header
 from livestage.forecasting.tables import (
+    COMMENT_NAME,
     TIME_NAME,
     Column,
     ColumnKind,
@@ -32,8 +33,11 @@ class SeriesColumns:
     time_index: Column | None = None
     """Set for a time table, which has no values and maps other files' time index to dates."""
 
+    possible_ids: list[Column] = field(default_factory=list)
+    """Text columns of unknown meaning in a table without ids. One that varies makes the table ambiguous."""
+
     def list_columns(self) -> list[Column]:
-        return [self.time, *self.ids, *self.values, *filter(None, [self.time_index])]
+        return [self.time, *self.ids, *self.values, *self.possible_ids, *filter(None, [self.time_index])]
 
 
 def choose_series_columns(header: Header, options: CsvOptions) -> SeriesColumns:
@@ -53,7 +57,7 @@ def choose_series_columns(header: Header, options: CsvOptions) -> SeriesColumns:
     others = [column for column in columns if column.indices[0] not in time.indices]
     values = [find_column(others, name, "--value-column") for name in options.value_columns]
     others = [column for column in others if column not in values]
-    unnamed_roles = [
+    unassigned = [
         column
         for column in others
         if not TIME_NAME.fullmatch(column.name) and not _ROW_NUMBER_NAME.fullmatch(column.name)
@@ -63,19 +67,25 @@ def choose_series_columns(header: Header, options: CsvOptions) -> SeriesColumns:
             find_column(others, name, "--id-column") for name in options.id_columns if name != NO_ID_COLUMN
         ]
     else:
-        ids = [column for column in unnamed_roles if _ID_NAME.fullmatch(column.name)]
+        ids = [column for column in unassigned if _ID_NAME.fullmatch(column.name)]
     values = values or [
         column
-        for column in unnamed_roles
+        for column in unassigned
         if column.kind is ColumnKind.NUMBER and column not in ids and not _ID_NAME.fullmatch(column.name)
     ]
     if not values:
         first_row = dict(zip(header.names, header.sample[0].cells, strict=False))
         raise InvalidInputError(f"no column of values in the row {first_row}; pass --value-column")
+    possible_ids = [
+        column
+        for column in ([] if ids or options.id_columns else unassigned)
+        if column.kind is ColumnKind.TEXT and not COMMENT_NAME.fullmatch(column.name)
+    ]
     return SeriesColumns(
         time,
         sorted((replace(column, kind=ColumnKind.TEXT) for column in ids), key=lambda column: column.name),
         [replace(column, kind=ColumnKind.NUMBER) for column in values],
+        possible_ids=possible_ids,
     )
 
 

@@ -22,7 +22,7 @@ TIME_NAME = re.compile(
     r"((id|unix|epoch|start|end|utc|local)_?)?(time_?stamp|date_?time|time|date|ts|t|epoch|slot|step)"
     r"(_?(id|index|interval|s|sec|seconds|ms|us|ns|utc|local))?"
 )
-_COMMENT_NAME = re.compile(r"(.*_)?(note|comment|remark|description|annotation)s?")
+COMMENT_NAME = re.compile(r"(.*_)?(note|comment|remark|description|annotation)s?")
 
 
 class ColumnKind(enum.Enum):
@@ -50,7 +50,7 @@ def infer_columns(header: Header) -> list[Column]:
         is_compact_date = TIME_NAME.fullmatch(name) and any(map(cells.COMPACT_DATE.fullmatch, sample))
         if is_compact_date or any(map(cells.is_date, sample)):
             kind = ColumnKind.TIME
-        elif (any(map(cells.is_number, sample)) or not sample) and not _COMMENT_NAME.fullmatch(name):
+        elif (any(map(cells.is_number, sample)) or not sample) and not COMMENT_NAME.fullmatch(name):
             kind = ColumnKind.NUMBER
         else:
             kind = ColumnKind.TEXT
