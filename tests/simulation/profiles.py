@@ -15,7 +15,13 @@ from tests.simulation.recovery import offer_recovered_state
 from tests.simulation.resources import check_resources
 from tests.simulation.scheduler import Violation
 from tests.simulation.settings import draw_settings
-from tests.simulation.simulation import RESUME_LIMIT_S, STALL_LIMIT_S, Simulation, create_simulation
+from tests.simulation.simulation import (
+    CONVERGENCE_LIMIT_S,
+    RESUME_LIMIT_S,
+    STALL_LIMIT_S,
+    Simulation,
+    create_simulation,
+)
 
 RESOURCE_CHECK_PROBABILITY = 0.1
 EXPORT_CHECK_PROBABILITY = 0.1
@@ -211,6 +217,17 @@ def run_stage_loss(simulation: Simulation) -> None:
     else:
         cluster.start_stopped_nodes()
         offer_recovered_state(simulation, stage)
+        if generator.random() < 0.5:
+            simulation.scheduler.run_for(generator.uniform(0, 1))
+            simulation.faults.inject_crash()
+            simulation.heal()
+        # P4's 30 s start when the stage has a copy again.
+        simulation.wait_until(
+            lambda: simulation.faults.list_intact_holders(stage),
+            CONVERGENCE_LIMIT_S,
+            "P5",
+            "a recovered holder",
+        )
     if generator.random() < 0.3:
         disturb_cluster(simulation, generator.uniform(1, 4))
     heal_and_require_progress(simulation, "stage_loss")

@@ -1,5 +1,7 @@
 """Each bug that the simulator found, as a directed scenario. journal/simulation.md has the causes."""
 
+from dataclasses import replace
+
 import pytest
 
 from livestage.protocol.messages import ReadResponse
@@ -105,3 +107,15 @@ def test_draining_holder_stays_while_a_lost_adjacent_stage_needs_its_outputs() -
         simulation.scheduler.run_for(3)
         lagging.compute_slowdown = 1
         simulation.require_progress("one_survivor")
+
+
+def test_exports_yield_to_the_copy_that_commits_wait_for() -> None:
+    with create_simulation(settings=replace(SLOW_COPIES, server_count=5, holders_per_stage=2)) as simulation:
+        simulation.warm_up()
+        clients = [simulation.start_export() for _ in range(2)]
+        simulation.scheduler.run_for(0.7)
+        simulation.cluster.kill_node(simulation.cluster.get_holders(0)[0])
+        simulation.require_progress("one_fault")
+        assert simulation.durations["resume_after_one_fault_s"] < 16
+        simulation.finish()
+        assert [client.exporter.error for client in clients] == [None, None]

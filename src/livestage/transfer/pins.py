@@ -1,6 +1,7 @@
 """The source side of a copy: leases on immutable images of verified versions."""
 
-from collections.abc import Callable
+import math
+from collections.abc import Callable, Collection
 from dataclasses import dataclass
 
 from livestage.protocol.environment import Environment
@@ -11,6 +12,7 @@ from livestage.transfer.window import MAX_REQUEST_SIZE
 PIN_LEASE_S = 30.0
 MAX_PINNED_VERSIONS = 2
 MAX_LEASE_COUNT = 64
+MEMBER_PRIORITY_S = 1.0
 
 
 @dataclass
@@ -31,8 +33,11 @@ class PinServer:
         self.first_record_step = 0
         self.record_bytes = 0
         self.step_compute_s = 0.0
-        self.extra_versions: dict[str, int] = {}
-        """How many versions beyond `MAX_PINNED_VERSIONS` may be pinned for the sake of each peer."""
+        self.members: Collection[str] = ()
+        """The stage's members. They can pin one more version, so that exports never keep them waiting."""
+        self.is_only_holder = False
+        """Commits wait for a member's copy, so it gets yet another version, and the whole link."""
+        self._member_read_s = -math.inf
         self._environment = environment
         self._stage = stage
         self._on_corrupt_image = on_corrupt_image
@@ -60,6 +65,11 @@ class PinServer:
 
     def handle_message(self, sender: str, message: PinRequest | PinRelease | ReadRequest) -> None:
         if isinstance(message, ReadRequest):
+            now_s = self._environment.get_time()
+            if sender in self.members:
+                self._member_read_s = now_s
+            elif self.is_only_holder and now_s - self._member_read_s < MEMBER_PRIORITY_S:
+                return  # The client's read times out, and it asks again later.
             self._environment.send(sender, self._read_range(sender, message))
         elif isinstance(message, PinRelease):
             self._leases.pop(sender, None)
@@ -88,8 +98,8 @@ class PinServer:
             if lease.version is not None:
                 continue
             pinned = self.get_pinned_images()
-            is_full = len(pinned) >= MAX_PINNED_VERSIONS + self.extra_versions.get(peer, 0)
-            candidates = pinned if is_full else self._images
+            extra_count = 1 + self.is_only_holder if peer in self.members else 0
+            candidates = pinned if len(pinned) >= MAX_PINNED_VERSIONS + extra_count else self._images
             lease.version = min(
                 (version for version in candidates if version >= lease.min_version), default=None
             )

@@ -88,9 +88,8 @@ class StageSession:
         if view.head_commit is not None:
             self._commits.add_commit(view.head_commit)
         self.reader.is_urgent = view.is_urgent
-        # Exports must not keep a learner waiting, nor any old pin one that commits wait for.
-        is_only_holder = not any(peer.is_holder for peer in context.get_other_members())
-        self._pins.extra_versions = {peer.name: 1 + is_only_holder for peer in view.members}
+        self._pins.members = [peer.name for peer in view.members]
+        self._pins.is_only_holder = not any(peer.is_holder for peer in context.get_other_members())
         if view.generation != old_view.generation:
             self.stepper.handle_new_generation()
         if view.role is not old_view.role or view.epoch != old_view.epoch:
