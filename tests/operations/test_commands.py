@@ -4,6 +4,7 @@ import json
 
 import msgspec
 import pytest
+from safetensors.torch import save_file
 
 from livestage.client import AccessDeniedError, BackpressureError, Client, ConflictError, UnavailableError
 from livestage.client.fleet import FleetConfig, update_fleet
@@ -12,6 +13,7 @@ from livestage.protocol.messages import Role
 from livestage.protocol.nodes import CoordinatorConfig
 from livestage.protocol.status import HaltReason, JobState
 from livestage.replay import replay_log
+from livestage.replay.recovery import seed_initial_state
 from livestage.storage.log import LogReader
 from livestage.testbed.cluster import LocalCluster
 from tests.operations.helpers import (
@@ -23,6 +25,7 @@ from tests.operations.helpers import (
     run_command,
     send_request,
 )
+from tests.operations.model import Regressor
 
 pytestmark = pytest.mark.cluster
 
@@ -261,3 +264,15 @@ def test_status_names_each_coordinator_when_none_leads(tmp_path):
         assert "majority" in error and error.count("Connection refused") == 2
         with pytest.raises(UnavailableError):
             cluster.client.submit_batch(create_batch(1), "test", 1, timeout_s=0.1)
+
+
+def test_log_copy_has_the_initial_snapshot_after_its_source_is_deleted(tmp_path):
+    snapshot = tmp_path / "start.safetensors"
+    save_file(Regressor().build_stage(0, 1).state_dict(), snapshot)
+    job = msgspec.structs.replace(create_job(), initial_snapshot=str(snapshot))
+    with LocalCluster(tmp_path / "cluster", job, 2) as cluster:
+        cluster.wait_for_status(lambda status: len(status.workers) == 2)
+        seed_initial_state(cluster.client)
+        snapshot.unlink()
+        commit_batches(cluster.client, 3)
+        assert_replay_matches_export(cluster, tmp_path / "copy")

@@ -25,6 +25,7 @@ from livestage.protocol.config_files import load_config, load_manifest, save_con
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobManifest
 from livestage.protocol.nodes import ClientConfig, CoordinatorConfig, StoreConfig, TlsConfig, WorkerConfig
+from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE
 from livestage.transport.certificates import CertificateAuthority
 from livestage.transport.identity import CertificateRole
 
@@ -194,6 +195,8 @@ class _NodeWriter:
     ) -> None:
         name = coordinator.name
         directory = self._create_node_directory(name)
+        if (initial_snapshot := self._manifest.config.initial_snapshot) is not None:
+            shutil.copyfile(initial_snapshot, directory / INITIAL_SNAPSHOT_FILE)  # Replay needs it.
         if etcd_authority is not None:
             store = self._write_etcd_member(coordinator, etcd_authority, directory)
         else:

@@ -14,7 +14,6 @@ from livestage.client.errors import UnavailableError
 from livestage.client.session import compute_deadline
 from livestage.protocol.api import LogInfo
 from livestage.protocol.errors import InvalidInputError, LivestageError
-from livestage.protocol.job import JobManifest
 from livestage.storage.files import LocalFileSystem
 from livestage.storage.log import BASE_SNAPSHOT_FILE, LogEntry, LogReader, LogWriter
 from livestage.storage.log_format import get_segment_start
@@ -42,7 +41,8 @@ def copy_log(client: "Client", output_directory: Path, on_progress: Callable[[in
             file_system.sync_file(BASE_SNAPSHOT_FILE)
             head = max(head, base_step)
             writer.discard_prefix(get_segment_start(base_step))
-        elif _copy_initial_snapshot(manifest, directory):
+        elif manifest.config.initial_snapshot is not None:
+            _download_file(client, "/v1/log/initial", directory / INITIAL_SNAPSHOT_FILE, None)
             file_system.sync_file(INITIAL_SNAPSHOT_FILE)
         while writer.last_step < head:
             entries = client.get_log_entries(writer.last_step + 1, head)
@@ -107,26 +107,16 @@ def _create_directory_atomically(path: Path) -> Iterator[Path]:
 
 def download_base_snapshot(client: "Client", path: Path, coordinator: str | None = None) -> int:
     """Write the log's base snapshot to `path`, and return its step."""
+    _download_file(client, "/v1/log/base", path, coordinator)
+    return read_snapshot_step(path)
 
+
+def _download_file(client: "Client", route: str, path: Path, coordinator: str | None) -> None:
     def write_response(response: http.client.HTTPResponse) -> None:
         with path.open("wb") as file:
             shutil.copyfileobj(response, file)
         if response.length:
             raise http.client.IncompleteRead(b"", response.length)
 
-    client.session.send_request(
-        "GET",
-        "/v1/log/base",
-        write_response,
-        deadline=compute_deadline(client.timeout_s),
-        coordinator=coordinator,
-    )
-    return read_snapshot_step(path)
-
-
-def _copy_initial_snapshot(manifest: JobManifest, directory: Path) -> bool:
-    source = manifest.config.initial_snapshot
-    if source is None or not Path(source).is_file():
-        return False
-    shutil.copyfile(source, directory / INITIAL_SNAPSHOT_FILE)
-    return True
+    deadline = compute_deadline(client.timeout_s)
+    client.session.send_request("GET", route, write_response, deadline=deadline, coordinator=coordinator)

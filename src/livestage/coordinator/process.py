@@ -2,7 +2,10 @@
 
 import asyncio
 import contextlib
+import filecmp
 import gc
+import logging
+import shutil
 import signal
 import sys
 from collections.abc import Sequence
@@ -21,7 +24,15 @@ from livestage.protocol.environment import FileSystem
 from livestage.protocol.errors import InvalidInputError, InvariantError
 from livestage.protocol.job import JobManifest
 from livestage.protocol.nodes import CoordinatorConfig, CoordinatorEndpoint
-from livestage.storage.files import LocalFileSystem, lock_directory, write_file_atomically
+from livestage.storage.files import (
+    TEMPORARY_SUFFIX,
+    LocalFileSystem,
+    lock_directory,
+    publish_file,
+    write_file_atomically,
+)
+from livestage.storage.log import LOG_DIRECTORY
+from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE
 from livestage.transport.environment import AsyncioEnvironment, run_event_loop
 from livestage.transport.event_log import abort_process
 
@@ -60,6 +71,8 @@ def run_coordinator(config: CoordinatorConfig) -> int:
     file_system = LocalFileSystem(Path(config.data_directory))
     with lock_directory(Path(config.data_directory)):
         _claim_data_directory(file_system, config, manifest.job_id)
+        if manifest.config.initial_snapshot is not None:
+            _add_initial_snapshot(file_system, config)
         gc.freeze()
         run_event_loop(_serve(config, endpoint, manifest, file_system))
     return 0
@@ -79,6 +92,32 @@ def _claim_data_directory(file_system: FileSystem, config: CoordinatorConfig, jo
     write_file_atomically(file_system, OWNER_FILE, [msgspec.json.encode(owner)])
 
 
+def _add_initial_snapshot(file_system: FileSystem, config: CoordinatorConfig) -> None:
+    """Make the log self-contained, with the file that `livestage init` put beside the manifest."""
+    source = Path(config.manifest).with_name(INITIAL_SNAPSHOT_FILE)
+    path = f"{LOG_DIRECTORY}/{INITIAL_SNAPSHOT_FILE}"
+    target = Path(config.data_directory) / path
+    if not source.is_file():
+        raise InvalidInputError(
+            f"the job has an initial_snapshot, but {source} is missing: copy the whole node directory"
+        )
+    if not (target.is_file() and filecmp.cmp(source, target)):
+        file_system.create_directory(LOG_DIRECTORY)
+        shutil.copy2(source, f"{target}{TEMPORARY_SUFFIX}")
+        publish_file(file_system, path + TEMPORARY_SUFFIX, path)
+
+
+class _EventLogHandler(logging.Handler):
+    """Keeps standard error one JSON object per line when aiohttp logs a failed request."""
+
+    def __init__(self, environment: AsyncioEnvironment) -> None:
+        super().__init__(logging.WARNING)
+        self._environment = environment
+
+    def emit(self, record: logging.LogRecord) -> None:
+        self._environment.log_event("library_error", logger=record.name, message=self.format(record))
+
+
 async def _serve(
     config: CoordinatorConfig, endpoint: CoordinatorEndpoint, manifest: JobManifest, file_system: FileSystem
 ) -> None:
@@ -93,6 +132,7 @@ async def _serve(
         stack.callback(environment.join_lanes, _LANE_EXIT_TIMEOUT_S)
         stack.callback(environment.close)
         loop.set_exception_handler(lambda _, context: _handle_loop_error(environment, context))
+        logging.getLogger().addHandler(_EventLogHandler(environment))
         store.on_error_changed = lambda error: environment.log_event("store_error", error=error)
         coordinator = Coordinator(environment, file_system, store, manifest, config)
         environment.set_message_handler(coordinator.handle_message)

@@ -1,8 +1,10 @@
 """Handlers that read this coordinator's log, and that trim it behind a snapshot."""
 
 import asyncio
+import contextlib
 import os
 import shutil
+from functools import partial
 from pathlib import Path
 
 from aiohttp import web
@@ -25,6 +27,7 @@ from livestage.protocol.records import CommitRecord
 from livestage.storage.files import LocalFileSystem, publish_file
 from livestage.storage.log import BASE_SNAPSHOT_FILE, LOG_DIRECTORY, LogEntry
 from livestage.storage.snapshot_check import check_snapshot, read_snapshot_step
+from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE
 
 _UPLOAD_FILE = "upload.tmp"
 _BLOCK_BYTES = 1 << 20
@@ -54,7 +57,8 @@ class LogRoutes:
         return [
             web.get("/v1/log", self._get_info),
             web.get("/v1/log/entries", self._get_entries),
-            web.get("/v1/log/base", self._get_base),
+            web.get("/v1/log/base", partial(_send_file, self._base_path)),
+            web.get("/v1/log/initial", partial(_send_file, self._directory / INITIAL_SNAPSHOT_FILE)),
             web.put("/v1/log/base", self._trim_log),
         ]
 
@@ -81,19 +85,6 @@ class LogRoutes:
         return create_msgpack_response(
             api.EntriesResponse([(e.record, memoryview(e.batch)) for e in entries])
         )
-
-    async def _get_base(self, request: web.Request) -> web.StreamResponse:
-        try:
-            file = await asyncio.to_thread(lambda: self._base_path.open("rb"))
-        except FileNotFoundError:
-            raise ApiError(api.ErrorCode.NOT_FOUND, "the log has no base snapshot") from None
-        with file:
-            response = web.StreamResponse()
-            response.content_length = os.fstat(file.fileno()).st_size
-            await response.prepare(request)
-            while block := await asyncio.to_thread(file.read, _BLOCK_BYTES):
-                await response.write(block)
-        return response
 
     async def _trim_log(self, request: web.Request) -> web.Response:
         """Trimming deletes old batches for good, so the snapshot is checked as stored on this disk."""
@@ -136,3 +127,17 @@ class LogRoutes:
     def _publish_snapshot(self, record: CommitRecord) -> None:
         check_snapshot(self._directory / _UPLOAD_FILE, record)
         publish_file(LocalFileSystem(self._directory), _UPLOAD_FILE, BASE_SNAPSHOT_FILE)
+
+
+async def _send_file(path: Path, request: web.Request) -> web.StreamResponse:
+    try:
+        file = await asyncio.to_thread(lambda: path.open("rb"))
+    except FileNotFoundError:
+        raise ApiError(api.ErrorCode.NOT_FOUND, f"this coordinator's log has no {path.name}") from None
+    response = web.StreamResponse()
+    with file, contextlib.suppress(ConnectionError):  # The client sees that the body is short.
+        response.content_length = os.fstat(file.fileno()).st_size
+        await response.prepare(request)
+        while block := await asyncio.to_thread(file.read, _BLOCK_BYTES):
+            await response.write(block)
+    return response
