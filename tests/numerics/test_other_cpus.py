@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import math
 import os
 import subprocess
 from pathlib import Path
@@ -40,7 +41,12 @@ def create_forecaster_run() -> tuple[JobConfig, list]:
 def create_user_run() -> tuple[JobConfig, list]:
     model = f"{models.__name__}:ConvolutionalLstm"
     job = JobConfig(name="user", model=model, stage_count=3, microbatch_count=2, max_gradient_norm=1)
-    return job, [models.create_batch(seed) for seed in range(STEP_COUNT)]
+    batches = [models.create_batch(seed) for seed in range(STEP_COUNT + 1)]
+    batches[1]["history"][[0, 7], 0, 9] = (
+        math.nan,
+        math.inf,
+    )  # The step is skipped, but its tensors are hashed.
+    return job, batches
 
 
 @pytest.mark.parametrize(("cpu", "core_count"), HOSTS)
