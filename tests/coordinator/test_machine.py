@@ -210,9 +210,10 @@ def test_scrub_repairs_an_old_segment_and_reports_it(simulation: Simulation) -> 
 
 
 def test_empty_disk_gets_the_base_snapshot_of_a_trimmed_log(simulation: Simulation) -> None:
-    simulation.scheduler.run_for(10)
+    step = 12 + simulation.settings.trim_margin_steps
+    wait_until(simulation, lambda: simulation.history.head > step + 8)
     stop_feed(simulation)
-    cluster, header = simulation.cluster, json.dumps({"__metadata__": {"step": "12"}}).encode()
+    cluster, header = simulation.cluster, json.dumps({"__metadata__": {"step": str(step)}}).encode()
     snapshot = len(header).to_bytes(8, "little") + header + simulation.random.randbytes(5 << 20)
     for node in cluster.coordinators:
         write_file_atomically(node.disk, "log/base.safetensors", [snapshot])
@@ -273,11 +274,12 @@ def test_learner_without_progress_is_replaced_and_reported(simulation: Simulatio
 
 
 @pytest.mark.parametrize(("compute_s", "is_throttled"), [(0.02, False), (0.4, True)])
-def test_throttle_lets_a_slow_learner_converge(compute_s: float, is_throttled: bool) -> None:
+@pytest.mark.parametrize("is_drain", [False, True])
+def test_throttle_lets_a_slow_learner_converge(compute_s: float, is_throttled: bool, is_drain: bool) -> None:
     settings = Settings(
         shape=ModelShape(1, 8, False, 2048, compute_s, 0),
-        server_count=3,
-        holders_per_stage=2,
+        server_count=3 if is_drain else 4,
+        holders_per_stage=2 if is_drain else 3,
         step_period_s=0.1,
         link_bytes_per_s=(3e4,),
         retained_record_bytes=8 << 20,
@@ -285,9 +287,14 @@ def test_throttle_lets_a_slow_learner_converge(compute_s: float, is_throttled: b
     with create_simulation(1, settings) as simulation:
         simulation.warm_up()
         leaver, *_ = holders = simulation.cluster.get_holders(0)
-        next(node for node in simulation.cluster.workers if node not in holders).compute_slowdown = 1.15
-        call_method(simulation, "drain_workers", [leaver.name], 100.0, False)
-        wait_until(simulation, lambda: leaver not in simulation.cluster.get_holders(0), 100.0)
+        spare = next(node for node in simulation.cluster.workers if node not in holders)
+        spare.compute_slowdown = 1.15
+        if is_drain:
+            call_method(simulation, "drain_workers", [leaver.name], 100.0, False)
+            wait_until(simulation, lambda: leaver not in simulation.cluster.get_holders(0), 100.0)
+        else:
+            simulation.cluster.kill_node(leaver)
+            wait_until(simulation, lambda: spare in simulation.cluster.get_holders(0), 150.0)
         assert ("throttle_changed" in simulation.scheduler.coverage) is is_throttled
         simulation.scheduler.run_for(2)
         assert simulation.cluster.get_status().throttle_s == 0

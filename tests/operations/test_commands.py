@@ -1,6 +1,7 @@
 """The operator's commands, each on a cluster of its own."""
 
 import json
+from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 import pytest
@@ -15,6 +16,7 @@ from livestage.protocol.status import HaltReason, JobState
 from livestage.replay import replay_log
 from livestage.replay.recovery import seed_initial_state
 from livestage.storage.log import LogReader
+from livestage.storage.log_format import TRIM_MARGIN_STEPS
 from livestage.testbed.cluster import LocalCluster
 from tests.operations.helpers import (
     Producer,
@@ -83,7 +85,7 @@ def test_pause_learning_rate_and_skip_are_logged_and_replay(tmp_path):
 def test_trimmed_log_verifies_replays_and_reaches_an_empty_coordinator(tmp_path):
     with LocalCluster(tmp_path / "cluster", create_job(), 2, coordinator_count=3) as cluster:
         client, snapshot = cluster.client, tmp_path / "full.safetensors"
-        commit_batches(client, 260)
+        commit_batches(client, TRIM_MARGIN_STEPS + 260)
         client.export_snapshot(snapshot, full_state=True)
         client.export_snapshot(tmp_path / "weights.safetensors")
         commit_batches(client, 3)
@@ -95,7 +97,8 @@ def test_trimmed_log_verifies_replays_and_reaches_an_empty_coordinator(tmp_path)
         )
         damaged = snapshot.read_bytes()[:-1] + bytes([snapshot.read_bytes()[-1] ^ 1])
         for endpoint in client.config.coordinators:
-            status, body = send_request(client.config.tls, endpoint, "PUT", "/v1/log/base?step=260", damaged)
+            path = f"/v1/log/base?step={TRIM_MARGIN_STEPS + 260}"
+            status, body = send_request(client.config.tls, endpoint, "PUT", path, damaged)
             assert status == 400 and b"digest" in body
             assert client.get_log_info(endpoint.name).first_step == 1
 
@@ -217,10 +220,13 @@ def test_calls_in_flight_follow_the_new_leader_while_the_old_one_is_frozen(tmp_p
     ):
         producer.wait_for_commits(5)
         leader = cluster.get_leader()
-        cluster.pause_node(leader)
-        with cluster.create_client() as new_client:
-            assert new_client.get_status().leader != leader
-        # A call that waited for its own timeout would need RESPONSE_TIMEOUT_S, which is 10.
+        with cluster.create_client() as connected, cluster.create_client() as new, ThreadPoolExecutor() as pool:
+            long_poll = pool.submit(connected.get_commits, len(producer.steps) + 20, wait_s=60)
+            producer.wait_for_commits(2)
+            cluster.pause_node(leader)
+            assert new.get_status().leader != leader
+            # A call that waited for its own timeout would need RESPONSE_TIMEOUT_S, which is 10.
+            assert long_poll.result(8)
         producer.wait_for_commits(2, timeout_s=5)
         cluster.resume_node(leader)
         producer.wait_for_commits(5)

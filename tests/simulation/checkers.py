@@ -51,7 +51,7 @@ class BatchChecker:
             or any(payload in inode.durable_data for _, inode in node.disk.iterate_durable_files())
             for node in nodes
         )
-        if copy_count <= len(nodes) // 2:
+        if copy_count <= len(nodes) // 2 and step > self._cluster.trimmed_step:
             raise Violation("P6", f"the acknowledged batch of step {step} is on {copy_count} disks")
 
 
@@ -83,7 +83,8 @@ class LogChecker:
         history = self._cluster.history
         for node in self._cluster.coordinators:
             try:
-                entries = list(LogReader(node.disk.copy_durable()).iterate_entries())
+                reader = LogReader(node.disk.copy_durable())
+                entries = list(reader.iterate_entries())
             except LivestageError as error:
                 return f"the log of {node.name} is damaged: {error}"
             for record, batch in entries:
@@ -92,8 +93,10 @@ class LogChecker:
                     self._batches.get_payload(record.step),
                 ):
                     raise Violation("P2", f"the log of {node.name} has another step {record.step}")
-            if len(entries) < history.head:
-                return f"the log of {node.name} has {len(entries)} of {history.head} steps"
+            if reader.first_step > (max(1, self._cluster.trimmed_step) if reader.has_base_snapshot else 1):
+                raise Violation("P2", f"no snapshot precedes step {reader.first_step} on {node.name}")
+            if reader.last_step < history.head:
+                return f"the log of {node.name} ends at step {reader.last_step} of {history.head}"
         return None
 
 

@@ -108,6 +108,9 @@ class Producer:
         payload, row_count = self._batches[sequence - 1]
 
         def handle_result(result: int | LivestageError) -> None:
+            is_acknowledged = sequence < len(self._batches)
+            if isinstance(result, InvalidInputError) and is_acknowledged and self._cluster.trimmed_step:
+                return  # The log no longer says which step it has.
             if isinstance(result, LivestageError):
                 raise Violation("P6", f"batch {sequence} of {self.name} was refused: {result}")
             self._on_acknowledge(self.name, sequence, result)

@@ -49,6 +49,8 @@ class Cluster:
         self.on_capture: Callable[[Node, StateImage], None] = lambda node, image: None
         self.disk_fault_times: dict[str, float] = {}
         """When a fault last replaced or damaged each node's disk."""
+        self.trimmed_step = 0
+        """The step of the newest base snapshot. Earlier steps may be absent from the logs."""
         self.endpoints = tuple(
             CoordinatorEndpoint(name=node.name, address=f"{node.name}:1", api_address=f"{node.name}:2")
             for node in self.coordinators

@@ -2,7 +2,11 @@
 
 from collections.abc import Callable
 
+import msgspec
+
 from livestage.protocol.records import ControlKind
+from livestage.storage.files import write_file_atomically
+from livestage.storage.log import BASE_SNAPSHOT_FILE, LOG_DIRECTORY
 from tests.simulation.executor import NON_FINITE_BATCH, RAISING_BATCH
 from tests.simulation.node import Node
 from tests.simulation.simulation import Simulation
@@ -45,6 +49,30 @@ class Operations:
         client = self._simulation.start_export()
         if self._random.random() < 0.3:  # A killed client leaves its pins behind.
             self._cluster.scheduler.call_later(self._random.expovariate(3), client.node.kill)
+
+    def perform_resignation(self) -> None:
+        """Restart the leader as SIGTERM does."""
+        if (node := self._cluster.get_leader()) is not None:
+            process = node.process
+
+            def restart_node() -> None:
+                self._cluster.kill_node(node)
+                self._cluster.scheduler.call_later(self._random.uniform(0, 2), self._cluster.start_node, node)
+
+            process.log_event("simulator.resignation")
+            process.machine.resign(restart_node)
+
+    def perform_log_trim(self) -> None:
+        """Give each running coordinator a base snapshot of the head, and have it trim its log."""
+        step = self._cluster.trimmed_step = self._cluster.history.head
+        header = msgspec.json.encode({"__metadata__": {"step": str(step)}})
+        parts = [len(header).to_bytes(8, "little"), header]
+        for node in self._cluster.coordinators:
+            is_usable = node.process and node.process.is_running and node.process.machine.node
+            if is_usable and not node.disk.is_full and node.disk.before_operation is None:
+                write_file_atomically(node.disk, f"{LOG_DIRECTORY}/{BASE_SNAPSHOT_FILE}", parts)
+                node.process.log_event("simulator.log_trim", step=step)
+                node.process.machine.trim_log(lambda result: None)
 
     def perform_uncordon(self) -> None:
         self.uncordon_workers([self._random.choice(self._cluster.workers)])

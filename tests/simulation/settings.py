@@ -35,6 +35,10 @@ class Settings:
     retained_record_bytes: int = 4096
     steps_per_segment: int = 8
 
+    @property
+    def trim_margin_steps(self) -> int:
+        return 3 * self.checkpoint_interval_steps // 2 + 20
+
 
 @contextlib.contextmanager
 def scale_down_limits(settings: Settings) -> Iterator[None]:
@@ -42,6 +46,7 @@ def scale_down_limits(settings: Settings) -> Iterator[None]:
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(checkpointer, "MAX_REPLAY_STEPS", settings.checkpoint_interval_steps)
         patch.setattr(log_format, "STEPS_PER_SEGMENT", settings.steps_per_segment)
+        patch.setattr(log_format, "TRIM_MARGIN_STEPS", settings.trim_margin_steps)
         retained_bytes = settings.retained_record_bytes
         patch.setattr(record_store.RecordStore, "catch_up_limit_bytes", retained_bytes)
         # Records for a learner keep their ratio to the state.

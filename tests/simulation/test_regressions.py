@@ -5,7 +5,9 @@ from dataclasses import replace
 import pytest
 
 from livestage.protocol.messages import ReadResponse
+from livestage.storage import log_format
 from livestage.transfer.pins import MAX_PINNED_VERSIONS
+from livestage.worker import checkpointer
 from tests.simulation.executor import ModelShape
 from tests.simulation.network import LinkFault
 from tests.simulation.node import Node
@@ -119,3 +121,17 @@ def test_exports_yield_to_the_copy_that_commits_wait_for() -> None:
         assert simulation.durations["resume_after_one_fault_s"] < 16
         simulation.finish()
         assert [client.exporter.error for client in clients] == [None, None]
+
+
+def test_fleet_restarts_after_the_log_is_trimmed() -> None:
+    assert log_format.TRIM_MARGIN_STEPS > 2 * checkpointer.MAX_REPLAY_STEPS
+    with create_simulation(
+        settings=Settings(checkpoint_interval_steps=20, steps_per_segment=4)
+    ) as simulation:
+        simulation.warm_up()
+        simulation.scheduler.run_for(35)
+        Operations(simulation).perform_log_trim()
+        simulation.scheduler.run_for(1)
+        assert simulation.cluster.get_leader().process.machine.get_first_log_step() > 1
+        simulation.faults.inject_fleet_power_loss()
+        simulation.require_progress("faults")

@@ -136,7 +136,7 @@ def trim_log(
     config: ConfigOption = None,
     is_json: JsonOption = False,
 ) -> None:
-    """Store a snapshot on every coordinator, and delete the steps before it, in segments of 256.
+    """Store a snapshot on every coordinator, and delete all but the last 2,048 steps before it.
 
     The deleted batches cannot be restored. Run `livestage log copy` first to keep them.
     """

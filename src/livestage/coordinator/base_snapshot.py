@@ -5,9 +5,9 @@ from livestage.coordinator.log_access import LogAccess
 from livestage.protocol.environment import FileSystem
 from livestage.protocol.errors import LivestageError
 from livestage.protocol.replication import BaseSnapshotChunk, BaseSnapshotRequest
+from livestage.storage import log_format
 from livestage.storage.files import publish_file
 from livestage.storage.log import BASE_SNAPSHOT_FILE, LOG_DIRECTORY, LogWriter
-from livestage.storage.log_format import get_segment_start
 
 CHUNK_SIZE = 2 << 20
 _PATH = f"{LOG_DIRECTORY}/{BASE_SNAPSHOT_FILE}"
@@ -65,7 +65,8 @@ class BaseSnapshotCopy:
             self._file_system.write(_PARTIAL_PATH, chunk.offset, [chunk.payload])
             if end == chunk.size:
                 publish_file(self._file_system, _PARTIAL_PATH, _PATH)
-                writer.discard_prefix(get_segment_start(chunk.base_step))
+                first_step = max(1, chunk.base_step - log_format.TRIM_MARGIN_STEPS)
+                writer.discard_prefix(log_format.get_segment_start(first_step))
 
         def handle_result(result: LivestageError | None) -> None:
             self._is_writing = False

@@ -22,6 +22,7 @@ from livestage.protocol.metadata import MetadataStore
 from livestage.protocol.nodes import CoordinatorConfig
 from livestage.protocol.records import CommitRecord, ControlKind, ControlRecord
 from livestage.protocol.status import ClusterStatus, DrainStatus, JobState
+from livestage.storage import log_format
 from livestage.storage.log import LogEntry
 
 T = TypeVar("T")
@@ -254,7 +255,10 @@ class Coordinator:
         The caller has put a verified full-state snapshot there. Each coordinator trims its own log.
         """
         self._run_on_node(
-            lambda node: node.log.run_operation(lambda w: w.trim_segments(), callback), callback
+            lambda node: node.log.run_operation(
+                lambda w: w.trim_segments(log_format.TRIM_MARGIN_STEPS), callback
+            ),
+            callback,
         )
 
     def resign(self, callback: Callable[[], None]) -> None:

@@ -22,6 +22,8 @@ MANIFEST_FILE = "manifest.json"
 BASE_SNAPSHOT_FILE = "base.safetensors"
 TRIM_FILE = "trim.json"
 STEPS_PER_SEGMENT = 256
+TRIM_MARGIN_STEPS = 2048
+"""Kept before a base snapshot. A restarted worker checks each step after its checkpoint against the log."""
 ENTRY_MAGIC = b"LSLG"
 
 _HEADER_FIELDS = struct.Struct(f"<4sIQIQ{DIGEST_SIZE}s")

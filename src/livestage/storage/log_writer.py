@@ -106,14 +106,14 @@ class LogWriter:
         except (FileNotFoundError, msgspec.DecodeError, KeyError, ValueError) as error:
             raise InvalidInputError(f"{path} is not a snapshot with a step: {error!r}") from error
 
-    def trim_segments(self) -> int:
-        """Delete the segments before the one with the base snapshot's step. Return the new `first_step`."""
+    def trim_segments(self, margin_steps: int = 0) -> int:
+        """Delete the segments over `margin_steps` before the base snapshot. Return the new `first_step`."""
         base_step = self.read_base_step()
         if base_step > self.last_step:
             raise InvalidInputError(
                 f"base snapshot has step {base_step}, but the log ends at {self.last_step}"
             )
-        self.discard_prefix(log_format.get_segment_start(max(1, base_step)))
+        self.discard_prefix(log_format.get_segment_start(max(1, base_step - margin_steps)))
         return self.first_step
 
     def discard_prefix(self, first_step: int) -> None:
