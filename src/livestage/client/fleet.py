@@ -288,6 +288,8 @@ def _create_etcd_settings(member: FleetCoordinator, fleet: FleetConfig, job_id: 
         "pre-vote": True,
         "heartbeat-interval": 50,
         "election-timeout": 500,
+        # etcd keeps the entries since its last snapshot in memory, by default 100,000.
+        "snapshot-count": 5000,
         "auto-compaction-mode": "periodic",
         "auto-compaction-retention": "5m",
         "logger": "zap",

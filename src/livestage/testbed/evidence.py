@@ -19,6 +19,8 @@ from livestage.testbed import linux
 from livestage.testbed.history import History
 
 LOG_DIRECTORY = "log"
+_MAX_REPEATED_STEP_COUNT = 400
+"""In a long log, an export's replay continues an earlier replay. The last step's always starts at step 0."""
 
 
 @dataclass
@@ -55,9 +57,20 @@ def _compare_with_replays(directory: Path, history: History, evidence: Evidence)
     last_step = evidence.records[-1].step
     steps = {export.step for export in exports if export.step is not None and export.step <= last_step}
     with tempfile.TemporaryDirectory(dir=directory, prefix=".replay-") as scratch_directory:
-        output = Path(scratch_directory, "replayed.safetensors")
+        output, log_directory = Path(scratch_directory, "replayed.safetensors"), directory / LOG_DIRECTORY
+        origin_step, origin_options = 0, []
         for step in sorted(steps | {last_step}):
-            evidence.replay_error = _replay_log(directory / LOG_DIRECTORY, output, step)
+            if step == last_step:
+                origin_options = []
+            elif step - origin_step > _MAX_REPEATED_STEP_COUNT:
+                origin = Path(scratch_directory, f"{step}.safetensors")
+                evidence.replay_error = _replay_log(
+                    log_directory, origin, step, "--full-state", *origin_options
+                )
+                origin_step, origin_options = step, ["--from-snapshot", str(origin)]
+            evidence.replay_error = evidence.replay_error or _replay_log(
+                log_directory, output, step, *origin_options
+            )
             if evidence.replay_error is not None:
                 return
             for export in exports:
@@ -67,9 +80,9 @@ def _compare_with_replays(directory: Path, history: History, evidence: Evidence)
                     evidence.is_snapshot_equal[export.path] = is_equal
 
 
-def _replay_log(log_directory: Path, output: Path, step: int) -> str | None:
+def _replay_log(log_directory: Path, output: Path, step: int, *options: str) -> str | None:
     """Run the public command, and return its error message if it fails."""
-    arguments = ["replay", str(log_directory), "--output", str(output), "--until-step", str(step)]
+    arguments = ["replay", str(log_directory), "--output", str(output), "--until-step", str(step), *options]
     result = subprocess.run(
         [sys.executable, "-m", "livestage", *arguments],
         stdin=subprocess.DEVNULL,

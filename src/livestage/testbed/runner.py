@@ -81,6 +81,9 @@ def create_scenario_job(scenario: Scenario) -> JobConfig:
 class ScenarioRunner:
     """Unless `is_loopback` is set, the process must be isolated: see `namespaces`."""
 
+    cluster: LocalCluster
+    """Set before the first call of `on_tick`."""
+
     def __init__(
         self,
         scenario: Scenario,
@@ -120,6 +123,7 @@ class ScenarioRunner:
             self._create_work_directory() as work_directory,
             self._create_cluster(work_directory, job) as cluster,
         ):
+            self.cluster = cluster
             cluster.wait_for_holders(STARTUP_TIMEOUT_S)
             recorder = Recorder(
                 lambda: cluster.create_client(timeout_s=None),

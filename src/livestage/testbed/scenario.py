@@ -26,7 +26,7 @@ Action = Literal[
 ExpectedOutcome = Literal["completes", "halts", "halts_then_resumes"]
 
 NETWORK_ACTIONS = ("drop_packets", "partition", "set_link")
-_TARGET_FIELDS = ("count", "spread_s", "label")
+_TARGET_FIELDS = ("count", "spread_s", "label", "exclude")
 _ACTION_FIELDS: dict[str, tuple[tuple[str, ...], tuple[str, ...]]] = {
     "leave": (("select", "notice_s"), _TARGET_FIELDS),
     "kill": (("select",), _TARGET_FIELDS),
@@ -40,6 +40,7 @@ _ACTION_FIELDS: dict[str, tuple[tuple[str, ...], tuple[str, ...]]] = {
 }
 """The required and the optional fields of each action."""
 _PLAIN_SELECTORS = ("all", "random", "holders", "owners", "migration_source", "migration_target", "leader")
+_NODE_NAME = re.compile(r"(server|coordinator)-(0|[1-9][0-9]{0,8})")
 _INDEXED_SELECTOR = re.compile(r"(zone|holders|owner):([0-9]{1,9})")
 
 
@@ -68,6 +69,7 @@ class ScenarioEvent(_Table, frozen=True, kw_only=True):
     at_s: Seconds
     action: Action
     select: str | Annotated[tuple[str, ...], Meta(min_length=1)] | None = None
+    exclude: tuple[str, ...] | None = None
     count: Annotated[int, Meta(ge=1)] | None = None
     spread_s: Seconds | None = None
     label: Annotated[str, Meta(min_length=1)] | None = None
@@ -159,6 +161,11 @@ def _validate_event(scenario: Scenario, event: ScenarioEvent, prefix: str, label
             _require(value is not None, f"{prefix}.action", event.action, f"the field `{field}` is required")
         elif field not in ("at_s", "action", *optional):
             _require(value is None, f"{prefix}.{field}", value, f"not a field of action {event.action!r}")
+    counts = {"server": scenario.fleet.server_count, "coordinator": scenario.fleet.coordinator_count}
+    for name in event.exclude or ():
+        match = _NODE_NAME.fullmatch(name)
+        is_node = match is not None and int(match[2]) < counts[match[1]]
+        _require(is_node, f"{prefix}.exclude", name, "expected the name of a server or coordinator")
     for selector in event.selectors:
         if selector.startswith("label:"):
             is_valid, problem = selector.removeprefix("label:") in labels, "no earlier event has this label"

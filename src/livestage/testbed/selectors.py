@@ -19,11 +19,12 @@ def select_targets(
 ) -> list[str]:
     """Return the nodes on which the event's action is possible, at most `count` of them."""
     candidates: set[str] = set()
+    excluded = set(event.exclude or ())
     for selector in event.selectors:
         if selector.startswith("label:"):
-            candidates.update(labels.get(selector.removeprefix("label:"), ()))
+            candidates.update(set(labels.get(selector.removeprefix("label:"), ())) - excluded)
             continue
-        names = sorted(name for name in _match_selector(selector, status, running) if name in running)
+        names = sorted(set(_match_selector(selector, status, running)).intersection(running) - excluded)
         if event.action == "leave":
             names = [name for name in names if name not in under_notice]
         is_single = selector == "random" and event.count is None

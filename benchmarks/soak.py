@@ -1,0 +1,242 @@
+"""Runs a job under constant seeded churn, on etcd with network namespaces, and looks for leaks.
+
+    python benchmarks/soak.py --output /var/tmp/soak
+
+The defaults are one hour, 24,000 steps and 12 workers, and fit 8 cores. Four workers and one coordinator
+are paused and disconnected like the others but never restarted, so a leak accumulates in them. The run
+appends to `samples.jsonl` as it goes, and `--analyze` prints the comparison for what is there so far.
+The exit code is 0 only if the history checker passes and no series grew. Workers fill their budget of step
+records in the first two minutes, so a run of under 15 minutes reports that as growth.
+"""
+
+import argparse
+import json
+import random
+import statistics
+import sys
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+from livestage.testbed.namespaces import isolate_process
+from livestage.testbed.scenario import Scenario, ScenarioEvent, ScenarioFleet, ScenarioJob, validate_scenario
+
+if TYPE_CHECKING:
+    from livestage.testbed.cluster import LocalCluster
+    from livestage.testbed.recorder import Recorder
+
+PERMANENT_NODES = ("coordinator-0", "server-0", "server-1", "server-2", "server-3")
+SAMPLES_FILE = "samples.jsonl"
+SAMPLE_INTERVAL_S = 2.0
+EVENT_INTERVAL_S = 6.0
+QUIET_END_S = 15.0
+EARLY_WINDOW = (0.15, 0.35)
+LATE_WINDOW = (0.8, 1.0)
+"""Fractions of the run. Caches and etcd's compaction reach their steady state before the early window."""
+MIN_WINDOW_SAMPLE_COUNT = 5
+GROWTH_LIMITS = {
+    "rss_mb": (1.0, 8.0),
+    "etcd_rss_mb": (1.25, 16.0),
+    "descriptors": (1.0, 8.0),
+    "threads": (1.0, 4.0),
+    "disk_mb": (1.25, 2.0),
+    "files": (1.25, 20.0),
+    "etcd_database_mb": (1.25, 2.0),
+    "step_ms": (1.2, 2.0),
+}
+"""A series grew if its late level exceeds its early level times the first value plus the second."""
+DISK_METRICS = ("disk_mb", "files", "etcd_database_mb")
+"""Their level is the 90th percentile, since they rise and fall with checkpoints. Others use the median."""
+
+
+def create_churn_round(generator: random.Random) -> list[tuple[dict[str, Any], dict[str, Any] | None]]:
+    """Return every kind of event in random order, each with the start that undoes it, if it needs one."""
+    holder = {"select": "holders", "count": 1}
+    restartable = holder | {"exclude": PERMANENT_NODES}
+    events: list[tuple[dict[str, Any], dict[str, Any] | None]] = [
+        *[({"action": "leave", "notice_s": 8.0, **restartable}, {"disk": "keep"})] * 3,
+        *[({"action": "kill", **restartable}, {"disk": disk}) for disk in ("keep", "empty", "stale")],
+        ({"action": "kill", "select": "leader", "exclude": PERMANENT_NODES}, {"disk": "keep"}),
+        ({"action": "pause", "select": "leader", "duration_s": 4.0}, None),
+        ({"action": "pause", "duration_s": generator.uniform(1, 8), **holder}, None),
+        ({"action": "export"}, None),
+    ]
+    for direction in ("both", generator.choice(["in", "out"])):
+        drop = {"action": "drop_packets", "direction": direction, "duration_s": generator.uniform(1, 8)}
+        events.append((drop | holder, None))
+    generator.shuffle(events)
+    return events
+
+
+def create_scenario(duration_s: float, step_period_s: float, seed: int) -> Scenario:
+    generator = random.Random(seed)
+    events: list[ScenarioEvent] = []
+    pending: list[tuple[dict[str, Any], dict[str, Any] | None]] = []
+    at_s = 1.0
+    while at_s < duration_s - QUIET_END_S:
+        pending = pending or create_churn_round(generator)
+        fields, start = pending.pop()
+        label = f"event-{len(events)}"
+        events.append(ScenarioEvent(at_s=at_s, label=label, **fields))
+        if start is not None:
+            delay_s = fields.get("notice_s", 0.0) + generator.uniform(1, 4)
+            events.append(
+                ScenarioEvent(at_s=at_s + delay_s, action="start", select=f"label:{label}", **start)
+            )
+        at_s += EVENT_INTERVAL_S * generator.uniform(0.75, 1.25)
+    scenario = Scenario(
+        name="soak",
+        seed=seed,
+        duration_s=duration_s,
+        job=ScenarioJob(
+            stage_count=3,
+            stage_state_mb=0.6,
+            activation_mb=0.016,
+            step_period_s=step_period_s,
+            holders_per_stage=3,
+        ),
+        fleet=ScenarioFleet(server_count=12, zone_count=4, link_mbps=(200.0,)),
+        events=tuple(events),
+    )
+    validate_scenario(scenario)
+    return scenario
+
+
+def read_process(pid: int) -> dict[str, float]:
+    directory = Path(f"/proc/{pid}")
+    status = dict(line.split(":", 1) for line in (directory / "status").read_text().splitlines())
+    return {
+        "rss_mb": int(status["VmRSS"].split()[0]) * 1024 / 1e6,
+        "descriptors": len(list((directory / "fd").iterdir())),
+        "threads": int(status["Threads"]),
+    }
+
+
+def read_disk(directory: Path) -> dict[str, float]:
+    sizes = []
+    for path in directory.rglob("*"):
+        with suppress(FileNotFoundError):
+            sizes.append(path.stat().st_size)
+    return {"disk_mb": sum(sizes) / 1e6, "files": len(sizes)}
+
+
+class Sampler:
+    """Writes one line per sample. A worker's series is per role and stage, because a spare holds no state."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._next_sample_s = 0.0
+        self._sampled_step = 0
+        path.write_text("")
+
+    def write_sample(self, cluster: "LocalCluster", recorder: "Recorder") -> None:
+        if not recorder.has_warmed_up.is_set() or (time_s := recorder.get_time()) < self._next_sample_s:
+            return
+        self._next_sample_s = time_s + SAMPLE_INTERVAL_S
+        values = dict(self._read_nodes(cluster, recorder))
+        history, head = recorder.history, recorder.head
+        service_times = [
+            history.commits[index].observed_s
+            - max(history.submissions[index].due_s, history.commits[index - 1].observed_s)
+            for index in range(max(1, self._sampled_step), head)
+        ]
+        self._sampled_step = head
+        if service_times:
+            values["job"] = {"step_ms": 1000 * statistics.median(service_times)}
+        with self._path.open("a") as file:
+            print(json.dumps({"time_s": time_s, "step": head, "values": values}), file=file)
+
+    def _read_nodes(
+        self, cluster: "LocalCluster", recorder: "Recorder"
+    ) -> Iterator[tuple[str, dict[str, float]]]:
+        assert recorder.status is not None
+        roles = {w.name: f"{w.role.value} {w.stage}".removesuffix(" None") for w in recorder.status.workers}
+        for name in filter(cluster.is_running, cluster.node_names):
+            directory = cluster.get_data_directory(name)
+            with suppress(OSError, KeyError):  # The process exited meanwhile.
+                values = read_process(cluster.get_pid(name))
+                if name in cluster.worker_names:
+                    yield f"{name} {roles[name]}", values | read_disk(directory)
+                    continue
+                yield name, values
+                values = read_process(cluster.get_pid(f"{name}-etcd"))
+                database = directory.with_name("data-etcd") / "member" / "snap" / "db"
+                sizes = {"etcd_rss_mb": values["rss_mb"], "etcd_database_mb": database.stat().st_size / 1e6}
+                yield f"{name} etcd", sizes | {"descriptors": values["descriptors"]}
+
+
+def compare_windows(path: Path) -> list[str]:
+    """Print the early and the late level of each series, and return the failures."""
+    samples = [json.loads(line) for line in path.read_text().split("\n")[:-1]]
+    windows: dict[tuple[str, str], tuple[list[float], list[float]]] = defaultdict(lambda: ([], []))
+    for sample in samples:
+        fraction = sample["time_s"] / samples[-1]["time_s"]
+        for index, (start, end) in enumerate((EARLY_WINDOW, LATE_WINDOW)):
+            for series, values in sample["values"].items() if start <= fraction <= end else ():
+                name = series.split()[0]
+                for metric, value in values.items():
+                    if name in (*PERMANENT_NODES, "job"):
+                        windows[series, metric][index].append(value)
+                    elif metric in DISK_METRICS:
+                        windows["restarted nodes", metric][index].append(value)
+    failures, compared = [], set()
+    print(f"{'series':24}{'metric':20}{'early':>10}{'late':>10}{'limit':>10}")
+    for (series, metric), window_values in sorted(windows.items()):
+        if min(map(len, window_values)) < MIN_WINDOW_SAMPLE_COUNT:
+            continue
+        index = 8 if metric in DISK_METRICS else 4
+        early, late = (statistics.quantiles(values, n=10)[index] for values in window_values)
+        factor, margin = GROWTH_LIMITS[metric]
+        limit = early * factor + margin
+        print(
+            f"{series:24}{metric:20}{early:10.1f}{late:10.1f}{limit:10.1f}{'  GREW' if late > limit else ''}"
+        )
+        compared.add(series)
+        if late > limit:
+            failures.append(f"{metric} of {series} grew from {early:.1f} to {late:.1f}")
+    if not any("holder" in series for series in compared):
+        failures.append("no permanent worker was a holder in both windows")
+    for series in {"job", "coordinator-0", "coordinator-0 etcd"} - compared:
+        failures.append(f"{series} has fewer than {MIN_WINDOW_SAMPLE_COUNT} samples in a window")
+    return failures
+
+
+def run_soak(options: argparse.Namespace) -> list[str]:
+    isolate_process()  # Before NumPy starts threads.
+    from livestage.testbed.progress import format_summary
+    from livestage.testbed.runner import RunOptions, ScenarioRunner
+
+    options.output.mkdir(parents=True, exist_ok=True)
+    sampler = Sampler(options.output / SAMPLES_FILE)
+    runner: ScenarioRunner = ScenarioRunner(
+        create_scenario(options.duration_s, options.step_period_s, options.seed),
+        RunOptions(output_directory=options.output, work_directory=options.work_directory),
+        lambda message: print(message, flush=True),
+        lambda recorder: sampler.write_sample(runner.cluster, recorder),
+    )
+    report = runner.run()
+    print(format_summary(report))
+    events = map(json.loads, (options.output / "events.jsonl").read_text().splitlines())
+    print("events:", dict(Counter(event["action"] for event in events)))
+    return [] if report["passed"] else ["the history checker failed: see report.json"]
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--output", type=Path, required=True)
+    parser.add_argument("--work-directory", type=Path, help="for the nodes' disks; default: the output")
+    parser.add_argument("--duration-s", type=float, default=3600.0)
+    parser.add_argument("--step-period-s", type=float, default=0.15)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--analyze", action="store_true", help="only compare the samples in --output")
+    options = parser.parse_args()
+    failures = [] if options.analyze else run_soak(options)
+    failures += compare_windows(options.output / SAMPLES_FILE)
+    print("\n".join(f"FAILED: {failure}" for failure in failures) or "PASSED")
+    return 1 if failures else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
