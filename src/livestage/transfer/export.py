@@ -139,6 +139,8 @@ class Exporter:
         now_s = self._environment.get_time()
         for stage, names in zip(self._stages, members, strict=True):
             stage.members = names
+            # An export loads every stage at once, so it keeps to one pipeline replica.
+            stage.reader.reserved_sources = names[:-1]
         if head > self._head:
             self._head, self._head_time_s = head, now_s
         is_unreachable = self.step > self._head and now_s - self._head_time_s >= IDLE_HEAD_S

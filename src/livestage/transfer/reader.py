@@ -1,7 +1,7 @@
 """Paced reads of byte ranges from several sources at once."""
 
 from collections import defaultdict, deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 from livestage.protocol.environment import Environment
@@ -50,6 +50,8 @@ class RangeReader:
 
     def __init__(self, environment: Environment, stage: int) -> None:
         self.is_urgent = False
+        self.reserved_sources: Sequence[str] = ()
+        """Sources on which step times depend. A read uses them only if it has no other."""
         self.received_bytes = 0
         self.meter = RateMeter()
         self._environment = environment
@@ -76,6 +78,7 @@ class RangeReader:
             if not read.ranges:
                 continue
             responsive = [name for name in read.sources if self._silent_until_s.get(name, now_s) <= now_s]
+            responsive = [name for name in responsive if name not in self.reserved_sources] or responsive
             # The least loaded source first, so that a short read does not always go to the same one.
             for source in sorted(
                 responsive or read.sources, key=lambda name: self._windows[name].in_flight_bytes

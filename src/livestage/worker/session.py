@@ -88,6 +88,11 @@ class StageSession:
         if view.head_commit is not None:
             self._commits.add_commit(view.head_commit)
         self.reader.is_urgent = view.is_urgent
+        # Commits need two pipeline replicas. Spare the first two, while each learner still has a source.
+        members = [peer for peer in view.members if peer.is_live]
+        holders = [peer.name for peer in members if peer.is_holder]
+        surplus_count = len(holders) - (len(members) - len(holders))
+        self.reader.reserved_sources = holders[: max(0, min(2, surplus_count))] if len(holders) > 2 else ()
         self._pins.members = [peer.name for peer in view.members]
         self._pins.is_only_holder = not any(peer.is_holder for peer in context.get_other_members())
         if view.generation != old_view.generation:
