@@ -6,6 +6,7 @@ import types
 from collections import deque
 from collections.abc import Iterator
 
+from livestage.protocol.records import Reduction, StageCommit, StageResult, StepSpec
 from livestage.protocol.state import StateImage
 from livestage.transfer.pins import PIN_LEASE_S, PinServer
 from tests.simulation.cluster import Cluster
@@ -38,6 +39,12 @@ def check_resources(cluster: Cluster) -> None:
     cluster.scheduler.run_for(SETTLE_S)
     if leak := find_leak(cluster):
         raise Violation("F3", leak)
+
+
+def count_objects(node: Node) -> int:
+    """Count what the node's protocol logic keeps alive, apart from its bounded cache of commits."""
+    cached_types = (StageCommit, StageResult, StepSpec, Reduction)
+    return sum(not isinstance(item, cached_types) for item in _iterate_objects(node.process.machine))
 
 
 def _find_node_leak(node: Node) -> str | None:

@@ -40,6 +40,16 @@ class Settings:
         return 3 * self.checkpoint_interval_steps // 2 + 20
 
 
+# As with 1.5 GB over 1 Gbps, one copy takes 12 s.
+SLOW_COPIES = Settings(
+    shape=ModelShape(2, 73, False, 64, 0.2, 0),
+    server_count=10,
+    holders_per_stage=5,
+    step_period_s=2.0,
+    link_bytes_per_s=(1e5,),
+)
+
+
 @contextlib.contextmanager
 def scale_down_limits(settings: Settings) -> Iterator[None]:
     """Shrink the product's size limits, so that a run of 50 small steps checkpoints and prunes."""

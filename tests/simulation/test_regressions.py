@@ -8,24 +8,14 @@ from livestage.protocol.messages import ReadResponse
 from livestage.storage import log_format
 from livestage.transfer.pins import MAX_PINNED_VERSIONS
 from livestage.worker import checkpointer
-from tests.simulation.executor import ModelShape
 from tests.simulation.network import LinkFault
 from tests.simulation.node import Node
 from tests.simulation.operations import Operations
 from tests.simulation.profiles import destroy_all_but
 from tests.simulation.resources import check_resources
 from tests.simulation.scenarios import wait_for_setup
-from tests.simulation.settings import Settings
+from tests.simulation.settings import SLOW_COPIES, Settings
 from tests.simulation.simulation import Simulation, create_simulation
-
-# As with 1.5 GB over 1 Gbps, one copy takes 12 s.
-SLOW_COPIES = Settings(
-    shape=ModelShape(2, 73, False, 64, 0.2, 0),
-    server_count=10,
-    holders_per_stage=5,
-    step_period_s=2.0,
-    link_bytes_per_s=(1e5,),
-)
 
 
 def start_stalled_copy(simulation: Simulation) -> Node:

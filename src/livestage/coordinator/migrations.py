@@ -1,5 +1,6 @@
 """Follows each learner from assignment or demotion to promotion, and notices when it stops converging."""
 
+import operator
 from collections import deque
 from dataclasses import dataclass, field
 
@@ -20,6 +21,8 @@ MIN_LOAD_BYTES_PER_S = 150e6
 STALLED_DIVERGING_S = 90.0
 FAILED_DIVERGING_S = 300.0
 """Time without a new minimum of the remaining bytes."""
+MAX_COPY_COUNT = 8
+"""A copy that outlasts the sources' step records starts again. This ends such a loop."""
 _NO_PROGRESS = CopyProgress(0, 0, 0, NO_VERSION, ())
 
 
@@ -49,13 +52,8 @@ class Migration:
         """Return the bytes per second by which the remainder shrinks, and that are received."""
         if len(self.samples) < TREND_SAMPLE_COUNT:
             return None
-        (start_s, start_remaining, start_received), (end_s, end_remaining, end_received) = (
-            self.samples[0],
-            self.samples[-1],
-        )
-        return (start_remaining - end_remaining) / (end_s - start_s), (end_received - start_received) / (
-            end_s - start_s
-        )
+        duration_s, remaining_change, received_change = map(operator.sub, self.samples[-1], self.samples[0])
+        return -remaining_change / duration_s, received_change / duration_s
 
 
 class Migrations:
@@ -127,6 +125,10 @@ class Migrations:
 
     def find_failure(self, name: str) -> str | None:
         """Return why the learner's migration has failed, if it has."""
+        if (migration := self.running.get(name)) is not None:
+            state_bytes = self._context.manifest.stages[migration.stage].state_bytes
+            if migration.progress.chunk_bytes > MAX_COPY_COUNT * state_bytes:
+                return f"stage {migration.stage} was copied {MAX_COPY_COUNT} times without reaching the head"
         idle_limit_s = FAILED_IDLE_S + self._load_s if self._state.head > 0 else FAILED_DIVERGING_S
         return self._find_problem(name, idle_limit_s, FAILED_DIVERGING_S)
 
