@@ -220,7 +220,11 @@ def test_calls_in_flight_follow_the_new_leader_while_the_old_one_is_frozen(tmp_p
     ):
         producer.wait_for_commits(5)
         leader = cluster.get_leader()
-        with cluster.create_client() as connected, cluster.create_client() as new, ThreadPoolExecutor() as pool:
+        with (
+            cluster.create_client() as connected,
+            cluster.create_client() as new,
+            ThreadPoolExecutor() as pool,
+        ):
             long_poll = pool.submit(connected.get_commits, len(producer.steps) + 20, wait_s=60)
             producer.wait_for_commits(2)
             cluster.pause_node(leader)

@@ -4,7 +4,9 @@ Each module exposes a typer `app`. One with a single command runs it directly, a
 command group.
 """
 
+import atexit
 import difflib
+import gc
 import importlib
 import os
 import signal
@@ -87,6 +89,9 @@ def main(arguments: Sequence[str] | None = None) -> None:
         hint = f"Did you mean {matches[0]!r}?" if matches else "See `livestage --help`."
         print(f"error: no command {name!r}. {hint}", file=sys.stderr)
         sys.exit(EXIT_USAGE)
+    atexit.register(
+        gc.freeze
+    )  # The collections at interpreter exit take a quarter of a short command's time.
     try:
         run_command(name, rest)
     except BrokenPipeError:

@@ -161,7 +161,8 @@ function renderStages(status) {
     const group = status.workers.filter((worker) => worker.role === role);
     if (!group.length) return [];
     return [createElement("span", "muted", `${label} (${group.length})`),
-      ...group.slice(0, MAX_LIST_LENGTH).map((worker) => createWorker(worker))];
+      ...group.slice(0, MAX_LIST_LENGTH).map((worker) => createWorker(worker)),
+      group.length > MAX_LIST_LENGTH ? `and ${group.length - MAX_LIST_LENGTH} more` : ""];
   }));
 }
 
