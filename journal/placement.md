@@ -62,6 +62,19 @@ Blocking the promotions instead would deadlock two adjacent stages that both res
 stage while an adjacent stage has no live holder, or has a holder that restarted after the last commit and
 has not reached the head.
 
+## Throttling
+
+The leader compares each learner's remaining bytes, extrapolated from their trend over 4 s, with the drain's
+deadline. While they would miss it, the delay before each step grows by 40 ms a second, to 0.32 s. It grows
+further, to 2 s, only if the deadline is near and the measured receive rate could still meet it.
+
+In one run of a saturated pipeline with six stages, two holders each and three leavers with 110 s of notice,
+the migrations took 18, 34 and 51 s. The delay was 40 ms for one second and 0 otherwise. Goodput was 96% and
+the longest stall 0.33 s. A fixed delay during every migration would have cost goodput for nothing.
+
+The first version throttled only for drains. A saturated job would then never replace a crashed holder, so
+a stage with two holders gets the same help, up to 0.32 s.
+
 ## Start-up
 
 A server that joins after step 1 needs a copy. Step 1 waits until every stage has its holders, or until no

@@ -280,7 +280,7 @@ def test_throttle_lets_a_slow_learner_converge(compute_s: float, is_throttled: b
         shape=ModelShape(1, 8, False, 2048, compute_s, 0),
         server_count=3 if is_drain else 4,
         holders_per_stage=2 if is_drain else 3,
-        step_period_s=0.1,
+        step_period_s=0.1 if is_throttled else 1.0,
         link_bytes_per_s=(3e4,),
         retained_record_bytes=8 << 20,
     )

@@ -1,9 +1,10 @@
-"""Delays each step when a learner that a drain waits for would otherwise miss the deadline."""
+"""Delays each step when a learner would miss a drain's deadline, or never become a third holder."""
 
 from livestage.coordinator.context import Context
-from livestage.coordinator.fleet import Fleet, StageWorkers
+from livestage.coordinator.fleet import Fleet, StageWorkers, WorkerState
 from livestage.coordinator.migrations import Migration, Migrations
 from livestage.coordinator.votes import REQUIRED_VOTE_COUNT
+from livestage.protocol.messages import NO_VERSION
 
 ADJUSTMENT_INTERVAL_S = 1.0
 DELAY_INCREMENT_S = 0.04
@@ -68,6 +69,8 @@ class Throttle:
             is_overdue = now_s - self._retirable_s.setdefault(index, now_s) > RETIREMENT_TIMEOUT_S
             return min(GENTLE_DELAY_S, self.delay_s + DELAY_INCREMENT_S) if is_overdue else 0.0
         self._retirable_s.pop(index, None)
+        if not leavers and missing_count == 0:
+            return self._find_replacement_delay(learners)
         if not leavers or missing_count <= 0 or not learners:
             return None
         unix_s = self._context.environment.get_unix_time()
@@ -78,3 +81,12 @@ class Throttle:
         migrations = (self._migrations.running[worker.member.name] for worker in learners)
         delays_s = sorted(find_needed_delay(migration, time_left_s, self.delay_s) for migration in migrations)
         return delays_s[:missing_count][-1]
+
+    def _find_replacement_delay(self, learners: list[WorkerState]) -> float | None:
+        """Help a stage that is one fault from stopping. A former holder may simply be too slow."""
+        names = [worker.member.name for worker in learners if worker.member.last_version == NO_VERSION]
+        migrations = [self._migrations.running[name] for name in names]
+        delays_s = [
+            find_needed_delay(migration, DEFAULT_TIME_LEFT_S, self.delay_s) for migration in migrations
+        ]
+        return min(GENTLE_DELAY_S, *delays_s) if delays_s else None
