@@ -13,7 +13,8 @@ from tests.simulation.cluster import Cluster
 from tests.simulation.node import Node
 from tests.simulation.scheduler import Violation
 
-SETTLE_S = PIN_LEASE_S + 5
+SETTLE_S = PIN_LEASE_S + 30
+"""A `PinRequest` that overlapping faults delayed can start a lease well after they have ended."""
 MAX_IMAGE_COUNT = 1
 MAX_CHECKPOINT_COUNT = 2
 MAX_STORE_KEYS_PER_NODE = 4
