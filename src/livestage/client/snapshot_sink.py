@@ -114,6 +114,7 @@ class SnapshotSink:
         )
 
     def close(self) -> None:
+        self._searches = []
         os.close(self._file_descriptor)
         self._temporary_path.unlink(missing_ok=True)
 
