@@ -39,3 +39,14 @@ answers. Reads sync too, since they can see another process's unsynced commit. A
 7.8 ms). The lock still covers the statements themselves, so a freeze at that instant blocks the others until
 it ends: a loss of time, never of data. A helper process would close that window, and was not built, since a
 cluster on one host has no other protection from that host's faults. `FULL` was not timed.
+
+## A warning for every request
+
+etcd logs `ignoring common name in gRPC-gateway proxy request` for each gateway request. The name is that of
+the member's own certificate, which the gateway uses internally.
+
+| Option | Result |
+|---|---|
+| Certificates without a common name | Still 21 warnings for 21 requests |
+| No `Accept` header | No warning, but rejected: etcd recognizes gateway requests by that header, and without it gives them the identity of the member's certificate |
+| `log-level: error` (chosen) | Also hides etcd's other warnings, such as slow syncs. Coordinators log `store_error` when a request fails |

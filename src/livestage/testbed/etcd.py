@@ -84,7 +84,8 @@ def plan_members(
             "election-timeout": ELECTION_TIMEOUT_MS,
             "snapshot-count": 10_000,
             "logger": "zap",
-            "log-level": "warn",
+            # etcd warns about every gateway request, whatever the certificates (journal/metadata-stores.md).
+            "log-level": "error",
         }
         for prefix in ("", "peer-"):
             options |= {
