@@ -65,4 +65,6 @@ of three alternating runs, weights from memory, on a host with three runnable th
 
 ## Open
 
-Input gradients at about 25 to 128 tokens stay below 75% of the peak: they pack the whole weight for few rows.
+Input gradients at 28 and 64 tokens stay below 75% of the peak: they pack the whole weight for few rows.
+Three further attempts at 64 tokens and width 3232 gained nothing over 61%: blocks of depth 64 (51%), reading
+B in place in column blocks (63%), and packing one row at a time (60%). Packing inside the first tile is untried.
