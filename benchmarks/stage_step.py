@@ -53,6 +53,8 @@ def measure_steps(arguments):
     fault_counts = []
     pinned = None
     for step in range(1, WARM_UP_STEPS + arguments.steps + 1):
+        parent = stage.capture()
+        pinned = pinned or parent  # One image stays referenced, as during a migration.
         fault_count = resource.getrusage(resource.RUSAGE_SELF).ru_minflt
         times = [time.perf_counter()]
         stage.begin_step(StepSpec(step, b"", row_count, arguments.microbatches), b"")
@@ -64,8 +66,6 @@ def measure_steps(arguments):
         times.append(time.perf_counter())
         total = stage.finish_backward()
         times.append(time.perf_counter())
-        parent = stage.capture()
-        pinned = pinned or parent  # One image stays referenced, as during a migration.
         stage.apply(total)
         times.append(time.perf_counter())
         if step > WARM_UP_STEPS:

@@ -61,6 +61,18 @@ def test_abort_and_rollback_keep_the_bits(optimizer):
     assert pipeline.results == run_undisturbed(job).results
 
 
+def test_retained_images_do_not_change_the_bits():
+    """With no spare image, the gradients need memory of their own."""
+    job = create_job(width=400, max_gradient_norm=0.1)
+    pipeline = LocalPipeline(job)
+    images = []
+    for batch in BATCHES:
+        images += [executor.capture() for executor in pipeline.executors]
+        pipeline.run_step(batch)
+    assert pipeline.results == run_undisturbed(job).results
+    assert all(describe_state(image.data) == image.descriptor for image in images)
+
+
 def test_seed_step_and_microbatch_select_the_random_stream():
     assert LocalPipeline(create_job(seed=1)).digests != LocalPipeline(create_job(seed=2)).digests
     pipeline = LocalPipeline(create_job("Stochastic", microbatch_count=2))

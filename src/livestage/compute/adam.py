@@ -147,14 +147,16 @@ def _update_block(
 ) -> None:
     rows = []
     for segment in block.segments:
+        if (gradient := gradients.get(segment.parameter)) is not None:
+            gradient = gradient[segment.elements]
+            if target.contains(gradient):  # It occupies the weights that the copy below overwrites.
+                gradient = gradient.clone()
         for floats in segment.ranges:
             byte_range = slice(floats.start * _FLOAT_SIZE, floats.stop * _FLOAT_SIZE)
             target.bytes[byte_range] = source.bytes[byte_range]
-        if (gradient := gradients.get(segment.parameter)) is not None:
+        if gradient is not None:
             weights, averages, squares = (target.floats[floats] for floats in segment.ranges)
-            rows.append(
-                (weights, gradient[segment.elements], averages, squares, target.floats[segment.step_index])
-            )
+            rows.append((weights, gradient, averages, squares, target.floats[segment.step_index]))
     if not rows:
         return
     all_weights, all_gradients, all_averages, all_squares, steps = zip(*rows, strict=True)

@@ -103,7 +103,6 @@ class TorchStageExecutor:
         if not self._is_built:
             self._build()
             self._state.reserve_images()
-            self._gradients.reserve_memory()
 
     def initialize(self) -> bytes:
         """Set the state to version 0. If the job has an `initial_snapshot`, that file must be readable."""
@@ -215,7 +214,7 @@ class TorchStageExecutor:
         step = self._get_step()
         check_invariant(step.backward_count == step.spec.microbatch_count, "a backward pass is missing")
         self.check_parameters_unchanged()
-        squared_norm = self._gradients.finish()
+        squared_norm = self._gradients.finish(self._state.find_gradient_storage())
         return Reduction(step.loss, math.inf if self._state.has_overflowed_buffer() else squared_norm)
 
     def apply(self, total: Reduction) -> bytes:

@@ -5,6 +5,7 @@ over all rows also writes the gradient once, where autograd reads and writes it 
 """
 
 import functools
+from collections.abc import Mapping
 from typing import Any
 
 import torch
@@ -25,10 +26,6 @@ class StageGradients:
         self._parameters = list(module.parameters())
         self._layers = [_DeferredLinear(layer, self) for layer in module.modules() if _is_deferrable(layer)]
 
-    def reserve_memory(self) -> None:
-        for layer in self._layers:
-            layer.weight_gradient.zero_()
-
     def clear(self) -> None:
         for parameter in self._parameters:
             parameter.grad = None
@@ -36,10 +33,13 @@ class StageGradients:
             layer.inputs.clear()
             layer.output_gradients.clear()
 
-    def finish(self) -> float:
-        """Complete every parameter's `grad`, and return the sum of their squares."""
+    def finish(self, storage: Mapping[nn.Parameter, torch.Tensor]) -> float:
+        """Complete every parameter's `grad`, and return the sum of their squares.
+
+        A deferred gradient is written to its parameter's tensor in `storage`, if there is one.
+        """
         for layer in self._layers:
-            layer.compute_gradients()
+            layer.compute_gradients(storage)
         blocks: list[torch.Tensor] = []
         for parameter in self._parameters:
             if (gradient := parameter.grad) is not None:
@@ -80,9 +80,12 @@ class _DeferredLinear:
         self._layer = layer
         self._weight: nn.Parameter = layer.weight
         self._bias: nn.Parameter | None = layer.bias
-        memory = allocate_buffer(self._weight.nbytes)
-        self.weight_gradient = torch.frombuffer(memory, dtype=torch.float32).view(self._weight.shape)
         layer.forward = self.forward
+
+    @functools.cached_property
+    def _own_storage(self) -> torch.Tensor:
+        memory = allocate_buffer(self._weight.nbytes)
+        return torch.frombuffer(memory, dtype=torch.float32).view(self._weight.shape)
 
     def forward(self, input: torch.Tensor) -> torch.Tensor:
         weight, bias = self._layer.weight, self._layer.bias
@@ -98,15 +101,16 @@ class _DeferredLinear:
         output: torch.Tensor = _LinearFunction.apply(input, weight, bias, self)  # type: ignore[no-untyped-call]
         return output
 
-    def compute_gradients(self) -> None:
+    def compute_gradients(self, storage: Mapping[nn.Parameter, torch.Tensor]) -> None:
         if not self.inputs:
             return
         inputs, output_gradients = _concatenate_rows(self.inputs), _concatenate_rows(self.output_gradients)
         self.inputs.clear()
         self.output_gradients.clear()
         if self._weight.grad is None:
-            multiply_matrices(output_gradients.T, inputs, out=self.weight_gradient)
-            self._weight.grad = self.weight_gradient
+            target = storage.get(self._weight)
+            self._weight.grad = self._own_storage if target is None else target
+            multiply_matrices(output_gradients.T, inputs, out=self._weight.grad)
         else:  # The weight is tied to another layer.
             self._weight.grad = self._weight.grad.to_dense().contiguous()
             multiply_matrices(output_gradients.T, inputs, out=self._weight.grad, accumulate=True)

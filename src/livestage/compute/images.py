@@ -116,6 +116,10 @@ class ImagePool:
             buffer.page_toucher.join()
         return buffer
 
+    def can_acquire(self, max_count: int) -> bool:
+        """Return whether `acquire` would reuse a buffer, or leave the pool with at most `max_count`."""
+        return len(self._buffers) < max_count or not all(buffer.is_referenced for buffer in self._buffers)
+
     def reserve(self, layout: StateLayout, size: int, count: int) -> None:
         """Grow the pool to `count` buffers, and fault in the new ones in the background."""
         while len(self._buffers) < count:

@@ -110,6 +110,17 @@ class StageState:
     def has_overflowed_buffer(self) -> bool:
         return self.module_state.has_overflowed_buffer(self._buffer)
 
+    def find_gradient_storage(self) -> dict[nn.Parameter, torch.Tensor]:
+        """Lend out the next image's weights, which are unused until `update`, to hold gradients."""
+        if self._adam is None or not self._pool.can_acquire(MAX_POOLED_IMAGE_COUNT - 1):
+            return {}
+        target = self._pool.acquire(self._layout, len(self._buffer.memory))
+        return {
+            parameter: target.get_tensor(entry)
+            for parameter, entry in self._entries.items()
+            if entry in self._adam.written_entries
+        }
+
     def update(self, learning_rate_scale: float, gradient_divisor: float) -> None:
         """Apply the parameters' gradients and advance the scheduler. After a failure, call `load`."""
         if self._adam is not None:
