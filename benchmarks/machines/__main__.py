@@ -181,6 +181,7 @@ def run_load(scenario_path: Path, directory: Path, output: Path, export: bool = 
     from livestage.forecasting.jobs import iterate_batches
     from livestage.testbed import figures
     from livestage.testbed.recorder import Recorder
+    from livestage.testbed.timeline import Timeline
 
     scenario, manifest = load_scenario(scenario_path), load_manifest(directory / "manifest.json")
     fleet = load_config(directory / FLEET_NAME, FleetConfig)
@@ -221,7 +222,7 @@ def run_load(scenario_path: Path, directory: Path, output: Path, export: bool = 
         "time_zero_unix_s": time.time() - recorder.get_time(),
         "client_errors": recorder.errors,
         "drains": events.drains,
-        "migrations": figures.list_migrations(recorder, defaultdict(lambda: None)),
+        "migrations": figures.list_migrations(recorder, Timeline(history), defaultdict(lambda: None)),
         "incidents": sorted(recorder.incidents, key=lambda incident: incident.unix_s),
         "workers": status.workers,
     }

@@ -294,5 +294,5 @@ def _create_etcd_settings(member: FleetCoordinator, fleet: FleetConfig, job_id: 
         "auto-compaction-retention": "5m",
         "logger": "zap",
         "log-outputs": ["stderr"],
-        "log-level": "warn",
+        "log-level": "error",
     }
