@@ -23,6 +23,10 @@ FAILED_DIVERGING_S = 300.0
 """Time without a new minimum of the remaining bytes."""
 MAX_COPY_COUNT = 8
 """A copy that outlasts the sources' step records starts again. This ends such a loop."""
+PACE_INTERVAL_S = 5.0
+PACE_STEP_COUNT = 10
+SATURATED_PACE = (0.85, 1.25)
+"""Steps replayed per step committed. A slower learner is simply too slow to be a holder."""
 _NO_PROGRESS = CopyProgress(0, 0, 0, NO_VERSION, ())
 
 
@@ -42,6 +46,20 @@ class Migration:
     activity: object = None
     samples: deque[tuple[float, int, int]] = field(default_factory=lambda: deque(maxlen=TREND_SAMPLE_COUNT))
     """Time, remaining bytes and received bytes, since bytes began to arrive."""
+    replay_start: tuple[float, int, int] | None = None
+    """The time, the learner's version and the head at the start of the current pace measurement."""
+    needs_slack: bool = False
+    """The learner replays as fast as a saturated stage trains, and so comes no closer."""
+
+    def measure_pace(self, now_s: float, version: int, head: int) -> None:
+        if version == NO_VERSION or self.replay_start is None:
+            self.replay_start = None if version == NO_VERSION else (now_s, version, head)
+            return
+        start_s, start_version, start_head = self.replay_start
+        if now_s - start_s >= PACE_INTERVAL_S and head - start_head >= PACE_STEP_COUNT:
+            pace = (version - start_version) / (head - start_head)
+            self.needs_slack = pace >= SATURATED_PACE[0] and (self.needs_slack or pace <= SATURATED_PACE[1])
+            self.replay_start = (now_s, version, head)
 
     @property
     def is_reported(self) -> bool:
@@ -92,6 +110,7 @@ class Migrations:
             return
         now_s = self._context.get_time()
         progress = migration.progress = report.progress
+        migration.measure_pace(now_s, report.durable_version, self._state.head)
         migration.sources = progress.sources or migration.sources
         activity = (progress.received_bytes, report.durable_version, report.counters.step_count)
         if activity != migration.activity:

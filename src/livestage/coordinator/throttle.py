@@ -1,4 +1,4 @@
-"""Delays each step when a learner would miss a drain's deadline, or never become a third holder."""
+"""Delays each step when a learner would miss a drain's deadline, or never catch up."""
 
 from livestage.coordinator.context import Context
 from livestage.coordinator.fleet import Fleet, StageWorkers, WorkerState
@@ -69,6 +69,8 @@ class Throttle:
             is_overdue = now_s - self._retirable_s.setdefault(index, now_s) > RETIREMENT_TIMEOUT_S
             return min(GENTLE_DELAY_S, self.delay_s + DELAY_INCREMENT_S) if is_overdue else 0.0
         self._retirable_s.pop(index, None)
+        if missing_count <= 0 and any(self._migrations.running[w.member.name].needs_slack for w in learners):
+            return min(GENTLE_DELAY_S, self.delay_s + DELAY_INCREMENT_S)
         if not leavers and missing_count == 0:
             return self._find_replacement_delay(learners)
         if not leavers or missing_count <= 0 or not learners:
