@@ -92,7 +92,11 @@ class Cluster:
             "data_directory": "",
         }
         if node in self.coordinators:
-            config = CoordinatorConfig(**common, store=StoreConfig(kind="etcd"))
+            config = CoordinatorConfig(
+                **common,
+                store=StoreConfig(kind="etcd"),
+                max_pending_batches=self.settings.max_pending_batches,
+            )
             store = StoreClient(self.store, process)
             process.machine = Coordinator(process, node.disk, store, self.manifest, config)
         else:

@@ -57,6 +57,8 @@ class VirtualDisk:
     def __init__(self) -> None:
         self.directories = {"": Directory()}
         self.is_full = False
+        self.has_transient_error: Callable[[], bool] | None = None
+        """Called before each read and each modifying operation. True makes it fail, with no damage."""
         self.transferred_bytes = 0
         self.sync_count = 0
         self.before_operation: Callable[[], None] | None = None
@@ -76,6 +78,7 @@ class VirtualDisk:
         return len(self._get_inode(path).data)
 
     def read(self, path: str, offset: int = 0, length: int | None = None) -> memoryview:
+        self._raise_transient_error()
         data = self._get_inode(path).data[offset : None if length is None else offset + length]
         self.transferred_bytes += len(data)
         return memoryview(data)
@@ -197,6 +200,11 @@ class VirtualDisk:
     def _begin_operation(self) -> None:
         if self.before_operation is not None:
             self.before_operation()
+        self._raise_transient_error()
+
+    def _raise_transient_error(self) -> None:
+        if self.has_transient_error is not None and self.has_transient_error():
+            raise OSError(errno.EMFILE, "Too many open files")
 
     def _get_directory(self, path: str) -> Directory:
         if path not in self.directories:

@@ -241,6 +241,12 @@ class FaultInjector:
     def inject_full_disk(self) -> None:
         self._set_temporarily(self._choose_node().disk, "is_full", True, False)
 
+    def inject_transient_disk_errors(self) -> None:
+        node, probability = self._choose_node(), self._random.choice((0.05, 0.3, 1.0))
+        self._set_temporarily(
+            node.disk, "has_transient_error", lambda: self._random.random() < probability, None
+        )
+
     def inject_slow_disk(self) -> None:
         self._set_temporarily(self._choose_node(), "disk_slowdown", self._random.choice((20, 200, 600)), 1.0)
 
@@ -358,7 +364,7 @@ class FaultInjector:
 
     def _set_temporarily(self, target: object, attribute: str, value: object, normal_value: object) -> None:
         owners = [node.name for node in self._cluster.network.nodes.values() if target in (node, node.disk)]
-        self._log(attribute, nodes=owners, value=value)
+        self._log(attribute, nodes=owners, value=callable(value) or value)
         setattr(target, attribute, value)
         self._undo_later(lambda: setattr(target, attribute, normal_value))
 

@@ -69,7 +69,8 @@ class Operations:
         parts = [len(header).to_bytes(8, "little"), header]
         for node in self._cluster.coordinators:
             is_usable = node.process and node.process.is_running and node.process.machine.node
-            if is_usable and not node.disk.is_full and node.disk.before_operation is None:
+            disk = node.disk
+            if is_usable and not (disk.is_full or disk.before_operation or disk.has_transient_error):
                 write_file_atomically(node.disk, f"{LOG_DIRECTORY}/{BASE_SNAPSHOT_FILE}", parts)
                 node.process.log_event("simulator.log_trim", step=step)
                 node.process.machine.trim_log(lambda result: None)

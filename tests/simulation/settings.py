@@ -28,6 +28,7 @@ class Settings:
     zone_count: int = 1
     step_period_s: float = 0.5
     producer_count: int = 1
+    max_pending_batches: int = 1024
     link_bytes_per_s: tuple[float, ...] = (1e6,)
     """Each server draws one rate. A stage's state is scaled down, and so are the links."""
     max_latency_s: float = 0.002
@@ -117,4 +118,10 @@ def draw_settings(generator: random.Random, server_count: int | None = None) -> 
         retained_record_bytes=choose((2048, 16384, 8 << 20)),
         steps_per_segment=choose((4, 16, 256)),
     )
-    return _use_fleet_ratios(settings, generator) if is_small and generator.random() < 0.1 else settings
+    if is_small and generator.random() < 0.1:
+        settings = _use_fleet_ratios(settings, generator)
+    if is_small and generator.random() < 0.1:
+        # The pipeline is saturated, and the producer meets backpressure.
+        shape = replace(settings.shape, step_compute_s=max(0.5 / stage_count, settings.shape.step_compute_s))
+        settings = replace(settings, shape=shape, step_period_s=0.05, max_pending_batches=choose((2, 4)))
+    return settings

@@ -121,9 +121,11 @@ class Simulation:
             "P6",
             "a commit of every batch",
         )
+        # Concurrent exports share the links of their sources.
+        wire_s = self.settings.shape.state_bytes / min(self.settings.link_bytes_per_s)
         self.wait_until(
             lambda: not any(client.node.process for client in self.exports),
-            CONVERGENCE_LIMIT_S,
+            CONVERGENCE_LIMIT_S + len(self.exports) * wire_s,
             "export",
             "the end of every export",
         )

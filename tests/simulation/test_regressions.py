@@ -1,5 +1,6 @@
 """Each bug that the simulator found, as a directed scenario. journal/simulation.md has the causes."""
 
+import errno
 from dataclasses import replace
 
 import pytest
@@ -8,6 +9,7 @@ from livestage.protocol.messages import ReadResponse
 from livestage.storage import log_format
 from livestage.transfer.pins import MAX_PINNED_VERSIONS
 from livestage.worker import checkpointer
+from tests.simulation.executor import ModelShape
 from tests.simulation.network import LinkFault
 from tests.simulation.node import Node
 from tests.simulation.operations import Operations
@@ -125,3 +127,34 @@ def test_fleet_restarts_after_the_log_is_trimmed() -> None:
         assert simulation.cluster.get_leader().process.machine.get_first_log_step() > 1
         simulation.faults.inject_fleet_power_loss()
         simulation.require_progress("faults")
+
+
+def test_returning_holder_catches_up_with_a_saturated_stage() -> None:
+    shape = ModelShape(1, 3, False, 64, 0.5, 0)
+    settings = Settings(shape, 4, holders_per_stage=4, step_period_s=0.05, max_pending_batches=4)
+    with create_simulation(settings=settings) as simulation:
+        simulation.warm_up()
+        simulation.cluster.kill_node(simulation.cluster.get_holders(0)[0])
+        simulation.scheduler.run_for(4)
+        simulation.cluster.start_stopped_nodes()
+        simulation.require_full_stages()
+
+
+@pytest.mark.parametrize("failing_file", ["checkpoint", "record"])
+def test_transient_read_error_does_not_lose_the_only_copy(failing_file: str) -> None:
+    with create_simulation(settings=Settings(checkpoint_interval_steps=1000)) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        simulation.scheduler.run_for(6)
+        node = cluster.get_holders(0)[0]
+        destroy_all_but(simulation, [node, *cluster.get_holders(1)], has_power_loss=True)
+        cluster.start_stopped_nodes()
+        read_file, recovery_s = node.disk.read, simulation.scheduler.now + 4
+
+        def fail_read(path: str, *arguments: int) -> memoryview:
+            if path.endswith(failing_file) and simulation.scheduler.now < recovery_s:
+                raise OSError(errno.EMFILE, "Too many open files")
+            return read_file(path, *arguments)
+
+        node.disk.read = fail_read
+        simulation.require_progress("one_survivor")

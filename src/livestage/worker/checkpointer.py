@@ -145,8 +145,11 @@ class Checkpointer:
 
         def fail_read(error: Exception) -> None:
             context.report_read_error(error)
-            self._delete_versions([version])
-            on_done(None)
+            if context.is_damage(error):
+                self._delete_versions([version])
+                on_done(None)
+            else:
+                context.environment.call_later(_RETRY_DELAY_S, partial(on_done, None))
 
         self.cancel_write()
         context.environment.submit(Lane.DISK_READ, read_file, finish_read, fail_read)

@@ -1,5 +1,6 @@
 """What the parts of a worker share while it is a member of one stage."""
 
+import errno
 from dataclasses import dataclass, field
 from functools import cached_property
 
@@ -75,6 +76,12 @@ class StageContext:
         if file_kind not in self.report.disk_errors:
             self.environment.log_event("disk_write_failed", file_kind=file_kind, error=str(error))
         self.report.disk_errors[file_kind] = f"cannot write a {file_kind}: {error}"
+
+    def is_damage(self, error: Exception) -> bool:
+        """Return whether to give up a file that failed to read. The stage's only copy is worth a retry."""
+        if not isinstance(error, OSError) or isinstance(error, FileNotFoundError):
+            return True
+        return error.errno == errno.EIO and any(peer.is_holder for peer in self.get_other_members())
 
     def report_read_error(self, error: Exception) -> None:
         """Report a damaged or unreadable file. Any other error is raised again."""

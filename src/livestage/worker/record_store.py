@@ -15,7 +15,7 @@ from livestage.worker.scope import ignore_result
 MIN_RETAINED_BYTES = 8 << 20
 MAX_RETAINED_RECORDS = 4096
 LEARNER_RETENTION_FACTOR = 4
-_WRITE_RETRY_DELAY_S = 0.5
+_RETRY_DELAY_S = 0.5
 _MAX_QUEUED_READS = 256
 _FILE_KIND = "step record"
 
@@ -55,7 +55,7 @@ class RecordStore:
 
         def retry_write(error: Exception) -> None:
             context.report_write_error(_FILE_KIND, error)
-            scope.call_later(_WRITE_RETRY_DELAY_S, partial(self.write_record, scope, record, on_durable))
+            scope.call_later(_RETRY_DELAY_S, partial(self.write_record, scope, record, on_durable))
 
         # Indexed at once, since the file can appear even if `scope` closes.
         self.sizes[step] = size
@@ -69,7 +69,10 @@ class RecordStore:
             # An absent file is a write that was cancelled.
             if not isinstance(error, FileNotFoundError):
                 self._context.report_read_error(error)
-            on_done(None)
+            if self._context.is_damage(error):
+                on_done(None)
+            else:
+                self._context.environment.call_later(_RETRY_DELAY_S, partial(self.read_record, step, on_done))
 
         # The lane of the writes, so that the read sees every write submitted before it.
         self._context.environment.submit(Lane.DISK, partial(self._read_file, step), on_done, fail_read)
@@ -91,7 +94,7 @@ class RecordStore:
             )
 
         def fail_read(error: Exception) -> None:
-            if step in self.sizes:
+            if step in self.sizes and context.is_damage(error):
                 context.report_read_error(error)
                 self.last_lost_step = max(self.last_lost_step, step)
                 self._delete_records([step])
