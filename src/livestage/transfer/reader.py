@@ -26,6 +26,14 @@ class Read:
     ranges: deque[tuple[int, int]] = field(default_factory=deque)
     """(offset, length) pairs. No request spans two of them."""
     sources: list[str] = field(default_factory=list)
+    first_refusal_s: float | None = None
+    refused_duration_s: float = 0.0
+    """From the first to the last answer that a source lacks the object."""
+
+    def record_refusal(self, now_s: float) -> None:
+        if self.first_refusal_s is None:
+            self.first_refusal_s = now_s
+        self.refused_duration_s = now_s - self.first_refusal_s
 
     def add_source(self, source: str) -> None:
         if source not in self.sources:
@@ -94,6 +102,7 @@ class RangeReader:
         self._silent_until_s.pop(sender, None)
         size, payload = response.object_size, response.payload
         if size is None or not payload or len(payload) != min(request.length, size - request.offset):
+            request.read.record_refusal(now_s)
             self._fail_request(response.request_id)
         else:
             del self._requests[response.request_id]

@@ -21,6 +21,7 @@ _MAX_PREFETCH_STEPS = 16
 _PREFETCH_BYTES = 2 << 20
 _MIN_RETRY_DELAY_S = 0.02
 _MAX_RETRY_DELAY_S = 0.5
+_REFUSAL_TIMEOUT_S = 1.0
 _MAX_RECORD_BYTES = 8 << 30
 
 
@@ -59,6 +60,11 @@ class RecordFetcher:
 
     def has_local_record(self, step: int) -> bool:
         return step in self._records.sizes and step not in self._unusable_steps
+
+    def is_record_refused(self, step: int) -> bool:
+        """Return whether sources keep answering that they lack the record. Silence is only a dropped link."""
+        fetch = self._fetches.get(step)
+        return fetch is not None and fetch.read.refused_duration_s >= _REFUSAL_TIMEOUT_S
 
     def advance(self, first_step: int, can_download: bool) -> None:
         count = _PREFETCH_BYTES // max(1, self._records.record_bytes)

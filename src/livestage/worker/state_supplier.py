@@ -133,7 +133,9 @@ class StateSupplier:
             return False
         if stepper.next_step < self._commits.first_available_step:
             return True
-        if input_wait_s >= _RECORD_TIMEOUT_S or stepper.failed_attempt_count >= _MAX_FAILED_ATTEMPTS:
+        if input_wait_s >= _RECORD_TIMEOUT_S and self._fetcher.is_record_refused(stepper.next_step):
+            return True
+        if stepper.failed_attempt_count >= _MAX_FAILED_ATTEMPTS:
             return True
         if self._is_catching_up or not any(peer.is_holder for peer in context.get_other_members()):
             return False
