@@ -62,6 +62,9 @@ class Coordinator:
         self._waiting_requests: dict[object, Callable[[LivestageError], None]] = {}
         self._has_resigned = False
 
+    def report_disk_problem(self, problem: str) -> None:
+        self._context.report_disk_problem(problem)
+
     def start(self) -> None:
         for peer in self._context.config.coordinators:
             if peer.name != self._context.name:

@@ -70,26 +70,31 @@ def run_coordinator(config: CoordinatorConfig) -> int:
     sys.setswitchinterval(_GIL_SWITCH_INTERVAL_S)
     file_system = LocalFileSystem(Path(config.data_directory))
     with lock_directory(Path(config.data_directory)):
-        _claim_data_directory(file_system, config, manifest.job_id)
+        damage = _claim_data_directory(file_system, config, manifest.job_id)
         if manifest.config.initial_snapshot is not None:
             _add_initial_snapshot(file_system, config)
         gc.freeze()
-        run_event_loop(_serve(config, endpoint, manifest, file_system))
+        run_event_loop(_serve(config, endpoint, manifest, file_system, damage))
     return 0
 
 
-def _claim_data_directory(file_system: FileSystem, config: CoordinatorConfig, job_id: str) -> None:
+def _claim_data_directory(file_system: FileSystem, config: CoordinatorConfig, job_id: str) -> str | None:
+    """Return the damage that was repaired, if any."""
+    damage = None
     with contextlib.suppress(FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
-        owner = msgspec.json.decode(file_system.read(OWNER_FILE), type=_Owner)
+        data = file_system.read(OWNER_FILE)
+        damage = f"{OWNER_FILE} was damaged, and was rewritten"
+        owner = msgspec.json.decode(data, type=_Owner)
         if owner.checksum == compute_digest(owner.job_id.encode()).hex():
             if owner.job_id == job_id:
-                return
+                return None
             raise InvalidInputError(
                 f"data_directory = {config.data_directory!r}: it belongs to job_id {owner.job_id!r}, but the "
                 f"manifest has {job_id!r}; give each job a directory of its own"
             )
     owner = _Owner(OWNER_FORMAT_VERSION, job_id, compute_digest(job_id.encode()).hex())
     write_file_atomically(file_system, OWNER_FILE, [msgspec.json.encode(owner)])
+    return damage
 
 
 def _add_initial_snapshot(file_system: FileSystem, config: CoordinatorConfig) -> None:
@@ -119,7 +124,11 @@ class _EventLogHandler(logging.Handler):
 
 
 async def _serve(
-    config: CoordinatorConfig, endpoint: CoordinatorEndpoint, manifest: JobManifest, file_system: FileSystem
+    config: CoordinatorConfig,
+    endpoint: CoordinatorEndpoint,
+    manifest: JobManifest,
+    file_system: FileSystem,
+    damage: str | None,
 ) -> None:
     loop = asyncio.get_running_loop()
     stop_requested, resigned = asyncio.Event(), asyncio.Event()
@@ -142,6 +151,8 @@ async def _serve(
                 coordinator, config, endpoint.api_address, lambda name: name in environment.revoked_names
             )
         )
+        if damage is not None:
+            coordinator.report_disk_problem(damage)
         coordinator.start()
         environment.log_event("coordinator_started", job_id=manifest.job_id, api_address=endpoint.api_address)
         await stop_requested.wait()
