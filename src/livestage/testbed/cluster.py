@@ -221,7 +221,7 @@ class LocalCluster:
         """Return the file with the output of all starts of `name`."""
         return self.log_directory / f"{name}.log"
 
-    def configure_worker(self, name: str, **fields: Any) -> None:
+    def configure_worker(self, name: str, /, **fields: Any) -> None:
         """Override fields of `WorkerConfig`, from the worker's next start on."""
         path = self.get_config_path(name)
         save_config(path, msgspec.structs.replace(load_config(path, WorkerConfig), **fields))

@@ -58,7 +58,8 @@ def _compare_with_replays(directory: Path, history: History, evidence: Evidence)
     steps = {export.step for export in exports if export.step is not None and export.step <= last_step}
     with tempfile.TemporaryDirectory(dir=directory, prefix=".replay-") as scratch_directory:
         output, log_directory = Path(scratch_directory, "replayed.safetensors"), directory / LOG_DIRECTORY
-        origin_step, origin_options = 0, []
+        origin_step = 0
+        origin_options: list[str] = []
         for step in sorted(steps | {last_step}):
             if step == last_step:
                 origin_options = []

@@ -67,6 +67,13 @@ class Export(Struct, kw_only=True):
     error: str | None = None
 
 
+class Recovery(Struct, kw_only=True):
+    """A run of `livestage recover`, from whose start a lost stage can have a copy again."""
+
+    stage: int
+    start_s: float
+
+
 class StoredCheckpoint(Struct, frozen=True):
     stage: int
     version: int
@@ -103,6 +110,7 @@ class History(Struct, kw_only=True):
     commits: list[ObservedCommit] = []
     samples: list[StatusSample] = []
     faults: list[Fault] = []
+    recoveries: list[Recovery] = []
     exports: list[Export] = []
     final_export: Export | None = None
     crash_disks: list[WorkerDisk] = []

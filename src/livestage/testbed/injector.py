@@ -72,6 +72,7 @@ class Injector:
         self.drains: list[Drain] = []
         self.errors: list[str] = []
         self._scenario = scenario
+        self._definitions = list(scenario.events)
         self._cluster = cluster
         self._recorder = recorder
         self._history = recorder.history
@@ -105,6 +106,13 @@ class Injector:
             thread.join(max(0.0, deadline - time.monotonic()))
         self._inspector.shutdown(cancel_futures=export_timeout_s == 0)
 
+    def inject_event(self, event: ScenarioEvent, names: Sequence[str]) -> None:
+        """Apply an event that is not in the scenario to `names`, now. Return when its `duration_s` ends."""
+        with self._lock:
+            index = len(self._definitions)
+            self._definitions.append(event)
+        self._act(index, list(names))
+
     def list_unexercised_events(self) -> list[dict[str, Any]]:
         exercised = {event.event_index for event in self.events}
         return [
@@ -136,7 +144,7 @@ class Injector:
         return self._recorder.status
 
     def _record_event(self, index: int, action: str, names: Sequence[str]) -> float:
-        source, status = self._scenario.events[index], self._get_status()
+        source, status = self._definitions[index], self._get_status()
         fields = _PARAMETER_FIELDS if action == source.action else ()
         event = InjectedEvent(
             at_s=self._recorder.get_time(),
@@ -164,13 +172,13 @@ class Injector:
                 self._start_thread(0.0, partial(self._wait_for_migration, index, generator))
 
     def _wait_for_migration(self, index: int, generator: random.Random) -> None:
-        deadline_s = self._scenario.events[index].at_s + MIGRATION_WAIT_S
+        deadline_s = self._definitions[index].at_s + MIGRATION_WAIT_S
         while self._recorder.get_time() < deadline_s and not self._is_stopped.wait(_POLL_INTERVAL_S):
             if self._schedule_event(index, generator):
                 return
 
     def _schedule_event(self, index: int, generator: random.Random) -> bool:
-        event = self._scenario.events[index]
+        event = self._definitions[index]
         with self._lock:
             running = set(filter(self._cluster.is_running, self._cluster.node_names))
             under_notice = {name for name, process in self._leavers.items() if process.is_running}
@@ -192,7 +200,7 @@ class Injector:
         return bool(names)
 
     def _act(self, index: int, names: list[str]) -> None:
-        event = self._scenario.events[index]
+        event = self._definitions[index]
         names = [name for name in names if self._cluster.is_running(name) != (event.action == "start")]
         if not names:
             return
@@ -224,7 +232,7 @@ class Injector:
         self._history.crash_disks.append(inspect_worker_disk(process.name, directory, time_s))
 
     def _start_nodes(self, index: int, names: list[str]) -> None:
-        disk = self._scenario.events[index].disk or "keep"
+        disk = self._definitions[index].disk or "keep"
         self._record_event(index, "start", names)
         for name in names:
             if name in self._inspections:
@@ -239,7 +247,7 @@ class Injector:
     # Drains.
 
     def _begin_drains(self, index: int, names: list[str]) -> None:
-        notice_s = self._scenario.events[index].notice_s or 0.0
+        notice_s = self._definitions[index].notice_s or 0.0
         start_s = self._record_event(index, "leave", names)
         drains = {
             name: Drain(node=name, event_index=index, start_s=start_s, notice_s=notice_s) for name in names
@@ -290,7 +298,7 @@ class Injector:
     # Faults with a duration.
 
     def _hold_fault(self, index: int, names: list[str]) -> None:
-        event = self._scenario.events[index]
+        event = self._definitions[index]
         kind: Literal["slow", "unreachable"]
         kind = "slow" if event.action in ("throttle_cpu", "set_link") else "unreachable"
         with contextlib.ExitStack() as stack:

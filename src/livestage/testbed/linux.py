@@ -8,6 +8,7 @@ from pathlib import Path
 
 from msgspec import Struct
 
+CLONE_NEWNS = 0x00020000
 CLONE_NEWUSER = 0x10000000
 CLONE_NEWNET = 0x40000000
 _PR_SET_PDEATHSIG = 1

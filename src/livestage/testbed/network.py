@@ -25,6 +25,8 @@ from livestage.testbed.namespaces import (
 
 DropDirection = Literal["both", "in", "out"]
 
+CLIENT_HOST = "client"
+"""The calling process."""
 QUEUE_S = 0.05
 _FRAME_BYTES = 1514
 _BURST_S = 0.002
@@ -160,6 +162,20 @@ class ShapedNetwork:
             f"rule {{}} priority {priority} {selector} {self._addresses[name]} blackhole"
             for name in names
             for selector in selectors
+        ]
+        return self._add_fault(priority, rules)
+
+    def block_routes(self, sources: Collection[str], destinations: Collection[str]) -> Callable[[], None]:
+        """Drop the packets from `sources` to `destinations` until the returned function is called.
+
+        Either may include `CLIENT_HOST`.
+        """
+        priority = self._allocate_priority()
+        addresses = self._addresses | {CLIENT_HOST: str(_ROUTER_ADDRESS + 1)}
+        rules = [
+            f"rule {{}} priority {priority} from {addresses[source]} to {addresses[destination]} blackhole"
+            for source in sources
+            for destination in destinations
         ]
         return self._add_fault(priority, rules)
 

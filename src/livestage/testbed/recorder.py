@@ -46,7 +46,8 @@ class Recorder:
         self.has_fed_all = threading.Event()
         self._batches = batches
         self._step_period_s = step_period_s
-        self._duration_s = duration_s
+        self.duration_s = duration_s
+        """When the feed ends. It can be lowered during the run."""
         self._origin = time.monotonic()
         self._condition = threading.Condition()
         self._is_feed_stopped = threading.Event()
@@ -124,7 +125,7 @@ class Recorder:
             while self._wait_for_step(len(submissions) + 1 - SATURATED_BACKLOG_STEPS):
                 if self.head >= WARMUP_STEP_COUNT and not self.has_warmed_up.is_set():
                     self._end_warmup()
-                if self.has_warmed_up.is_set() and self.get_time() >= self._duration_s:
+                if self.has_warmed_up.is_set() and self.get_time() >= self.duration_s:
                     return
                 yield self.get_time()
             return
@@ -137,12 +138,12 @@ class Recorder:
         if self._wait_for_step(WARMUP_STEP_COUNT):
             self._end_warmup()
             for due_s in self._list_due_times():
-                if not self._sleep_until(due_s):
+                if not self._sleep_until(due_s) or due_s >= self.duration_s:
                     return
                 yield due_s
 
     def _list_due_times(self) -> list[float]:
-        count = math.ceil(round(self._duration_s / self._step_period_s, 6))
+        count = math.ceil(round(self.duration_s / self._step_period_s, 6))
         return [index * self._step_period_s for index in range(count)]
 
     def _record_unsent_batches(self) -> None:

@@ -64,6 +64,7 @@ class RunOptions:
     is_loopback: bool = False
     """Replace the kernel's shaping by the workers' own bandwidth cap."""
     core_count: int = 1
+    stopped_nodes: tuple[str, ...] = ()
 
 
 def create_scenario_job(scenario: Scenario) -> JobConfig:
@@ -108,13 +109,18 @@ class ScenarioRunner:
 
     def run(self) -> dict[str, Any]:
         """Return the contents of `report.json`."""
-        scenario, options = self._scenario, self._options
-        job = create_scenario_job(scenario)
-        batches = iterate_batches(job, options.data_path, scenario.seed)
+        job, batches = self._create_workload()
         self._output.mkdir(parents=True, exist_ok=True)
         with lock_directory(self._output):
             self._prepare_output()
             return self._run_job(job, batches)
+
+    def _create_workload(self) -> tuple[JobConfig, Iterator[bytes]]:
+        job = create_scenario_job(self._scenario)
+        return job, iterate_batches(job, self._options.data_path, self._scenario.seed)
+
+    def _inject_faults(self, recorder: Recorder, injector: Injector) -> None:
+        """Called at time 0. A subclass can block here, to inject faults that depend on the status."""
 
     def _run_job(self, job: JobConfig, batches: Iterator[bytes]) -> dict[str, Any]:
         scenario = self._scenario
@@ -183,6 +189,7 @@ class ScenarioRunner:
             is_loopback=options.is_loopback,
             worker_settings=WorkerSettings(core_count=options.core_count),
             log_directory=self._output / "node-logs",
+            stopped_nodes=options.stopped_nodes,
         )
 
     def _run_cluster(self, cluster: LocalCluster, recorder: Recorder, injector: Injector) -> dict[str, Any]:
@@ -198,7 +205,8 @@ class ScenarioRunner:
             self._warm_up(cluster, recorder)
             injector.start()
             start = Meters.read(cluster, recorder)
-            duration_s = self._scenario.duration_s
+            self._inject_faults(recorder, injector)
+            duration_s = recorder.duration_s
             while (time_s := recorder.get_time()) < duration_s + BACKLOG_TIMEOUT_S and not recorder.errors:
                 if time_s >= duration_s and recorder.has_drained:
                     break
@@ -237,7 +245,8 @@ class ScenarioRunner:
     def _compute_figures(
         self, cluster: LocalCluster, recorder: Recorder, injector: Injector, start: Meters, end: Meters
     ) -> dict[str, Any]:
-        scenario, timeline, stages = self._scenario, Timeline(recorder.history), cluster.manifest.stages
+        scenario = msgspec.structs.replace(self._scenario, duration_s=recorder.duration_s)
+        timeline, stages = Timeline(recorder.history), cluster.manifest.stages
         link_mbps = dict(zip(cluster.worker_names, self._link_rates, strict=True))
         return {
             "outcome": figures.determine_outcome(timeline),

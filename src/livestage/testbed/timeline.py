@@ -120,6 +120,9 @@ class Timeline:
                 )
                 returns = (self._find_copy_return(name, start_s, lost_disks) for name in names)
                 end_s = min(self.history.end_s, min(returns, default=start_s))
+                for recovery in self.history.recoveries:
+                    if recovery.stage == stage.stage and recovery.start_s >= start_s:
+                        end_s = min(end_s, recovery.start_s)
                 if end_s > start_s and not has_all_members:
                     end_s = min(end_s, self._find_new_holder(stage.stage, start_s, names))
                 if end_s > start_s:
