@@ -1,0 +1,50 @@
+# Deterministic simulation
+
+## The problem
+
+The promises depend on interleavings that real processes reach rarely and never twice: a commit in flight
+during a power loss, a vote from a process that no longer exists, a lagging holder as the only survivor.
+
+## Decisions
+
+| Decision | Alternative | Why |
+|---|---|---|
+| Checkers watch the store, the network and the disks | Inspect the nodes' memory | P1 is about what a power loss leaves. The checker parses the voters' synced bytes at each commit, so a missing `fsync` fails on step 1 and needs no lucky crash |
+| Every message is encoded and decoded | Pass objects | It gives exact sizes, and no two nodes share a buffer that a flipped bit could reach |
+| A lane's function runs at one instant, and a crash can unwind it between file operations | Threads under a scheduler | About 0.3 CPU s per seed. Races between threads are left to the tests with real processes |
+| Each seed draws a subset of the fault kinds | All kinds in every run | With all kinds the job is mostly halted, and nothing else gets exercised |
+| Size limits shrink by seed | Long runs | With the product's limits, a run of 20 steps never writes a second checkpoint |
+| Mutations replace text in a function's source | Switches in the product | The product has no way to turn a rule off, and a mutation that stops matching fails its test |
+| Directed scenarios for mutations and regressions | Named seeds | Any change to the protocol changes what a seed does |
+
+The first 4,000 seeds found only the two smallest bugs below. Their copies took under a second, which hid
+everything that depends on bandwidth. Each later bug appeared within 3,000 seeds of adding the workload
+that it needs: 12 s copies, log trims, a saturated pipeline. New kinds of run paid more than more seeds.
+
+## Bugs found
+
+`tests/simulation/test_regressions.py` and `test_endurance.py` have a test for each.
+
+| Effect | Cause | Fix |
+|---|---|---|
+| Every stage lost after a log trim and a fleet restart | Workers verify each replayed step against its commit record, and the trim had deleted the records after their checkpoints | A trim keeps 2,048 steps before its snapshot. Replaying without records would have weakened what "verified" means |
+| A stage lost although one holder survived | The survivor lagged, and its restart made it a learner, which the promotion rules do not protect. The adjacent stage promoted fresh copies and released the one holder with the old outputs | No release while an adjacent stage may need those outputs |
+| A stage's only copy deleted | Any `OSError` while reading a checkpoint or a record counted as damage, `EMFILE` too. Found by reading the code while adding that fault; only the directed test reached it | Only a failed checksum, an absent file, or `EIO` while another holder lives gives a file up |
+| No commit for over 30 s with a 12 s copy | Four holders returned with empty disks. They kept their stage, which bypassed the planner's limit of one copy per source, and shared the survivor's link | The leader defers all but one copy while a stage has one holder. Under 15 s |
+| No commit for 28 s with a 0.05 s copy | Two killed exports held both pinned versions until their leases expired. It passed P4, and showed only as the worst duration of a sweep | Members can pin beyond the clients' limit |
+| No commit for over 30 s with two exports running | Exports shared the only holder's link with the learner. At the minimum window, a higher target delay gives no priority | The only holder drops clients' reads while a member reads. Under 16 s |
+| A stage never regained its holders | At utilization 1 a learner replays exactly as fast as the head moves, and only drains and two-holder stages throttled | The leader throttles for a learner whose pace is 0.85 to 1.25. A first attempt used the 4 s trend of the remaining bytes: one step is 12% of that window, so the throttle flapped and 2 of 5 seeds still failed |
+| A copy repeated for over 420 s | When a copy outlasts the records, every round starts again. Some rounds ended with slightly fewer remaining bytes by chance, which restarted the 300 s divergence timeout | The migration fails after eight times the state |
+| A partial copy stayed on disk | Its deletion was queued in the scope that then closed; or the restarted worker caught up from records and never looked at it | Both paths delete it |
+| A flipped bit in the log's manifest stayed until a restart | The scrub read only the segments. The random seeds hold this one | The scrub covers the manifest |
+
+## Failures that were the simulator's fault
+
+| Reported | Why it was wrong | Change |
+|---|---|---|
+| P5: a commit from an old disk | A model of one stage has all its inputs in the log, so the disk legitimately rolled forward | `stage_loss` uses old disks only with two or more stages |
+| P4 during a recovery | The 30 s start when the stage has a copy again, and not at the operator's command | The wait for the first recovered holder has its own limit |
+| A copy loop | The shrunken retention for learners was 2% of the state, and the product's is four times it | The ratio is kept. The loop became a directed test, which found the bug above |
+| F3: queued work; a pin | A slow disk's operation outlived the fault; a delayed request started its lease after the timer had begun | Slow operations end with their fault; the check waits 60 s |
+| Exports that did not end in 120 s | Up to 40 concurrent exports of 12 s each shared one link | The limit grows by their wire time |
+| A worker's start raised `ENOSPC` | A process that cannot write its identity file exits, as it should | The simulator restarts it, as a supervisor does |
