@@ -111,6 +111,13 @@ def run_one_survivor(simulation: Simulation) -> None:
         # Half of the runs choose the holders that are furthest behind.
         choose = generator.choice((generator.choice, lambda nodes: min(nodes, key=_get_version)))
         destroy_all_but(simulation, [choose(nodes) for nodes in candidates], generator.random() < 0.5)
+        if generator.random() < 0.5:  # The destroyed servers return later, and spares arrive first.
+            for _ in range(generator.randrange(4)):
+                simulation.cluster.start_node(simulation.cluster.add_worker())
+            if generator.random() < 0.5:
+                disturb_cluster(simulation, generator.uniform(0, 6))
+            else:
+                simulation.scheduler.run_for(generator.uniform(0, 6))
     heal_and_require_progress(simulation, "one_survivor")
 
 

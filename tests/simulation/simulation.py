@@ -95,8 +95,19 @@ class Simulation:
         self.exports.append(ExportClient(self.cluster))
         return self.exports[-1]
 
+    def wait_for_exports(self) -> None:
+        # Concurrent exports share the links of their sources.
+        wire_s = self.settings.shape.state_bytes / min(self.settings.link_bytes_per_s)
+        self.wait_until(
+            lambda: not any(client.node.process for client in self.exports),
+            CONVERGENCE_LIMIT_S + len(self.exports) * wire_s,
+            "export",
+            "the end of every export",
+        )
+
     def require_export(self) -> None:
         """An export from a healthy cluster succeeds."""
+        self.wait_for_exports()
         client = self.start_export()
         self.wait_until(lambda: client.is_ended, CONVERGENCE_LIMIT_S, "export", "the end of an export")
         if client.exporter.error is not None:
@@ -121,14 +132,7 @@ class Simulation:
             "P6",
             "a commit of every batch",
         )
-        # Concurrent exports share the links of their sources.
-        wire_s = self.settings.shape.state_bytes / min(self.settings.link_bytes_per_s)
-        self.wait_until(
-            lambda: not any(client.node.process for client in self.exports),
-            CONVERGENCE_LIMIT_S + len(self.exports) * wire_s,
-            "export",
-            "the end of every export",
-        )
+        self.wait_for_exports()
         if not self.scheduler.run_until(lambda: not self.log.find_incomplete_log(), CONVERGENCE_LIMIT_S, 0.5):
             raise Violation("P2", self.log.find_incomplete_log())
 
