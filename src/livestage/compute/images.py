@@ -4,8 +4,6 @@ The first write to a page costs several times as much as copying it, so a step a
 """
 
 import functools
-import mmap
-import threading
 import weakref
 
 import numpy as np
@@ -34,12 +32,11 @@ class ImageBuffer:
         self._storage = torch.utils.dlpack.from_dlpack(self.bytes)
         self.floats = self._storage.view(torch.float32)
         self._tensors: dict[TensorEntry, torch.Tensor] = {}
-        self.page_toucher: threading.Thread | None = None
         self._export: weakref.ref[np.ndarray] | None = None
 
     @classmethod
-    def allocate(cls, layout: StateLayout, size: int) -> "ImageBuffer":
-        memory = allocate_buffer(size + TENSOR_ALIGNMENT)
+    def allocate(cls, layout: StateLayout, size: int, should_prefault: bool = False) -> "ImageBuffer":
+        memory = allocate_buffer(size + TENSOR_ALIGNMENT, should_prefault)
         start = -_get_address(memory) % TENSOR_ALIGNMENT
         return cls(layout, memory[start : start + size])
 
@@ -88,10 +85,6 @@ class ImageBuffer:
         return StateImage(descriptor, export.data.toreadonly())
 
 
-def _touch_pages(buffer: ImageBuffer) -> None:
-    buffer.floats[:: mmap.PAGESIZE // buffer.floats.element_size()].zero_()  # Releases the GIL.
-
-
 def _get_address(memory: memoryview) -> int:
     return int(np.frombuffer(memory, np.uint8).ctypes.data)
 
@@ -112,8 +105,6 @@ class ImagePool:
         if buffer is None:
             buffer = ImageBuffer.allocate(layout, size)
             self._buffers.append(buffer)
-        elif buffer.page_toucher is not None:
-            buffer.page_toucher.join()
         return buffer
 
     def can_acquire(self, max_count: int) -> bool:
@@ -123,10 +114,7 @@ class ImagePool:
     def reserve(self, layout: StateLayout, size: int, count: int) -> None:
         """Grow the pool to `count` buffers, and fault in the new ones in the background."""
         while len(self._buffers) < count:
-            buffer = ImageBuffer.allocate(layout, size)
-            buffer.page_toucher = threading.Thread(target=_touch_pages, args=(buffer,))
-            buffer.page_toucher.start()
-            self._buffers.append(buffer)
+            self._buffers.append(ImageBuffer.allocate(layout, size, should_prefault=True))
 
     def trim(self, max_count: int) -> None:
         """Free unreferenced buffers, except one, while the pool has more than `max_count`."""

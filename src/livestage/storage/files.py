@@ -1,6 +1,7 @@
 """The local implementation of `FileSystem`, and helpers that work on any implementation."""
 
 import contextlib
+import ctypes
 import errno
 import fcntl
 import mmap
@@ -19,17 +20,32 @@ _BLOCK_SIZE = 4096
 _LARGE_SIZE = 1 << 20
 _DIRECT_WRITE_SIZE = 4 << 20
 _MAX_VECTOR_LENGTH = 1024
+_MADV_POPULATE_WRITE = 23
+_PREFAULT_SIZE = 16 << 20
 _thread_state = threading.local()
 
 
-def allocate_buffer(size: int) -> memoryview:
-    """Return `size` zero bytes. A large buffer is page-aligned, untouched, and backed by huge pages."""
+def allocate_buffer(size: int, should_prefault: bool = False) -> memoryview:
+    """Return `size` zero bytes. A large buffer is page-aligned, untouched, and backed by huge pages.
+
+    The first write to a page costs several times a copy of it. `should_prefault` moves that cost to a thread.
+    """
     if size < _LARGE_SIZE:
         return memoryview(bytearray(size))
     region = mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS)
     with contextlib.suppress(OSError):  # The kernel has no transparent huge pages.
         region.madvise(mmap.MADV_HUGEPAGE)
+    if should_prefault:
+        threading.Thread(target=_prefault_region, args=(region,), daemon=True).start()
     return memoryview(region)
+
+
+def _prefault_region(region: mmap.mmap) -> None:
+    # Unlike `mmap.madvise`, ctypes releases the GIL. Before Linux 5.14 the call fails, and changes nothing.
+    madvise = ctypes.CDLL(None).madvise
+    for offset in range(0, len(region), _PREFAULT_SIZE):
+        length = ctypes.c_size_t(min(_PREFAULT_SIZE, len(region) - offset))
+        madvise(ctypes.byref(ctypes.c_char.from_buffer(region, offset)), length, _MADV_POPULATE_WRITE)
 
 
 def write_file_atomically(file_system: FileSystem, path: str, parts: Sequence[Buffer]) -> None:

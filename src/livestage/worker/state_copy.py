@@ -1,10 +1,12 @@
 """A learner's copy of its stage's state, in rounds.
 
     reading (a partial copy from disk) -> requesting <-> downloading -> publishing -> done | failed
+    requesting -> expired
 
 Each round downloads the chunks in which a pinned version differs from the buffer. After a round the
 learner requests a newer pin, and starts another round only if that catches up sooner than step records.
-Chunks go to the partial file as they arrive, so a restart resumes the copy.
+Chunks go to the partial file as they arrive, so a restart resumes the copy. A copy expires if no source
+still has the step records after its version, and most chunks have changed.
 """
 
 import enum
@@ -46,14 +48,15 @@ class CopyPhase(enum.Enum):
     PUBLISHING = "publishing"
     DONE = "done"
     FAILED = "failed"
+    EXPIRED = "expired"
 
 
 def is_chunk_round_faster(offer: PinResponse, version: int, dirty_bytes: int, bytes_per_s: float) -> bool:
     """Return whether to resend dirty chunks, instead of replaying the steps from `version` to the offer's."""
-    if offer.first_record_step > version + 1:
-        return True
     if dirty_bytes > _MAX_DIRTY_FRACTION * offer.descriptor.size:
         return False  # Such rounds do not shrink.
+    if offer.first_record_step > version + 1:
+        return True
     step_cost_bytes = max(offer.record_bytes, offer.step_compute_s * bytes_per_s)
     return dirty_bytes < (offer.version - version) * step_cost_bytes
 
@@ -82,6 +85,8 @@ class StateCopy:
         self._request_times_s: dict[str, float] = {}
         self._other_version_since_s = math.inf
         self._publish_s = math.inf
+        self._are_records_missing = False
+        """Since the last round, sources have answered, and none has the step records that follow it."""
         self._scope.submit(
             Lane.BULK_DISK, partial(self._read_chunks, old_image), self._finish_read, self._fail
         )
@@ -129,10 +134,14 @@ class StateCopy:
         now_s = self._scope.get_time()
         if self.phase is CopyPhase.DOWNLOADING and self.remaining_bytes == 0:
             self._finish_round(now_s)
-        if self.phase is CopyPhase.REQUESTING and now_s >= self._publish_s:
-            self._publish(own_version)
-        else:
+        if self.phase is not CopyPhase.REQUESTING or now_s < self._publish_s:
             self._request_pins(now_s)
+        elif self._are_records_missing:
+            self._scope.log_event("copy_expired", version=self.version, head=self._context.view.head)
+            self.cancel()
+            self.phase = CopyPhase.EXPIRED
+        else:
+            self._publish(own_version)
 
     def _read_chunks(self, old_image: StateImage | None) -> None:
         """Fill the buffer from the partial file of an earlier process, or else from `old_image`."""
@@ -169,7 +178,9 @@ class StateCopy:
         """Keep the buffer if `descriptor` has the same chunk layout."""
         old = self._descriptor
         if (descriptor.chunk_size, descriptor.chunk_count) != (old.chunk_size, old.chunk_count):
-            self._buffer = allocate_buffer(descriptor.chunk_count * descriptor.chunk_size)
+            self._buffer = allocate_buffer(
+                descriptor.chunk_count * descriptor.chunk_size, should_prefault=True
+            )
             self._buffer_digests = [b""] * descriptor.chunk_count
         self._descriptor = descriptor
 
@@ -202,7 +213,10 @@ class StateCopy:
                 if not is_chunk_round_faster(
                     offer, self.version, dirty_bytes, self._reader.meter.peak_bytes_per_s
                 ):
-                    self._publish_s = now_s
+                    if offer.first_record_step <= self.version + 1:
+                        self._publish_s, self._are_records_missing = now_s, False
+                    elif now_s < self._publish_s:
+                        self._are_records_missing = True  # An older holder may still have them.
                     return
             self._start_round(offer.version, offer.descriptor)
         elif (offer.version, offer.descriptor) != (self.version, self._descriptor):
@@ -247,7 +261,7 @@ class StateCopy:
 
     def _finish_round(self, now_s: float) -> None:
         self.phase = CopyPhase.REQUESTING
-        self._publish_s = now_s
+        self._publish_s, self._are_records_missing = now_s, False
         if (
             self._context.view.head - self.version > _MAX_LAG_WITHOUT_ROUND
             and self._round_count < MAX_ROUND_COUNT
