@@ -269,6 +269,7 @@ class LocalCluster:
         if name in self._processes:
             self.get_process(name).exited.wait(DEFAULT_TIMEOUT_S)
         namespace_path = None if self._network is None else self._network.get_namespace(host).path
+        self.get_log_path(name).touch()
         request = SpawnRequest(kind, str(config_path), str(self.get_log_path(name)), namespace_path)
         process = self._launcher.spawn_process(name, request)
         self._processes[name] = [*self._processes.get(name, ()), process]
