@@ -1,4 +1,4 @@
-"""The bytes of the commit log. `docs/log-format.md` describes them.
+"""The bytes of the commit log. `docs/formats.md` describes them.
 
 An entry's bytes, its segment and its offset depend on the committed history alone. Every replica
 therefore has identical files, and writing an entry again in place is always safe.
