@@ -1,6 +1,5 @@
 """Promotion of learners and demotion of holders. These rules let any one holder reach the head."""
 
-import itertools
 import math
 from dataclasses import dataclass
 
@@ -93,13 +92,14 @@ def demote_holders(roster: Roster, limits: VersionLimits) -> None:
 
 
 def _promote_learner(roster: Roster, stage: StageServers, learner: Server) -> None:
-    used_indexes = {holder.member.replica_index for holder in stage.holders}
+    # Last, so that the other holders keep their pipeline replicas while this one reaches the head.
+    last_index = max((holder.member.replica_index for holder in stage.holders), default=-1)
     roster.update_member(
         learner,
         "learner_promoted",
         role=Role.HOLDER,
         base_version=max(0, learner.base_version),
-        replica_index=next(index for index in itertools.count() if index not in used_indexes),
+        replica_index=last_index + 1,
     )
     learner.is_stalled = False
     _order_replicas(roster, stage)

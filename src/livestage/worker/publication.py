@@ -14,6 +14,8 @@ from livestage.protocol.messages import (
 from livestage.worker.context import StageContext
 from livestage.worker.step_run import StepOutputs, get_stream_length
 
+LEADING_REPLICA_COUNT = 2
+"""A commit needs two votes per stage, so the first two pipeline replicas have priority on every link."""
 REPEAT_INTERVAL_S = 0.7
 IDLE_REPEAT_INTERVAL_S = 10.0
 """Keeps the connections to all possible sources open."""
@@ -93,6 +95,19 @@ class Publication:
         view = self._context.view
         return view.downstream if self._direction is Direction.FORWARD else view.upstream
 
+    def _is_deferred(self, name: str) -> bool:
+        """Return whether `name` waits for a complete stream, to leave the link to a leading replica.
+
+        Otherwise each extra subscriber would slow a replica that the commit waits for.
+        """
+        if len(self._subscribers) == 1:
+            return False
+        holders = [peer.name for peer in self._get_peers() if peer.is_holder and peer.is_live]
+        leading = holders[:LEADING_REPLICA_COUNT]
+        # A third holder may be about to replace a leading one, so it must not fall behind.
+        has_surplus = len(holders) > LEADING_REPLICA_COUNT + 1
+        return has_surplus and name not in leading and any(other in self._subscribers for other in leading)
+
     def _send_payloads(self, name: str, subscriber: _Subscriber) -> None:
         context = self._context
         while subscriber.step <= subscriber.last_step and (outputs := self._outputs.get(subscriber.step)):
@@ -100,6 +115,8 @@ class Publication:
             if generation not in (VERIFIED_GENERATION, subscriber.generation):
                 return
             payloads = outputs.streams[self._direction].payloads
+            if len(payloads) < outputs.spec.microbatch_count and self._is_deferred(name):
+                return
             for index in range(subscriber.index, len(payloads)):
                 payload = memoryview(payloads[index])
                 message = StreamPayload(

@@ -27,7 +27,12 @@ from livestage.worker.checkpointer import Checkpointer
 from livestage.worker.commit_cache import CommitCache
 from livestage.worker.context import StageContext
 from livestage.worker.inbox import Inbox
-from livestage.worker.publication import IDLE_REPEAT_INTERVAL_S, REPEAT_INTERVAL_S, Publication
+from livestage.worker.publication import (
+    IDLE_REPEAT_INTERVAL_S,
+    LEADING_REPLICA_COUNT,
+    REPEAT_INTERVAL_S,
+    Publication,
+)
 from livestage.worker.record_fetcher import RecordFetcher
 from livestage.worker.record_store import RecordStore
 from livestage.worker.state_supplier import StateSupplier
@@ -88,11 +93,7 @@ class StageSession:
         if view.head_commit is not None:
             self._commits.add_commit(view.head_commit)
         self.reader.is_urgent = view.is_urgent
-        # Commits need two pipeline replicas. Spare the first two, while each learner still has a source.
-        members = [peer for peer in view.members if peer.is_live]
-        holders = [peer.name for peer in members if peer.is_holder]
-        surplus_count = len(holders) - (len(members) - len(holders))
-        self.reader.reserved_sources = holders[: max(0, min(2, surplus_count))] if len(holders) > 2 else ()
+        self.reader.reserved_sources = _choose_reserved_sources(view)
         self._pins.members = [peer.name for peer in view.members]
         self._pins.is_only_holder = not any(peer.is_holder for peer in context.get_other_members())
         if view.generation != old_view.generation:
@@ -281,3 +282,12 @@ class StageSession:
         )
         if version == self.stepper.version:
             self.stepper.discard_state()
+
+
+def _choose_reserved_sources(view: View) -> list[str]:
+    """Return the leading holders that copies can spare, while each learner still has a source."""
+    holders = [peer.name for peer in view.members if peer.is_live and peer.is_holder]
+    learner_count = sum(peer.is_live and not peer.is_holder for peer in view.members)
+    if len(holders) <= LEADING_REPLICA_COUNT:
+        return []
+    return holders[: max(0, min(LEADING_REPLICA_COUNT, len(holders) - learner_count))]
