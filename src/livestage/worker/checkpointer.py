@@ -1,6 +1,10 @@
 """Writes, loads and deletes a worker's checkpoints.
 
 Invariant: step records connect each checkpoint in `versions` to the next one and to the settled version.
+
+If many chunks stay the same between checkpoints, the older file is kept as *obsolete* instead of deleted,
+and the next checkpoint overwrites only its changed chunks. To a restarted worker it is a pruned checkpoint
+whose deletion was lost.
 """
 
 from collections.abc import Callable
@@ -10,13 +14,9 @@ from livestage.protocol.environment import Lane
 from livestage.protocol.errors import CorruptDataError
 from livestage.protocol.messages import NO_VERSION
 from livestage.protocol.state import StateImage
-from livestage.storage.checkpoints import (
-    CheckpointHeader,
-    read_checkpoint,
-    write_checkpoint_chunks,
-    write_checkpoint_header,
-)
-from livestage.storage.files import TEMPORARY_SUFFIX, publish_file
+from livestage.storage.checkpoint_writer import find_unchanged_chunks, write_checkpoint_file
+from livestage.storage.checkpoints import CheckpointHeader, read_checkpoint
+from livestage.storage.files import TEMPORARY_SUFFIX
 from livestage.storage.worker_disk import get_checkpoint_path
 from livestage.worker.context import StageContext
 from livestage.worker.record_store import MIN_RETAINED_BYTES, RecordStore
@@ -27,7 +27,7 @@ MAX_REPLAY_S = 12.0
 MAX_REPLAY_STEPS = 1000
 RECORD_BYTES_FACTOR = 2
 _OVERDUE_FACTOR = 1.4
-_WRITE_SIZE = 8 << 20
+_MIN_UNCHANGED_FRACTION = 0.25
 _RETRY_DELAY_S = 2.0
 _FILE_KIND = "checkpoint"
 
@@ -46,6 +46,8 @@ class Checkpointer:
         # A shorter first interval staggers the holders' writes.
         self._interval_scale = context.environment.random.uniform(0.4, 1.0)
         self._retry_s = 0.0
+        self._has_unchanged_chunks = False
+        self._obsolete_path: str | None = None
         while len(self.versions) > 1 and not all(
             step in records.sizes for step in range(self.versions[0] + 1, self.versions[-1] + 1)
         ):
@@ -82,31 +84,32 @@ class Checkpointer:
     ) -> None:
         context = self._context
         path = get_checkpoint_path(context.stage, version)
-        temporary_path = path + TEMPORARY_SUFFIX
+        previous_path = get_checkpoint_path(context.stage, max(self.versions, default=version))
+        obsolete_path = self._obsolete_path
         record_bytes = self._records.written_bytes
         self.writing_version = version
         scope = self._scope = Scope(context.environment)
 
-        def write_file() -> None:
-            descriptor = image.descriptor
-            write_checkpoint_header(
-                context.file_system, temporary_path, CheckpointHeader(context.stage, version, descriptor)
+        def write_file() -> tuple[int, int]:
+            file_system, descriptor = context.file_system, image.descriptor
+            header = CheckpointHeader(context.stage, version, descriptor)
+            unchanged_count = len(find_unchanged_chunks(file_system, previous_path, descriptor))
+            return unchanged_count, write_checkpoint_file(
+                file_system, path, header, image, obsolete_path, lambda: scope.is_closed
             )
-            stride = _WRITE_SIZE // descriptor.chunk_size
-            for first in range(0, descriptor.chunk_count, stride):
-                if scope.is_closed:
-                    return
-                indexes = range(first, min(first + stride, descriptor.chunk_count))
-                write_checkpoint_chunks(context.file_system, temporary_path, image, indexes)
-            publish_file(context.file_system, temporary_path, path)
 
-        def finish_write(_: None) -> None:
+        def finish_write(counts: tuple[int, int]) -> None:
+            unchanged_count, written_bytes = counts
+            self._has_unchanged_chunks = (
+                unchanged_count >= _MIN_UNCHANGED_FRACTION * image.descriptor.chunk_count
+            )
+            self._obsolete_path = None
             self.writing_version = None
             self.versions.append(version)
             self._start_interval(compute_s, record_bytes, 1.0 if version else self._interval_scale)
-            context.report.checkpoint_bytes += image.descriptor.size
+            context.report.checkpoint_bytes += written_bytes
             context.report.disk_errors.pop(_FILE_KIND, None)
-            context.environment.log_event("checkpoint_written", version=version)
+            context.environment.log_event("checkpoint_written", version=version, chunk_bytes=written_bytes)
 
         def fail_write(error: Exception) -> None:
             self.cancel_write()
@@ -120,11 +123,15 @@ class Checkpointer:
         scope.submit(Lane.BULK_DISK, write_file, finish_write, fail_write)
 
     def cancel_write(self) -> None:
+        """Stop the write in progress, if any, and free the space that is kept for the next one."""
         if self.writing_version is not None:
             self._scope.close()
             path = get_checkpoint_path(self._context.stage, self.writing_version)
             self._delete_files([path + TEMPORARY_SUFFIX, path])
             self.writing_version = None
+        if self._obsolete_path is not None:
+            self._delete_files([self._obsolete_path])
+            self._obsolete_path = None
 
     def load_checkpoint(self, version: int, on_done: Callable[[StateImage | None], None]) -> None:
         """Read `version`, which becomes the base. A damaged checkpoint is reported and deleted."""
@@ -161,11 +168,15 @@ class Checkpointer:
         self._start_interval(compute_s, self._records.written_bytes, self._interval_scale)
 
     def prune(self, settled_version: int) -> None:
-        """Delete the older checkpoint once no lagging holder can need outputs recomputed from it."""
-        if len(self.versions) > 1 and self.versions[1] <= min(
-            settled_version, self._context.view.retention_floor
-        ):
-            self._delete_versions(self.versions[:1])
+        """Give up the older checkpoint once no lagging holder can need outputs recomputed from it."""
+        context = self._context
+        if self._obsolete_path is not None and self.writing_version is None and context.report.disk_errors:
+            self.cancel_write()
+        if len(self.versions) > 1 and self.versions[1] <= min(settled_version, context.view.retention_floor):
+            if self._has_unchanged_chunks and self._obsolete_path is None:
+                self._obsolete_path = get_checkpoint_path(context.stage, self.versions.pop(0))
+            else:
+                self._delete_versions(self.versions[:1])
 
     def _start_interval(self, compute_s: float, record_bytes: int, scale: float) -> None:
         self._start_compute_s, self._start_record_bytes, self._interval_scale = compute_s, record_bytes, scale
