@@ -124,8 +124,10 @@ class RecordStore:
         steps = sorted(self.sizes, reverse=True)
         for count, step in enumerate(steps):
             total_bytes += self.sizes[step]
-            limit = learner_bytes if NO_VERSION < learner_floor < step else spare_bytes
-            if step <= base_version and (total_bytes > limit or count >= MAX_RETAINED_RECORDS):
+            is_for_learner = NO_VERSION < learner_floor < step
+            byte_limit = learner_bytes if is_for_learner else spare_bytes
+            count_limit = MAX_RETAINED_RECORDS * (LEARNER_RETENTION_FACTOR if is_for_learner else 1)
+            if step <= base_version and (total_bytes > byte_limit or count >= count_limit):
                 self._delete_records(steps[count:])
                 return
 

@@ -19,6 +19,13 @@ from livestage.worker.stepper import Stepper
 _RECORD_TIMEOUT_S = 2.5
 _COPY_RETRY_DELAY_S = 2.0
 _MAX_FAILED_ATTEMPTS = 5
+URGENT_RECORD_SHARE = 0.35
+"""If new step records exceed this share of a learner's download, yielding costs more than it saves."""
+_MIN_RATE_SAMPLE_STEPS = 3
+MAX_FUTILE_COPY_COUNT = 2
+"""Copies that end without the worker reaching the head. One can be due to a fault that has since ended."""
+ABANDONED_COPY_DELAY_S = 120.0
+"""Outlasts the leader's timeout for an idle learner, so the leader reports it and uses another server."""
 
 
 class StateSupplier:
@@ -47,6 +54,10 @@ class StateSupplier:
         """The choice for step records is made, and stands for as long as they arrive."""
         self._finished_chunk_bytes = 0
         self._copy_retry_s = 0.0
+        self._download_start = (context.view.head, 0)
+        """The head and the reader's received bytes before the current catch-up's first download."""
+        self._futile_copy_count = 0
+        self._abandoned_until_s: float | None = None
         self._may_have_old_partial_file = True
         self._initial_image: StateImage | None = None
 
@@ -76,6 +87,7 @@ class StateSupplier:
     def advance(self, input_wait_s: float) -> None:
         """`input_wait_s` is for how long the next step, if committed, has received no input."""
         stepper, checkpointer = self._stepper, self._checkpointer
+        self._track_catch_up()
         if self._is_busy or stepper.is_loading:
             return
         if self.copy is not None:
@@ -91,6 +103,21 @@ class StateSupplier:
             self._load_checkpoint(checkpointer.versions[-1])  # A damaged record precedes it.
         elif self.copy is None and self._is_copy_better(input_wait_s):
             self._start_copy()
+
+    def _track_catch_up(self) -> None:
+        """Make the download urgent while it gains too slowly on the head. See journal/pacing.md."""
+        view, reader = self._context.view, self._reader
+        has_caught_up = self._context.is_holder or self._stepper.version >= view.head
+        if has_caught_up:
+            self._futile_copy_count, self._abandoned_until_s = 0, None
+        if has_caught_up or reader.received_bytes == self._download_start[1]:
+            self._download_start = (view.head, reader.received_bytes)
+        step_count = view.head - self._download_start[0]
+        received_bytes = reader.received_bytes - self._download_start[1]
+        reader.is_urgent = view.is_urgent or (
+            step_count >= _MIN_RATE_SAMPLE_STEPS
+            and step_count * self._records.record_bytes > URGENT_RECORD_SHARE * received_bytes
+        )
 
     def _delete_old_partial_file(self) -> None:
         """An earlier process may have left a copy that step records have made unnecessary."""
@@ -180,9 +207,27 @@ class StateSupplier:
         self._is_busy = False
         self._context.report.refusal = f"cannot build stage {self._context.stage}: {error}"
 
+    def _is_copy_abandoned(self) -> bool:
+        """Return whether this worker has fallen behind too often to copy again while the head can move."""
+        context = self._context
+        holder_count = sum(peer.is_holder for peer in context.get_other_members())
+        if self._futile_copy_count < MAX_FUTILE_COPY_COUNT or holder_count < 2:
+            return False
+        now_s = context.environment.get_time()
+        if self._abandoned_until_s is None:
+            self._abandoned_until_s = now_s + ABANDONED_COPY_DELAY_S
+            context.environment.log_event(
+                "copy_abandoned",
+                reason=f"{self._futile_copy_count} copies fell behind the sources' step records",
+                link_mbps=round(self._reader.meter.peak_bytes_per_s * 8e-6, 3),
+                record_bytes=self._records.record_bytes,
+            )
+        return now_s < self._abandoned_until_s
+
     def _start_copy(self) -> None:
         context = self._context
-        if context.environment.get_time() >= self._copy_retry_s:
+        if context.environment.get_time() >= self._copy_retry_s and not self._is_copy_abandoned():
+            self._abandoned_until_s = None
             context.environment.log_event("copy_started", own_version=self._stepper.version)
             self.copy = StateCopy(context, self._commits, self._reader, self._stepper.image)
             context.environment.submit(Lane.COMPUTE, self._executor.prepare, ignore_result, self._refuse)
@@ -194,6 +239,9 @@ class StateSupplier:
             self._checkpointer.replace_checkpoints(copy.version, stepper.settled_compute_s)
             stepper.load_version(copy.version, copy.take_image())
             self._is_catching_up = True
+            self._futile_copy_count += 1
+        elif copy.phase is CopyPhase.EXPIRED:
+            self._futile_copy_count += 1
         elif copy.phase is CopyPhase.FAILED:
             self._copy_retry_s = context.environment.get_time() + _COPY_RETRY_DELAY_S
         elif copy.phase is not CopyPhase.PUBLISHING and stepper.version >= max(0, context.view.head):
