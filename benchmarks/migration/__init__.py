@@ -1,0 +1,1 @@
+"""Compares migration strategies, pacing, source counts and holder counts on real processes."""
