@@ -155,7 +155,9 @@ class Membership:
             if report is not None and report.durable_version != NO_VERSION and member.role is Role.LEARNER:
                 server.version, server.base_version = report.durable_version, report.base_version
                 committed_digest = self._committer.get_parent_digest(member.stage, report.durable_version + 1)
-                server.is_verified = report.durable_digest == committed_digest
+                # A new leader presumes workers live, also one that can send but not receive.
+                is_reachable = report.term == self._state.term
+                server.is_verified = is_reachable and report.durable_digest == committed_digest
         return server
 
     def _observe_heartbeat(self, server: Server, heartbeat: Heartbeat) -> None:

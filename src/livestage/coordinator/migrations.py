@@ -21,8 +21,6 @@ MIN_LOAD_BYTES_PER_S = 150e6
 STALLED_DIVERGING_S = 90.0
 FAILED_DIVERGING_S = 300.0
 """Time without a new minimum of the remaining bytes."""
-MAX_COPY_COUNT = 8
-"""A copy that outlasts the sources' step records starts again. This ends such a loop."""
 PACE_INTERVAL_S = 5.0
 PACE_STEP_COUNT = 10
 SATURATED_PACE = (0.85, 1.25)
@@ -144,10 +142,6 @@ class Migrations:
 
     def find_failure(self, name: str) -> str | None:
         """Return why the learner's migration has failed, if it has."""
-        if (migration := self.running.get(name)) is not None:
-            state_bytes = self._context.manifest.stages[migration.stage].state_bytes
-            if migration.progress.chunk_bytes > MAX_COPY_COUNT * state_bytes:
-                return f"stage {migration.stage} was copied {MAX_COPY_COUNT} times without reaching the head"
         idle_limit_s = FAILED_IDLE_S + self._load_s if self._state.head > 0 else FAILED_DIVERGING_S
         return self._find_problem(name, idle_limit_s, FAILED_DIVERGING_S)
 
