@@ -122,9 +122,10 @@ class StepRun:
 
     def _decode_reduction(self, stream: PayloadStream) -> Reduction:
         payload = stream.payloads[self.spec.microbatch_count]
-        if len(payload) == REDUCTION_SIZE:
-            return Reduction.decode(payload)
-        self.error = CorruptDataError(f"a reduction has {len(payload)} bytes; expected {REDUCTION_SIZE}")
+        # A bit that flipped inside a NaN would change the step record, and not the vote.
+        if len(payload) == REDUCTION_SIZE and (reduction := Reduction.decode(payload)).encode() == payload:
+            return reduction
+        self.error = CorruptDataError(f"a reduction of {len(payload)} bytes is not in canonical form")
         return Reduction()
 
     def _set_own_reduction(self, reduction: Reduction) -> None:
