@@ -29,12 +29,15 @@ that it needs: 12 s copies, log trims, a saturated pipeline. New kinds of run pa
 |---|---|---|
 | Every stage lost after a log trim and a fleet restart | Workers verify each replayed step against its commit record, and the trim had deleted the records after their checkpoints | A trim keeps 2,048 steps before its snapshot. Replaying without records would have weakened what "verified" means |
 | A stage lost although one holder survived | The survivor lagged, and its restart made it a learner, which the promotion rules do not protect. The adjacent stage promoted fresh copies and released the one holder with the old outputs | No release while an adjacent stage may need those outputs |
+| P1: a voter's step record could not be replayed | A bit flipped inside the NaN of a non-finite step's total. The vote has the canonical NaN and so matched; the record has the received bytes and did not. About 1 seed in 15,000 | A reduction that is not canonical is rejected |
+| No commit for over 30 s while one holder could send but not receive | The leader yielded, since its peers heard one more worker. Each new leader presumed that worker live, promoted it, and cancelled its replacement's copy | A learner is promoted only once it reports the current term |
+| A healthy holder counted as faulty for good, and its stage kept a surplus holder that another stage needed | A copy failed on a full disk, and step records then caught up. Only a successful copy cleared that error | Catching up clears it |
 | A stage's only copy deleted | Any `OSError` while reading a checkpoint or a record counted as damage, `EMFILE` too. Found by reading the code while adding that fault; only the directed test reached it | Only a failed checksum, an absent file, or `EIO` while another holder lives gives a file up |
 | No commit for over 30 s with a 12 s copy | Four holders returned with empty disks. They kept their stage, which bypassed the planner's limit of one copy per source, and shared the survivor's link | The leader defers all but one copy while a stage has one holder. Under 15 s |
 | No commit for 28 s with a 0.05 s copy | Two killed exports held both pinned versions until their leases expired. It passed P4, and showed only as the worst duration of a sweep | Members can pin beyond the clients' limit |
 | No commit for over 30 s with two exports running | Exports shared the only holder's link with the learner. At the minimum window, a higher target delay gives no priority | The only holder drops clients' reads while a member reads. Under 16 s |
 | A stage never regained its holders | At utilization 1 a learner replays exactly as fast as the head moves, and only drains and two-holder stages throttled | The leader throttles for a learner whose pace is 0.85 to 1.25. A first attempt used the 4 s trend of the remaining bytes: one step is 12% of that window, so the throttle flapped and 2 of 5 seeds still failed |
-| A copy repeated for over 420 s | When a copy outlasts the records, every round starts again. Some rounds ended with slightly fewer remaining bytes by chance, which restarted the 300 s divergence timeout | The migration fails after eight times the state |
+| A copy repeated for over 420 s | When a copy outlasts the records, every round starts again. Some rounds ended with slightly fewer remaining bytes by chance, which restarted the 300 s divergence timeout | The learner gives up after two such copies, and the leader reports the failure |
 | A partial copy stayed on disk | Its deletion was queued in the scope that then closed; or the restarted worker caught up from records and never looked at it | Both paths delete it |
 | A flipped bit in the log's manifest stayed until a restart | The scrub read only the segments. The random seeds hold this one | The scrub covers the manifest |
 
@@ -47,4 +50,5 @@ that it needs: 12 s copies, log trims, a saturated pipeline. New kinds of run pa
 | A copy loop | The shrunken retention for learners was 2% of the state, and the product's is four times it | The ratio is kept. The loop became a directed test, which found the bug above |
 | F3: queued work; a pin | A slow disk's operation outlived the fault; a delayed request started its lease after the timer had begun | Slow operations end with their fault; the check waits 60 s |
 | Exports that did not end in 120 s | Up to 40 concurrent exports of 12 s each shared one link | The limit grows by their wire time |
+| F3: a third checkpoint | The injected `EMFILE` also hit `unlink`, which needs no descriptor | Deletions do not fail. A deletion that fails for another reason leaves its file until the next restart |
 | A worker's start raised `ENOSPC` | A process that cannot write its identity file exits, as it should | The simulator restarts it, as a supervisor does |
