@@ -135,7 +135,7 @@ class VirtualDisk:
             target_directory.change({target_name: inode})
 
     def delete(self, path: str) -> None:
-        self._begin_operation()
+        self._begin_operation(can_fail=False)  # `unlink` needs no file descriptor.
         parent, _, name = path.rpartition("/")
         directory = self.directories.get(parent)
         if directory is not None and name in directory.entries:
@@ -197,10 +197,11 @@ class VirtualDisk:
     def has_corrupt_file(self) -> bool:
         return any(inode.is_corrupt for _, inode in self.iterate_files())
 
-    def _begin_operation(self) -> None:
+    def _begin_operation(self, can_fail: bool = True) -> None:
         if self.before_operation is not None:
             self.before_operation()
-        self._raise_transient_error()
+        if can_fail:
+            self._raise_transient_error()
 
     def _raise_transient_error(self) -> None:
         if self.has_transient_error is not None and self.has_transient_error():

@@ -5,6 +5,7 @@ from dataclasses import replace
 import pytest
 
 from livestage.worker import record_store
+from livestage.worker.state_supplier import MAX_FUTILE_COPY_COUNT
 from tests.simulation.network import LinkFault
 from tests.simulation.operations import Operations
 from tests.simulation.resources import check_resources, count_objects
@@ -89,5 +90,6 @@ def test_copy_that_outlasts_the_record_retention_fails_clearly() -> None:
             lambda: simulation.scheduler.coverage["migration_failed"], 420, "F1", "a failure"
         )
         status = simulation.cluster.get_status()
-        assert "without reaching the head" in next(w.problem for w in status.workers if w.name == node.name)
+        assert "migration" in next(w.problem for w in status.workers if w.name == node.name)
+        assert simulation.scheduler.coverage["copy_round_started"] <= MAX_FUTILE_COPY_COUNT
         assert max(simulation.service_times_s[3:]) < 1

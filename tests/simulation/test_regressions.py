@@ -1,15 +1,18 @@
 """Each bug that the simulator found, as a directed scenario. journal/simulation.md has the causes."""
 
 import errno
+import math
 from dataclasses import replace
 
+import msgspec
 import pytest
 
-from livestage.protocol.messages import ReadResponse
+from livestage.protocol.messages import Direction, Message, ReadResponse, StreamPayload
+from livestage.protocol.records import Reduction
 from livestage.storage import log_format
 from livestage.transfer.pins import MAX_PINNED_VERSIONS
 from livestage.worker import checkpointer
-from tests.simulation.executor import ModelShape
+from tests.simulation.executor import NON_FINITE_BATCH, ModelShape
 from tests.simulation.network import LinkFault
 from tests.simulation.node import Node
 from tests.simulation.operations import Operations
@@ -158,3 +161,48 @@ def test_transient_read_error_does_not_lose_the_only_copy(failing_file: str) -> 
 
         node.disk.read = fail_read
         simulation.require_progress("one_survivor")
+
+
+def test_flipped_bit_inside_a_nan_does_not_reach_a_step_record() -> None:
+    def flip_nan_bit(message: StreamPayload) -> StreamPayload:
+        fault.matches = lambda message: False
+        return msgspec.structs.replace(message, payload=memoryview(b"\1" + bytes(message.payload[1:])))
+
+    def is_nan_total(message: Message) -> bool:
+        is_forward = isinstance(message, StreamPayload) and message.direction is Direction.FORWARD
+        return is_forward and message.payload[:8] == Reduction(math.nan).encode()[:8]
+
+    with create_simulation(settings=Settings(server_count=4, holders_per_stage=2)) as simulation:
+        simulation.warm_up()
+        fault = simulation.cluster.network.add_fault(LinkFault(matches=is_nan_total, transform=flip_nan_bit))
+        simulation.producers[0].next_kind = NON_FINITE_BATCH
+        simulation.require_progress("faults")
+        assert fault.matches is not is_nan_total
+
+
+def test_new_leader_does_not_promote_a_learner_that_receives_nothing() -> None:
+    with create_simulation(settings=replace(SLOW_COPIES, server_count=5, holders_per_stage=2)) as simulation:
+        simulation.warm_up()
+        simulation.scheduler.run_for(0.7)
+        names = frozenset([simulation.cluster.get_holders(0)[0].name])
+        simulation.cluster.network.add_fault(LinkFault(None, names, loss_probability=1.0))
+        simulation.require_progress("one_fault")
+        assert simulation.scheduler.coverage["copy_started"] == 1
+
+
+def test_disk_error_of_an_abandoned_copy_ends_with_the_catch_up() -> None:
+    with create_simulation(settings=Settings(server_count=6, checkpoint_interval_steps=1000)) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        node = cluster.get_holders(0)[0]
+        cluster.kill_node(node)
+        simulation.scheduler.run_for(15)
+        node.disk.is_full = True
+        cluster.start_node(node)
+        wait_for_setup(simulation, lambda: simulation.scheduler.coverage["copy_started"], "a copy")
+        simulation.scheduler.run_for(0.3)
+        node.disk.is_full = False
+        simulation.require_full_stages()
+        simulation.scheduler.run_for(1)
+        assert simulation.scheduler.coverage["copy_finished"] == 0
+        assert [worker.problem for worker in cluster.get_status().workers] == [None] * 6

@@ -38,7 +38,7 @@ _VERSION_SWITCH_DELAY_S = 1.0
 _NEXT_ROUND_TIMEOUT_S = 0.5
 _MAX_LAG_WITHOUT_ROUND = 2
 _MAX_DIRTY_FRACTION = 0.5
-_FILE_KIND = "copy"
+COPY_FILE_KIND = "copy"
 
 
 class CopyPhase(enum.Enum):
@@ -284,14 +284,14 @@ class StateCopy:
         def finish_copy(_: None) -> None:
             self.phase = CopyPhase.DONE
             context.report.checkpoint_bytes += descriptor.size
-            context.report.disk_errors.pop(_FILE_KIND, None)
+            context.report.disk_errors.pop(COPY_FILE_KIND, None)
 
         self.phase = CopyPhase.PUBLISHING
         self._release_pins()
         self._scope.submit(Lane.BULK_DISK, publish_checkpoint, finish_copy, self._fail)
 
     def _fail(self, error: Exception) -> None:
-        self._context.report_write_error(_FILE_KIND, error)
+        self._context.report_write_error(COPY_FILE_KIND, error)
         self.cancel()
         self.phase = CopyPhase.FAILED
 

@@ -13,7 +13,7 @@ from livestage.worker.context import StageContext
 from livestage.worker.record_fetcher import RecordFetcher
 from livestage.worker.record_store import RecordStore
 from livestage.worker.scope import ignore_result
-from livestage.worker.state_copy import CopyPhase, StateCopy
+from livestage.worker.state_copy import COPY_FILE_KIND, CopyPhase, StateCopy
 from livestage.worker.stepper import Stepper
 
 _RECORD_TIMEOUT_S = 2.5
@@ -110,6 +110,7 @@ class StateSupplier:
         has_caught_up = self._context.is_holder or self._stepper.version >= view.head
         if has_caught_up:
             self._futile_copy_count, self._abandoned_until_s = 0, None
+            self._context.report.disk_errors.pop(COPY_FILE_KIND, None)  # No later copy would clear it.
         if has_caught_up or reader.received_bytes == self._download_start[1]:
             self._download_start = (view.head, reader.received_bytes)
         step_count = view.head - self._download_start[0]
