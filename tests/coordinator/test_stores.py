@@ -253,3 +253,43 @@ def test_etcd_survives_its_leader_and_waits_for_its_quorum(tmp_path):
 
     with LocalEtcd(tmp_path, 3) as cluster:
         run_event_loop(run_faults(cluster))
+
+
+@pytest.mark.cluster
+def test_etcd_member_without_a_quorum_confirms_no_compare(connect, tmp_path):
+    with LocalEtcd(tmp_path, 3) as cluster:
+        endpoints = cluster.store_config.endpoints[:1]
+        store = connect(msgspec.structs.replace(cluster.store_config, endpoints=endpoints))
+        store.execute(puts={"term": b"1"})
+        cluster.kill_member(1)
+        cluster.kill_member(2)
+        assert store.runner.run(store.attempt(compares={"term": b"1"})) is None
+
+
+def test_sqlite_checkpoints_only_while_no_connection_can_write(connect, tmp_path, monkeypatch):
+    path, open_connection, is_locked = tmp_path / "metadata.db", sqlite3.connect, []
+
+    def record_lock(statement):
+        if "wal_checkpoint" in statement:
+            with contextlib.closing(open_connection(path, timeout=0)) as writer:
+                try:
+                    writer.execute("BEGIN IMMEDIATE")
+                    is_locked.append(False)
+                except sqlite3.OperationalError:
+                    is_locked.append(True)
+
+    def open_traced_connection(*arguments, **options):
+        connection = open_connection(*arguments, **options)
+        connection.set_trace_callback(record_lock)
+        return connection
+
+    monkeypatch.setattr(sqlite3, "connect", open_traced_connection)
+    stores = [connect(StoreConfig(kind="sqlite", path=str(path))) for _ in range(2)]
+    for index in range(40):
+        checkpoint_count, size = len(is_locked), path.stat().st_size
+        stores[index % 2].execute(puts={f"key{index}": bytes([index]) * 400_000})
+        assert path.stat().st_size == size or len(is_locked) > checkpoint_count
+        assert (tmp_path / "metadata.db-wal").stat().st_size < 6 << 20
+    assert 2 <= len(is_locked) <= 5 and all(is_locked)
+    assert stores[0].read_all() == {f"key{index}": bytes([index]) * 400_000 for index in range(40)}
+    assert {file.stat().st_mode & 0o777 for file in tmp_path.iterdir()} == {0o600}

@@ -123,6 +123,9 @@ class EtcdStore(AsyncioStore):
             {"request_range": {"key": start, "range_end": end}}
             for start, end in map(self._get_key_range, transaction.reads)
         ]
+        if not (puts or deletes or reads):
+            # etcd evaluates a transaction without operations on one member, with no quorum.
+            reads = [{"request_range": {"key": self._prefix}}]
         return {"compare": compares, "success": puts + deletes + reads, "failure": reads}
 
     async def _select_endpoint(self, timeout_s: float) -> str:

@@ -3,6 +3,9 @@
 A process that is frozen while it holds SQLite's write lock blocks all the others. So the commit does not
 sync under the lock (`synchronous=NORMAL`). Instead every transaction, a read too, syncs the write-ahead log
 after its commit and before its answer. No caller learns of a value that a power loss could undo.
+
+SQLite before 3.51.3 can lose a commit that races with another connection's checkpoint (the "WAL-reset bug").
+So automatic checkpoints are off, and each checkpoint runs under the write lock.
 """
 
 import contextlib
@@ -18,6 +21,7 @@ from livestage.protocol.nodes import StoreConfig
 
 FORMAT_VERSION = 1
 BUSY_TIMEOUT_S = 1.0
+CHECKPOINT_BYTES = 4 << 20
 
 
 class SqliteStore(AsyncioStore):
@@ -26,10 +30,13 @@ class SqliteStore(AsyncioStore):
         if config.path is None:
             raise InvalidInputError("store.path is missing: kind = 'sqlite' needs the path of its file")
         self._path = Path(config.path).resolve()
+        self._wal_path = Path(f"{self._path}-wal")
         self._connection: sqlite3.Connection | None = None
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="sqlite")
         try:
             self._path.parent.mkdir(parents=True, exist_ok=True)
+            with contextlib.suppress(FileExistsError):
+                self._path.touch(0o600, exist_ok=False)  # SQLite gives its other files the same mode.
             self._executor.submit(self._open_connection).result()
         except (sqlite3.Error, OSError) as error:
             # Coordinators start together. One that finds the file locked opens it on its first attempt.
@@ -58,6 +65,8 @@ class SqliteStore(AsyncioStore):
                 )
             connection.execute("PRAGMA journal_mode=WAL")
             connection.execute("PRAGMA synchronous=NORMAL")
+            connection.execute("PRAGMA wal_autocheckpoint=0")
+            connection.execute(f"PRAGMA journal_size_limit={CHECKPOINT_BYTES}")
             connection.execute(
                 "CREATE TABLE IF NOT EXISTS entries (key BLOB PRIMARY KEY, value BLOB NOT NULL)"
             )
@@ -74,7 +83,10 @@ class SqliteStore(AsyncioStore):
 
     def _run_transaction(self, transaction: Transaction) -> TransactionResult:
         connection = self._connection or self._open_connection()
-        connection.execute("BEGIN IMMEDIATE" if transaction.puts or transaction.deletes else "BEGIN")
+        is_write = bool(transaction.puts or transaction.deletes)
+        if is_write and self._wal_path.stat().st_size > CHECKPOINT_BYTES:
+            self._run_checkpoint(connection)
+        connection.execute("BEGIN IMMEDIATE" if is_write else "BEGIN")
         with connection:
             is_applied = all(
                 connection.execute(
@@ -96,8 +108,14 @@ class SqliteStore(AsyncioStore):
                     self._get_key_range(key_prefix),
                 )
             }
-        _sync_path(Path(f"{self._path}-wal"))
+        _sync_path(self._wal_path)
         return TransactionResult(is_applied, values)
+
+    def _run_checkpoint(self, connection: sqlite3.Connection) -> None:
+        """A connection cannot checkpoint inside its own transaction, so a second one does."""
+        connection.execute("BEGIN IMMEDIATE")
+        with connection, contextlib.closing(sqlite3.connect(self._path, timeout=BUSY_TIMEOUT_S)) as other:
+            other.execute("PRAGMA wal_checkpoint(PASSIVE)").fetchone()
 
 
 def _sync_path(path: Path) -> None:
