@@ -14,16 +14,20 @@ from livestage.coordinator.errors import (
     UnavailableError,
 )
 from livestage.coordinator.machine import Coordinator
+from livestage.protocol.batches import MAX_BATCH_BYTES
 from livestage.protocol.errors import InvalidInputError
-from livestage.protocol.messages import BulkMessage, Role
+from livestage.protocol.messages import BulkMessage, CommitRequest, CommitResponse, Role
 from livestage.protocol.records import ControlKind
+from livestage.protocol.replication import LogEntries
 from livestage.protocol.status import JobState, WorkerStatus
 from livestage.storage.files import write_file_atomically
 from livestage.storage.log import LogReader
+from livestage.storage.log_format import get_segment_path
+from livestage.transport.frames import FrameParser, decode_message, encode_frame
 from tests.simulation.executor import ModelShape
 from tests.simulation.network import LinkFault
 from tests.simulation.node import Node
-from tests.simulation.scenarios import stop_feed
+from tests.simulation.scenarios import resume_feed, stop_feed
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import Simulation, create_simulation
 
@@ -307,3 +311,53 @@ def test_revoked_worker_is_replaced_under_the_next_leader_too(simulation: Simula
     cluster.kill_node(cluster.get_leader())
     wait_until(simulation, lambda: revoked not in cluster.get_holders(0), 10)
     assert other.process.machine.view.revoked == (revoked.name,)
+
+
+def test_restarted_coordinator_refuses_a_revoked_worker_before_it_hears_a_peer(
+    simulation: Simulation, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    cluster = simulation.cluster
+    revoked, other, _ = cluster.get_holders(0)
+    assert call_method(simulation, "revoke_names", [revoked.name]) is None
+    for node in cluster.coordinators:
+        cluster.kill_node(node)
+    cluster.start_node(node)
+    simulation.scheduler.run_for(2)
+    sent: list[tuple[str, object]] = []
+    monkeypatch.setattr(node.process, "send", lambda peer, message: sent.append((peer, message)))
+    for worker in (revoked, other):
+        node.process.machine.handle_message(worker.name, CommitRequest(stage=0, first_step=1, last_step=1))
+    assert [peer for peer, message in sent if isinstance(message, CommitResponse)] == [other.name]
+
+
+def test_log_entry_with_the_largest_batch_fits_a_frame(simulation: Simulation) -> None:
+    records = tuple(call_method(simulation, "read_commits", 1, 2))
+    batches = [b"small", bytes(MAX_BATCH_BYTES)]
+    encoded = encode_frame(LogEntries.create(records, batches))
+    (frame,) = FrameParser().feed(memoryview(encoded.head + encoded.tail))
+    message = decode_message(frame)
+    assert message.records == records
+    assert [bytes(batch) for batch in message.split_batches()] == batches
+
+
+@pytest.mark.parametrize("steps_before_head", [0, 1])
+def test_single_coordinator_continues_its_log_past_a_damaged_batch(steps_before_head: int) -> None:
+    with create_simulation(1, Settings(server_count=9, coordinator_count=1)) as simulation:
+        simulation.warm_up()
+        stop_feed(simulation)
+        simulation.scheduler.run_for(2)
+        cluster, head = simulation.cluster, simulation.history.head
+        (node,) = cluster.coordinators
+        step = head - steps_before_head
+        batch = bytes(LogReader(node.disk).read_entry(step).batch)
+        cluster.kill_node(node)
+        path = get_segment_path("log", step)
+        offset = bytes(node.disk.read(path)).rindex(batch)
+        node.disk.write(path, offset, [bytes([batch[0] ^ 1])])
+        cluster.start_node(node)
+        simulation.scheduler.run_for(5)
+        resume_feed(simulation)
+        wait_until(simulation, lambda: node.process.machine.node.log.last_step > head)
+        assert any(f"step {step}" in incident.message for incident in cluster.get_status().incidents)
+        node.disk.write(path, offset, [batch[:1]])
+        assert count_log_entries(node) > head

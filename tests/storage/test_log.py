@@ -170,3 +170,14 @@ def test_log_of_another_job_is_refused(tmp_path: Path) -> None:
     with pytest.raises(InvalidInputError, match="'job', expected 'other'"):
         open_writer(tmp_path, msgspec.structs.replace(MANIFEST, job_id="other"))
     assert LogReader.open_directory(tmp_path).manifest == MANIFEST
+
+
+def test_damaged_last_entry_keeps_its_batch(tmp_path: Path) -> None:
+    entries, path = create_entries(1), tmp_path / "000000000001.segment"
+    open_writer(tmp_path).append_entries(entries)
+    flip_byte(path, log_format.HEADER_SIZE + 1)
+    writer = open_writer(tmp_path)
+    assert writer.last_step == 0
+    assert path.read_bytes().endswith(entries[0].batch)
+    writer.append_entries(entries)
+    assert read_entries(tmp_path) == entries

@@ -94,3 +94,10 @@ def test_snapshots_need_no_pytorch(tmp_path):
         "SnapshotReader(pathlib.Path(sys.argv[1])).read_image(0); sys.exit('torch' in sys.modules)"
     )
     assert subprocess.run([sys.executable, "-c", script, tmp_path / "out"]).returncode == 0
+
+
+def test_header_that_safetensors_cannot_read_is_not_written(tmp_path, monkeypatch):
+    monkeypatch.setattr("livestage.storage.snapshots.MAX_HEADER_BYTES", 100)
+    with pytest.raises(InvalidInputError, match="at most 100"):
+        write_snapshot(tmp_path / "out", 42, IMAGES)
+    assert list(tmp_path.iterdir()) == []

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from livestage.coordinator import schema
 from livestage.coordinator.context import TICK_INTERVAL_S, Context
 from livestage.coordinator.peers import Peers
-from livestage.coordinator.schema import Leadership, StoredState, decode_value, encode_value
+from livestage.coordinator.schema import Leadership, Settings, StoredState, decode_value, encode_value
 from livestage.coordinator.transactions import RETRY_DELAY_S
 from livestage.protocol.metadata import MetadataStore, Transaction, TransactionResult
 from livestage.protocol.replication import CoordinatorHeartbeat
@@ -70,7 +70,9 @@ class Election:
         self._poll_count = 0
         self._is_renewing = self._is_taking_over = False
 
-    def register_incarnation(self, previous: bytes | None = None) -> None:
+    def register_incarnation(
+        self, on_registered: Callable[[Settings], None], previous: bytes | None = None
+    ) -> None:
         """Store this incarnation by compare-and-swap, so that no delayed write can undo it."""
         key = schema.INCARNATION_PREFIX + self._context.name
         value = encode_value(self._context.incarnation)
@@ -78,15 +80,17 @@ class Election:
         def handle_result(result: TransactionResult | None) -> None:
             if result is None:
                 self._context.environment.call_later(
-                    TICK_INTERVAL_S, lambda: self.register_incarnation(previous)
+                    TICK_INTERVAL_S, lambda: self.register_incarnation(on_registered, previous)
                 )
             elif result.values.get(key) == value:
+                on_registered(decode_value(result.values, schema.SETTINGS_KEY, Settings, Settings()))
                 self.is_registered = True
             else:
-                self.register_incarnation(result.values.get(key))
+                self.register_incarnation(on_registered, result.values.get(key))
 
         self._store.execute(
-            Transaction(compares={key: previous}, puts={key: value}, reads=(key,)), handle_result
+            Transaction(compares={key: previous}, puts={key: value}, reads=(key, schema.SETTINGS_KEY)),
+            handle_result,
         )
 
     def get_unconfirmed_time(self) -> float:

@@ -104,15 +104,15 @@ class LogReplica:
     def handle_log_request(self, sender: str, request: LogRequest) -> None:
         def send_entries(entries: list[LogEntry] | LivestageError) -> None:
             if isinstance(entries, list) and entries:
-                batches = tuple(memoryview(entry.batch) for entry in entries)
-                self._environment.send(sender, LogEntries(tuple(entry.record for entry in entries), batches))
+                message = LogEntries.create([e.record for e in entries], [e.batch for e in entries])
+                self._environment.send(sender, message)
             elif records := self._log.get_recent_records(request.first_step, request.last_step):
                 self._environment.send(sender, CommitRecords(tuple(records[:SCRUB_STEP_COUNT])))
 
         self._log.read_entries(request.first_step, request.last_step, send_entries)
 
     def handle_log_entries(self, message: LogEntries) -> None:
-        entries = [LogEntry(*pair) for pair in zip(message.records, message.batches, strict=True)]
+        entries = [LogEntry(*pair) for pair in zip(message.records, message.split_batches(), strict=True)]
         if entries[0].record.step in self._log.damaged_steps:
             self._repair_entries(entries)
         elif (
@@ -151,6 +151,9 @@ class LogReplica:
     def _request_backfill(self) -> None:
         self._backfill_s = self._context.get_time() + REQUEST_INTERVAL_S
         step = self._log.last_step + 1
+        if not self._context.peer_names:
+            self._skip_damaged_entry(step)
+            return
         peers = self._peers.get_live_peers()
         sources = self._find_sources(step)
         if not sources:
@@ -165,6 +168,18 @@ class LogReplica:
         if sources:
             request = LogRequest(step, step + MAX_COMMITS_PER_MESSAGE - 1)
             self._environment.send(self._environment.random.choice(sources), request)
+
+    def _skip_damaged_entry(self, step: int) -> None:
+        """Without peers nothing can repair `step`, and waiting would keep all later steps out of the log."""
+        record = self._log.records.get(step)
+        if record is not None and self._pending.get_payload(step, record.batch.batch_digest) is not None:
+            return
+
+        def handle_result(_: LivestageError | None) -> None:
+            self._is_writing, self._scrub_step, self._scrub_s = False, step, 0.0
+
+        self._is_writing = True
+        self._log.run_operation(lambda writer: writer.skip_damaged_entry(), handle_result)
 
     def _find_sources(self, step: int) -> list[str]:
         peers = self._peers.get_live_peers()

@@ -71,7 +71,7 @@ class Node:
         self._yield_s = -YIELD_INTERVAL_S
         for problem in disk.problems:
             context.report_disk_problem(problem)
-        self.election.register_incarnation()
+        self.election.register_incarnation(lambda settings: self._add_revoked(settings.revoked))
 
     def handle_tick(self) -> None:
         if not self.election.is_registered:

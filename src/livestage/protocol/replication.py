@@ -1,5 +1,10 @@
 """Messages between coordinators."""
 
+from collections.abc import Sequence
+from itertools import accumulate, pairwise
+from typing import Self
+
+from livestage.protocol.digests import Buffer
 from livestage.protocol.messages import BulkMessage, Message
 from livestage.protocol.records import CommitRecord
 
@@ -59,7 +64,17 @@ class LogRequest(Message, frozen=True):
 
 class LogEntries(BulkMessage, frozen=True):
     records: tuple[CommitRecord, ...]
-    batches: tuple[memoryview, ...]
+    batch_sizes: tuple[int, ...]
+    payload: memoryview
+    """The batches, concatenated. A batch can exceed the size limit of a frame's other fields."""
+
+    @classmethod
+    def create(cls, records: Sequence[CommitRecord], batches: Sequence[Buffer]) -> Self:
+        payload = batches[0] if len(batches) == 1 else b"".join(batches)
+        return cls(tuple(records), tuple(map(len, batches)), memoryview(payload))
+
+    def split_batches(self) -> list[memoryview]:
+        return [self.payload[start:stop] for start, stop in pairwise(accumulate(self.batch_sizes, initial=0))]
 
 
 class BaseSnapshotRequest(Message, frozen=True):

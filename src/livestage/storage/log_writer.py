@@ -12,9 +12,7 @@ from livestage.storage import log_format
 from livestage.storage.files import write_file_atomically
 from livestage.storage.log_format import LogDamageError, LogEntry
 from livestage.storage.log_segments import LogSegments
-
-_MAX_SNAPSHOT_HEADER_SIZE = 100_000_000
-"""The limit of the safetensors format."""
+from livestage.storage.snapshots import MAX_HEADER_BYTES
 
 
 class _SnapshotHeader(msgspec.Struct):
@@ -28,8 +26,8 @@ class _ManifestIdentity(msgspec.Struct):
 class LogWriter:
     """Creates or opens a log. Methods block, and one thread calls them.
 
-    `last_step` is durable. `last_hash` is its record's hash, or `None` if the log has no record and
-    does not start at step 1. `problems` lists the damage that opening found.
+    `last_step` is durable. `last_hash` is its record's hash, or `None` if that record is trimmed or
+    damaged. `problems` lists the damage that opening found.
     """
 
     def __init__(
@@ -75,6 +73,15 @@ class LogWriter:
             log_format.check_batch(entry)
         self._write_entries(entries)
 
+    def skip_damaged_entry(self) -> None:
+        """Continue the log after the entry that follows `last_step`, if its header gives its size."""
+        step = self.last_step + 1
+        if self._has_entry_bytes(step):
+            if not self._adopt_entry(step):
+                self.last_step, self.last_hash = step, None
+            self._sync_segment(step)
+            self._adopt_valid_entries()
+
     def repair_metadata(self) -> list[str]:
         """Rewrite the manifest and the trim marker where they are absent or wrong. Return the damage."""
         problems = []
@@ -101,7 +108,7 @@ class LogWriter:
         path = self._get_path(log_format.BASE_SNAPSHOT_FILE)
         try:
             header_size = int.from_bytes(self._file_system.read(path, 0, 8), "little")
-            data = self._file_system.read(path, 8, min(header_size, _MAX_SNAPSHOT_HEADER_SIZE))
+            data = self._file_system.read(path, 8, min(header_size, MAX_HEADER_BYTES))
             return int(msgspec.json.decode(data, type=_SnapshotHeader).metadata["step"])
         except (FileNotFoundError, msgspec.DecodeError, KeyError, ValueError) as error:
             raise InvalidInputError(f"{path} is not a snapshot with a step: {error!r}") from error
@@ -161,12 +168,20 @@ class LogWriter:
         if remaining_size > 0:
             self.problems.append(f"log entry of step {step} is torn or damaged")
             # Valid entries after the damage stay, and are adopted once the damaged one is rewritten.
-            if log_format.ENTRY_MAGIC not in bytes(
+            if not self._has_entry_bytes(step) and log_format.ENTRY_MAGIC not in bytes(
                 self.segments.read_bytes(step, offset + 1, remaining_size)
             ):
                 self._file_system.truncate(log_format.get_segment_path(self._directory, step), offset)
         # The previous process may have stopped between a write and its sync.
         self._sync_segment(self.last_step)
+
+    def _has_entry_bytes(self, step: int) -> bool:
+        """Return whether `step` has an intact header, and as many bytes as that header states."""
+        try:
+            self.segments.read_header(step, self.segments.find_offset(step))
+        except LogDamageError:
+            return False
+        return self.segments.has_complete_entry(step)
 
     def _adopt_valid_entries(self) -> None:
         previous_step = self.last_step

@@ -34,6 +34,8 @@ from livestage.storage.state_layout import (
 SNAPSHOT_FORMAT_VERSION = 1
 INITIAL_SNAPSHOT_FILE = "initial.safetensors"
 """The name, in a log directory, of the copy of a job's `initial_snapshot`."""
+MAX_HEADER_BYTES = 100_000_000
+"""The limit of the safetensors library."""
 _VERSION_KEY = "livestage_format_version"
 _STAGES_KEY = "livestage_stages"
 _LENGTH_SIZE = 8
@@ -95,6 +97,11 @@ def plan_snapshot(
         offset += entry.size
     encoded = msgspec.json.encode(header)
     encoded += b" " * (-len(encoded) % _LENGTH_SIZE)
+    if len(encoded) > MAX_HEADER_BYTES:
+        raise InvalidInputError(
+            f"the snapshot's header has {len(encoded)} bytes for {len(tensors)} tensors, "
+            f"but safetensors reads at most {MAX_HEADER_BYTES}"
+        )
     ranges = [(stage, trailers[stage].layout.ranges[entry]) for stage, entry, _ in tensors]
     return len(encoded).to_bytes(_LENGTH_SIZE, "little") + encoded, ranges
 
