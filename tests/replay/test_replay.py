@@ -178,3 +178,15 @@ def test_successor_log_replays_from_its_own_initial_snapshot(history, tmp_path, 
     assert replay_states(tmp_path / "log", from_snapshot=moved, core_count=2).images[2].data == expected
     moved.rename(tmp_path / "log" / INITIAL_SNAPSHOT_FILE)
     assert replay_states(tmp_path / "log", core_count=2).images[2].data == expected
+
+
+def test_output_never_replaces_an_input(history, tmp_path):
+    log, snapshot = tmp_path / "log", tmp_path / "full"
+    shutil.copytree(history.log, log)
+    for path in (snapshot, log / BASE_SNAPSHOT_FILE):
+        shutil.copyfile(history.directory / "2.full", path)
+    for output in (snapshot, log / BASE_SNAPSHOT_FILE, log / "manifest.json", log / "000000000001.segment"):
+        content = output.read_bytes()
+        with pytest.raises(InvalidInputError, match="is an input"):
+            replay_log(log, output, from_snapshot=snapshot, core_count=1)
+        assert output.read_bytes() == content

@@ -1,5 +1,8 @@
 """The formats of a worker's files, on the real disk."""
 
+import errno
+import fcntl
+import os
 import random
 
 import pytest
@@ -94,3 +97,57 @@ def test_claiming_a_stage_keeps_its_files_and_foreign_files_only(tmp_path):
         file_system.write(path, 0, [b"abc"])
     assert worker_disk.claim_stage_files(file_system, 1) == worker_disk.StageFiles([5], {6: 3})
     assert sorted(str(path.relative_to(tmp_path)) for path in tmp_path.glob("*/*")) == sorted(kept)
+
+
+def test_large_write_completes_where_direct_writes_need_a_larger_alignment(tmp_path, monkeypatch):
+    write = os.pwrite
+
+    def refuse_direct_write(descriptor, data, offset):
+        if offset and fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_DIRECT:
+            raise OSError(errno.EINVAL, "Invalid argument")
+        return write(descriptor, data, offset)
+
+    monkeypatch.setattr(os, "pwrite", refuse_direct_write)
+    data = random.Random(1).randbytes(9 << 20)
+    LocalFileSystem(tmp_path).write("file", 0, [data])
+    assert (tmp_path / "file").read_bytes() == data
+
+
+def test_directory_with_an_unreadable_parent_is_usable(tmp_path, monkeypatch):
+    open_path = os.open
+
+    def refuse_parent(path, *arguments):
+        if path == tmp_path:
+            raise PermissionError(errno.EACCES, "Permission denied")
+        return open_path(path, *arguments)
+
+    (tmp_path / "home").mkdir()
+    monkeypatch.setattr(os, "open", refuse_parent)
+    LocalFileSystem(tmp_path / "home").write("file", 0, [b"data"])
+    assert (tmp_path / "home" / "file").read_bytes() == b"data"
+
+
+def test_damaged_identity_on_a_full_disk_leaves_the_checkpoint_available(tmp_path, monkeypatch):
+    def fail_write(*arguments):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    file_system = LocalFileSystem(tmp_path)
+    worker_disk.open_worker_disk(file_system, "job")
+    for path in ("identity", worker_disk.get_checkpoint_path(3, 5)):
+        file_system.write(path, 0, [b"abc"])
+    monkeypatch.setattr(file_system, "write", fail_write)
+    stage, damage = worker_disk.open_worker_disk(file_system, "job")
+    assert stage == 3 and "identity" in damage
+
+
+def test_failed_sync_evicts_the_cached_pages(tmp_path, monkeypatch):
+    def fail_sync(descriptor):
+        raise OSError(errno.EIO, "Input/output error")
+
+    file_system, calls = LocalFileSystem(tmp_path), []
+    file_system.write("file", 0, [b"data"])
+    monkeypatch.setattr(os, "fsync", fail_sync)
+    monkeypatch.setattr(os, "posix_fadvise", lambda _, *arguments: calls.append(arguments))
+    with pytest.raises(OSError, match="Input/output"):
+        file_system.sync_file("file")
+    assert calls == [(0, 0, os.POSIX_FADV_DONTNEED)]

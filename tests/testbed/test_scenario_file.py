@@ -60,6 +60,9 @@ def test_output_directory_with_other_files_is_left_alone(tmp_path):
     (tmp_path / "final.safetensors").write_text("a user's weights")
     with pytest.raises(InvalidInputError, match="which no scenario wrote"):
         ScenarioRunner(DEMO_SCENARIO, RunOptions(output_directory=tmp_path, is_loopback=True)).run()
+    (tmp_path / "scenario.json").write_text('{"written_by": "another program"}')
+    with pytest.raises(InvalidInputError, match="which no scenario wrote"):
+        ScenarioRunner(DEMO_SCENARIO, RunOptions(output_directory=tmp_path, is_loopback=True)).run()
     assert (tmp_path / "final.safetensors").read_text() == "a user's weights"
 
 

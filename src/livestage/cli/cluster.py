@@ -104,7 +104,7 @@ The cluster is ready. In another terminal:
   livestage feed --help
   livestage dashboard
   livestage drain {cluster.worker_names[0]}
-  livestage export --output weights.safetensors
+  livestage export weights.safetensors
 
 Logs are in {cluster.log_directory}, and process ids in {cluster.directory / _PID_FILE}.
 Ctrl-C stops the cluster and keeps its data.""",

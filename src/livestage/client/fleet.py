@@ -25,6 +25,7 @@ from livestage.protocol.config_files import load_config, load_manifest, save_con
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobManifest
 from livestage.protocol.nodes import ClientConfig, CoordinatorConfig, StoreConfig, TlsConfig, WorkerConfig
+from livestage.storage.files import LocalFileSystem, sync_paths
 from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE
 from livestage.transport.certificates import CertificateAuthority
 from livestage.transport.identity import CertificateRole
@@ -82,7 +83,7 @@ def create_fleet(directory: Path, manifest: JobManifest, fleet: FleetConfig) -> 
     """Write a new fleet into `directory`, which may exist but must not hold a fleet."""
     directory = directory.absolute()
     check_new_fleet(directory, fleet)
-    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    LocalFileSystem(directory)  # Creates it durably, with mode 0700.
     writer = _NodeWriter(
         directory, manifest, fleet, CertificateAuthority.create(directory / _AUTHORITY_DIRECTORY)
     )
@@ -96,8 +97,12 @@ def create_fleet(directory: Path, manifest: JobManifest, fleet: FleetConfig) -> 
         writer.write_worker(worker)
     for name in fleet.operators:
         writer.write_operator(name)
-    save_config(directory / FLEET_NAME, fleet)
-    return _get_paths(directory, fleet)
+    paths = _get_paths(directory, fleet)
+    node_names = [f"nodes/{name}" for name in (*paths.coordinator_config_paths, *paths.worker_config_paths)]
+    _publish_fleet(
+        directory, fleet, [_AUTHORITY_DIRECTORY, _ETCD_AUTHORITY_DIRECTORY, *node_names, *fleet.operators]
+    )
+    return paths
 
 
 def update_fleet(directory: Path, fleet: FleetConfig, reissued_names: Sequence[str] = ()) -> list[str]:
@@ -129,8 +134,19 @@ def update_fleet(directory: Path, fleet: FleetConfig, reissued_names: Sequence[s
         writer.write_worker(worker)
     for name in operators:
         writer.write_operator(name)
-    save_config(directory / FLEET_NAME, fleet)
+    _publish_fleet(directory, fleet, [*(f"nodes/{worker.name}" for worker in workers), *operators])
     return [*(worker.name for worker in workers), *operators]
+
+
+def _publish_fleet(directory: Path, fleet: FleetConfig, written_directories: Sequence[str]) -> None:
+    """Sync the written files, then the fleet file. A job cannot restart without its keys and manifest."""
+    paths = {directory / MANIFEST_NAME}
+    for name in written_directories:
+        for path in (directory / name).glob("*"):
+            paths |= {path, path.parent, path.parent.parent}
+    sync_paths(paths)
+    save_config(directory / FLEET_NAME, fleet)
+    sync_paths([directory / FLEET_NAME, directory])
 
 
 def _get_paths(directory: Path, fleet: FleetConfig) -> Fleet:

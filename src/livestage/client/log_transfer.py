@@ -14,7 +14,7 @@ from livestage.client.errors import UnavailableError
 from livestage.client.session import compute_deadline
 from livestage.protocol.api import LogInfo
 from livestage.protocol.errors import InvalidInputError, LivestageError
-from livestage.storage.files import LocalFileSystem
+from livestage.storage.files import LocalFileSystem, open_private_file
 from livestage.storage.log import BASE_SNAPSHOT_FILE, LogEntry, LogReader, LogWriter
 from livestage.storage.log_format import get_segment_start
 from livestage.storage.snapshot_check import check_snapshot, read_snapshot_step
@@ -113,7 +113,7 @@ def download_base_snapshot(client: "Client", path: Path, coordinator: str | None
 
 def _download_file(client: "Client", route: str, path: Path, coordinator: str | None) -> None:
     def write_response(response: http.client.HTTPResponse) -> None:
-        with path.open("wb") as file:
+        with open_private_file(path) as file:
             shutil.copyfileobj(response, file)
         if response.length:
             raise http.client.IncompleteRead(b"", response.length)

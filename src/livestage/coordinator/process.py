@@ -109,6 +109,7 @@ def _add_initial_snapshot(file_system: FileSystem, config: CoordinatorConfig) ->
     if not (target.is_file() and filecmp.cmp(source, target)):
         file_system.create_directory(LOG_DIRECTORY)
         shutil.copy2(source, f"{target}{TEMPORARY_SUFFIX}")
+        Path(f"{target}{TEMPORARY_SUFFIX}").chmod(0o600)
         publish_file(file_system, path + TEMPORARY_SUFFIX, path)
 
 

@@ -19,7 +19,8 @@ from livestage.replay.origin import choose_origin
 from livestage.replay.stages import ReplayPlan, StageFailure, StageFinished, run_stages
 from livestage.replay.verification import StageReport, verify_step
 from livestage.storage.log import LogDamageError, LogReader
-from livestage.storage.snapshots import write_snapshot
+from livestage.storage.log_format import BASE_SNAPSHOT_FILE, MANIFEST_FILE, TRIM_FILE
+from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE, write_snapshot
 
 ProgressCallback = Callable[[int, int], None]
 """Receives each verified step and the last step."""
@@ -51,11 +52,23 @@ def replay_log(
     output = Path(output)
     if output.is_dir() or not os.access(output.parent, os.W_OK):
         raise InvalidInputError(f"output {str(output)!r} is not a file in an existing, writable directory")
+    if output.exists() and any(output.samefile(path) for path in _list_inputs(log_directory, from_snapshot)):
+        raise InvalidInputError(f"output {str(output)!r} is an input of the replay; choose another file")
     result = replay_states(
         log_directory, until_step, from_snapshot, core_count=core_count, on_progress=on_progress
     )
     write_snapshot(output, result.step, result.images, full_state)
     return result
+
+
+def _list_inputs(log_directory: Path, from_snapshot: Path | None) -> list[Path]:
+    directory = Path(log_directory)
+    initial_snapshot = LogReader.open_directory(directory).manifest.config.initial_snapshot
+    paths = [
+        directory / name for name in (MANIFEST_FILE, TRIM_FILE, BASE_SNAPSHOT_FILE, INITIAL_SNAPSHOT_FILE)
+    ]
+    paths += [Path(path) for path in (from_snapshot, initial_snapshot) if path is not None]
+    return [path for path in (*paths, *directory.glob("*.segment")) if path.exists()]
 
 
 def replay_states(

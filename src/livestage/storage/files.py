@@ -8,8 +8,10 @@ import mmap
 import os
 import posixpath
 import threading
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import BinaryIO
 
 from livestage.protocol.digests import Buffer
 from livestage.protocol.environment import FileSystem
@@ -20,6 +22,7 @@ _BLOCK_SIZE = 4096
 _LARGE_SIZE = 1 << 20
 _DIRECT_WRITE_SIZE = 4 << 20
 _MAX_VECTOR_LENGTH = 1024
+_SYNC_THREAD_COUNT = 32
 _MADV_POPULATE_WRITE = 23
 _PREFAULT_SIZE = 16 << 20
 _thread_state = threading.local()
@@ -67,6 +70,17 @@ def publish_file(file_system: FileSystem, temporary_path: str, path: str) -> Non
     file_system.sync_directory(posixpath.dirname(path))
 
 
+def sync_paths(paths: Iterable[Path]) -> None:
+    """Sync files and directories concurrently, so that they share the file system's journal commits."""
+    with ThreadPoolExecutor(_SYNC_THREAD_COUNT) as executor:
+        list(executor.map(_sync_path, paths))
+
+
+def open_private_file(path: Path) -> BinaryIO:
+    """Create or truncate `path` for writing. Only the owner can read a new file."""
+    return open(path, "wb", opener=lambda name, flags: os.open(name, flags, 0o600))
+
+
 @contextlib.contextmanager
 def lock_directory(directory: Path) -> Iterator[None]:
     """Exclude other processes from `directory`. Raises `InvalidInputError` if one has it."""
@@ -86,8 +100,11 @@ class LocalFileSystem:
 
     def __init__(self, root: Path) -> None:
         self._root = root
+        new_parents = [parent for parent in root.absolute().parents if not parent.exists()]
         root.mkdir(parents=True, exist_ok=True, mode=0o700)
-        _sync_path(root.parent)
+        for directory in (root.absolute(), *new_parents):
+            with contextlib.suppress(PermissionError):  # Opening a directory needs read permission.
+                _sync_path(directory.parent)
 
     def create_directory(self, path: str) -> None:
         directory = self._root / path
@@ -142,6 +159,11 @@ def _sync_path(path: Path) -> None:
     descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)
+    except OSError:
+        # Linux marks the failed pages clean. Cached, they would read back intact and pass the next sync.
+        with contextlib.suppress(OSError):
+            os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+        raise
     finally:
         os.close(descriptor)
 
@@ -157,7 +179,7 @@ def _write_direct(path: Path, offset: int, views: list[memoryview]) -> int:
     """Write the whole blocks of `views` with O_DIRECT, remove them from `views`, and return the new offset.
 
     Large writes through the page cache delay every other fsync on the disk, and evict the radio
-    workload's pages. A file system without O_DIRECT leaves everything in `views`.
+    workload's pages. A file system that refuses O_DIRECT, or this alignment, leaves the rest in `views`.
     """
     try:
         descriptor = os.open(path, os.O_WRONLY | os.O_DIRECT)
@@ -178,6 +200,9 @@ def _write_direct(path: Path, offset: int, views: list[memoryview]) -> int:
             written = os.pwrite(descriptor, aligned[:size], offset)
             offset += written
             _discard_prefix(views, written)
-        return offset
+    except OSError as error:
+        if error.errno != errno.EINVAL:
+            raise
     finally:
         os.close(descriptor)
+    return offset

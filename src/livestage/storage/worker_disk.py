@@ -59,7 +59,12 @@ def open_worker_disk(file_system: FileSystem, job_id: str) -> tuple[int | None, 
         # Another job's state cannot be mistaken for this one's, since commit records verify it.
         damage = str(error) if isinstance(error, CorruptDataError) else None
         identity = _Identity(job_id)
-        write_file_atomically(file_system, _IDENTITY_PATH, [_IDENTITY_FORMAT.encode(identity)])
+        try:
+            write_file_atomically(file_system, _IDENTITY_PATH, [_IDENTITY_FORMAT.encode(identity)])
+        except OSError:
+            # A damaged identity on a full disk must not withhold what may be a stage's last copy.
+            if damage is None:
+                raise
     if identity.job_id != job_id:
         raise InvalidInputError(
             f"data_directory belongs to job {identity.job_id}, but the manifest has job_id {job_id}; "

@@ -152,9 +152,13 @@ class ScenarioRunner:
 
     def _prepare_output(self) -> None:
         output = self._output
-        existing = [name for name in _OUTPUT_FILES + _OUTPUT_DIRECTORIES if (output / name).exists()]
-        if existing and not (output / _SCENARIO_FILE).is_file():
-            raise InvalidInputError(f"output = {str(output)!r}: it has {existing}, which no scenario wrote")
+        names = (_SCENARIO_FILE, *_OUTPUT_FILES, *_OUTPUT_DIRECTORIES)
+        if existing := [name for name in names if (output / name).exists()]:
+            try:
+                msgspec.json.decode((output / _SCENARIO_FILE).read_bytes(), type=Scenario)
+            except (OSError, ValueError, msgspec.DecodeError):
+                message = f"output = {str(output)!r}: it has {existing}, which no scenario wrote"
+                raise InvalidInputError(message) from None
         for name in _OUTPUT_FILES:
             (output / name).unlink(missing_ok=True)
         for name in _OUTPUT_DIRECTORIES:

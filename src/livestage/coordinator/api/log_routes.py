@@ -24,7 +24,7 @@ from livestage.protocol import api
 from livestage.protocol.errors import CorruptDataError, InvalidInputError
 from livestage.protocol.nodes import CoordinatorConfig
 from livestage.protocol.records import CommitRecord
-from livestage.storage.files import LocalFileSystem, publish_file
+from livestage.storage.files import LocalFileSystem, open_private_file, publish_file
 from livestage.storage.log import BASE_SNAPSHOT_FILE, LOG_DIRECTORY, LogEntry
 from livestage.storage.snapshot_check import check_snapshot, read_snapshot_step
 from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE
@@ -117,7 +117,7 @@ class LogRoutes:
     async def _receive_snapshot(self, request: web.Request) -> None:
         max_bytes = max(0, shutil.disk_usage(self._directory).free - _RESERVED_DISK_BYTES)
         unsynced_bytes = 0
-        with (self._directory / _UPLOAD_FILE).open("wb") as file:
+        with open_private_file(self._directory / _UPLOAD_FILE) as file:
             async for block in iterate_body(request, max_bytes):
                 unsynced_bytes += await asyncio.to_thread(file.write, block)
                 if unsynced_bytes >= _SYNC_INTERVAL_BYTES:
