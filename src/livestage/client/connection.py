@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import socket
 import ssl
+import struct
 import threading
 import time
 from collections.abc import Iterator
@@ -17,6 +18,8 @@ CONNECT_TIMEOUT_S = 2.0
 MAX_IDLE_CONNECTIONS = 8
 MAX_IDLE_S = 20.0
 _SEND_BLOCK_BYTES = 256 << 10
+_DISCARD_ON_CLOSE = struct.pack("ii", 1, 0)
+"""`SO_LINGER`. Otherwise the kernel retransmits an abandoned command, which can undo a later one."""
 
 CONNECTION_ERRORS = (OSError, http.client.HTTPException)
 
@@ -76,6 +79,7 @@ class Connection:
                 self._register_socket(plain)
                 plain.settimeout(timeout_s)
                 plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                plain.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _DISCARD_ON_CLOSE)
                 try:
                     plain.connect(address)
                 except OSError:

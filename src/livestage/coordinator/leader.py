@@ -166,6 +166,8 @@ class Leader:
         self.sequencer.add_accepted_batches(draft)
         if draft.counters or self.context.get_time() - self._write_s > MAX_ARCHIVE_DELAY_S:
             self.sequencer.add_archived_records(draft)
+        if draft.counters:  # Confirmations of the term do not count, or polling would prevent archiving.
+            self._write_s = self.context.get_time()
 
     def _handle_commit(self, record: CommitRecord) -> None:
         now_s = self.context.get_time()
@@ -180,7 +182,6 @@ class Leader:
             self.membership.is_pass_requested = True
 
     def _handle_applied(self) -> None:
-        self._write_s = self.context.get_time()
         self._on_stored(self.state)
         self._publish_views()
 

@@ -135,6 +135,10 @@ class Coordinator:
 
         self._run_request(read_sequence, callback)
 
+    def confirm_leadership(self, callback: ResultCallback[None]) -> None:
+        """Answer once the store confirms the term. This leader then knows every commit before the call."""
+        self._run_request(lambda leader, done: leader.writer.confirm_term(lambda: done(None)), callback)
+
     def get_status(self) -> ClusterStatus:
         leader, node = self._get_working_leader(), self._get_node()
         if (evidence := leader.fleet.get_rollback_evidence()) is not None:

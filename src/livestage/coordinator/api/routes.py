@@ -102,7 +102,7 @@ class ClusterRoutes:
         return create_json_response(self._coordinator.manifest)
 
     async def _get_status(self, request: web.Request) -> web.Response:
-        self._check_leadership()
+        await await_callback(self._coordinator.confirm_leadership)
         return web.Response(body=(await self._sampler.get_sample()).json, content_type="application/json")
 
     async def _get_metrics(self, request: web.Request) -> web.Response:
@@ -149,7 +149,9 @@ class ClusterRoutes:
 
     async def _read_commits(self, first_step: int, count: int) -> list[CommitRecord]:
         if first_step > self._coordinator.get_head():
-            self._check_leadership()  # A follower's head can be stale.
+            # The head of a follower, or of a leader that does not know that it is deposed, can be stale.
+            await await_callback(self._coordinator.confirm_leadership)
+        if first_step > self._coordinator.get_head():
             return []
         last_step = first_step + count - 1
         return await await_callback(lambda done: self._coordinator.read_commits(first_step, last_step, done))
