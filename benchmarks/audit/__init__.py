@@ -1,0 +1,1 @@
+"""An audit of the promises that shares no recorder or checker code with `livestage.testbed`."""

@@ -1,0 +1,108 @@
+"""What the audit records during a run, and what it reads from the fleet afterwards. Times are Unix times."""
+
+from pathlib import Path
+from typing import Any, TypeVar
+
+import msgspec
+from msgspec import Struct
+
+T = TypeVar("T")
+
+FORMAT_VERSION = 1
+HISTORY_FILE = "history.json"
+EVIDENCE_FILE = "evidence.json"
+
+
+class Operation(Struct):
+    """One client call. With an `error` of `UnavailableError`, it may or may not have applied."""
+
+    kind: str
+    request: dict[str, Any]
+    start_s: float
+    end_s: float = 0.0
+    result: Any = None
+    error: str | None = None
+    error_message: str = ""
+
+
+class Fault(Struct):
+    kind: str
+    nodes: list[str]
+    start_s: float
+    end_s: float = 0.0
+    detail: str = ""
+
+
+class ProgressWindow(Struct):
+    """An interval in which commits are at most `max_stall_s` apart."""
+
+    name: str
+    max_stall_s: float
+    start_s: float
+    end_s: float
+
+
+class StageLoss(Struct):
+    """An interval in which no member of `stage` runs with its own disk."""
+
+    stage: int
+    start_s: float
+    end_s: float
+
+
+class DiskCensus(Struct):
+    """The workers whose files rebuild each stage's version `step`, read after all workers were killed."""
+
+    step: int
+    workers_by_stage: list[list[str]]
+
+
+class History(Struct):
+    seed: int
+    operations: list[Operation] = []
+    faults: list[Fault] = []
+    windows: list[ProgressWindow] = []
+    stage_losses: list[StageLoss] = []
+    censuses: list[DiskCensus] = []
+    failures: list[str] = []
+    """Unexpected process exits, exceptions in clients, and recoveries that timed out."""
+    format_version: int = FORMAT_VERSION
+
+    def list_operations(self, kind: str) -> list[Operation]:
+        return [operation for operation in self.operations if operation.kind == kind]
+
+    def list_successes(self, kind: str) -> list[Operation]:
+        return [operation for operation in self.list_operations(kind) if operation.error is None]
+
+
+class LoggedStep(Struct):
+    step: int
+    producer: str
+    sequence: int
+    batch_digest: str
+    """Computed by the audit from the logged bytes."""
+    previous_hash: str
+    record_hash: str
+    voters: list[list[str]]
+    state_digests: list[str]
+    learning_rate_scale: float
+    is_skipped: bool
+
+
+class Evidence(Struct):
+    genesis_hash: str
+    log: list[LoggedStep]
+    coordinator_hashes: dict[str, list[str]]
+    replayed_digests: list[list[str]]
+    """Each step's state digests from the audit's own replay loop."""
+    snapshot_differences: dict[str, list[str]]
+    """For each snapshot file, what differs from the audit's replay at the step that its export returned."""
+    format_version: int = FORMAT_VERSION
+
+
+def save_json(path: Path, value: object) -> None:
+    path.write_bytes(msgspec.json.encode(value))
+
+
+def load_json(path: Path, value_type: type[T]) -> T:
+    return msgspec.json.decode(path.read_bytes(), type=value_type)

@@ -1,0 +1,245 @@
+"""Concurrent clients that record every request and response. They need only a `client.toml`."""
+
+import itertools
+import random
+import secrets
+import threading
+import time
+from collections.abc import Callable, Iterator
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import blake3
+import msgspec
+
+from benchmarks.audit.history import History, Operation
+from livestage.client import Client
+from livestage.forecasting.jobs import iterate_batches
+from livestage.protocol.batches import decode_batch, encode_batch
+from livestage.protocol.errors import LivestageError
+from livestage.protocol.status import ClusterStatus
+
+PRODUCER_NAMES = ("a", "b", "c", "c")
+"""Two instances share a name, as when a replaced producer is still running."""
+MAX_BACKLOG_STEPS = 48
+REQUEST_TIMEOUT_S = 3.0
+FINAL_TIMEOUT_S = 120.0
+RETRY_DELAY_S = 0.1
+RESUBMISSION_WINDOW = 64
+LOG_DIRECTORY = "log"
+FINAL_SNAPSHOT_FILE = "final.safetensors"
+
+
+class Recorder:
+    def __init__(
+        self,
+        config_path: Path,
+        output_directory: Path,
+        history: History,
+        step_period_s: float,
+        export_interval_s: float,
+        has_drains: bool,
+    ) -> None:
+        self.history = history
+        self.head = 0
+        self.status: ClusterStatus | None = None
+        self._config_path = config_path
+        self._output_directory = output_directory
+        self._step_period_s = step_period_s
+        self._export_interval_s = export_interval_s
+        self._has_drains = has_drains
+        self._run_id = secrets.token_hex(4)
+        self._tail = 0
+        self._is_stopped = threading.Event()
+        self._threads: list[threading.Thread] = []
+
+    def create_client(self, timeout_s: float = REQUEST_TIMEOUT_S) -> Client:
+        return Client.from_file(self._config_path, timeout_s)
+
+    def record_call(self, kind: str, function: Callable[[], Any], **request: Any) -> Operation:
+        operation = Operation(kind, request, time.time())
+        try:
+            operation.result = msgspec.json.decode(msgspec.json.encode(function()))
+        except LivestageError as error:
+            operation.error, operation.error_message = type(error).__name__, str(error)
+        operation.end_s = time.time()
+        self.history.operations.append(operation)
+        if operation.error is not None:
+            time.sleep(RETRY_DELAY_S)
+        return operation
+
+    def start_clients(self) -> None:
+        with self.create_client(FINAL_TIMEOUT_S) as client:
+            job = client.get_manifest().config
+            self.head = client.get_status().head
+        actors: list[Callable[[Client, random.Random], None]] = [
+            partial(
+                self._run_producer,
+                f"audit-{self._run_id}-{name}",
+                iterate_batches(job, None, self.history.seed * len(PRODUCER_NAMES) + index),
+            )
+            for index, name in enumerate(PRODUCER_NAMES)
+        ]
+        actors += [self._follow_commits, self._follow_commits, self._read_old_records, self._poll_status]
+        actors += [self._export_snapshots, self._send_commands]
+        actors += [self._drain_workers] if self._has_drains else []
+        for index, actor in enumerate(actors):
+            self._threads.append(threading.Thread(target=self._run_actor, args=(actor, index), daemon=True))
+            self._threads[-1].start()
+
+    def stop_clients(self) -> None:
+        self._is_stopped.set()
+        deadline_s = time.monotonic() + FINAL_TIMEOUT_S
+        for thread in self._threads:
+            thread.join(max(0.0, deadline_s - time.monotonic()))
+        if any(thread.is_alive() for thread in self._threads):
+            self.history.failures.append(f"a client did not stop within {FINAL_TIMEOUT_S} s")
+
+    def record_final_state(self) -> None:
+        """Wait for the backlog, then save the log, a snapshot and every coordinator's record hashes."""
+        with self.create_client(FINAL_TIMEOUT_S) as client:
+            client.get_last_sequence("audit")  # A transaction, which follows the abandoned submissions.
+            try:
+                tail = client.get_status().tail
+                client.wait_for_commit(tail, FINAL_TIMEOUT_S)
+            except LivestageError as error:
+                self.history.failures.append(f"the backlog did not commit: {error}")
+            self._export_snapshot(client, FINAL_SNAPSHOT_FILE, is_full_state=True)
+            path = self._output_directory / LOG_DIRECTORY
+            head = self.record_call("copy_log", partial(client.copy_log, path)).result or 0
+            for endpoint in client.config.coordinators:
+                read_hashes = partial(_read_record_hashes, client, endpoint.name, head)
+                self.record_call("read_log", read_hashes, coordinator=endpoint.name)
+
+    def _run_actor(self, actor: Callable[[Client, random.Random], None], index: int) -> None:
+        try:
+            with self.create_client() as client:
+                actor(client, random.Random(f"{self.history.seed}/client/{index}"))
+        except Exception as error:
+            self.history.failures.append(f"client {index} raised {error!r}")
+
+    def _run_producer(
+        self, producer: str, batches: Iterator[bytes], _: Client, generator: random.Random
+    ) -> None:
+        while not self._is_stopped.is_set():
+            with self.create_client() as client:
+                read_sequence = partial(client.get_last_sequence, producer)
+                last = self.record_call("last_sequence", read_sequence, producer=producer)
+                if last.error is None:
+                    self._produce_batches(client, producer, last.result + 1, batches, generator)
+
+    def _produce_batches(
+        self, client: Client, producer: str, sequence: int, batches: Iterator[bytes], generator: random.Random
+    ) -> None:
+        """Return to simulate a restart, after which the same sequence number can get other bytes."""
+
+        def submit_batch(number: int, payload: bytes) -> Operation:
+            timeout_s = generator.choice((0.01, 1.0, REQUEST_TIMEOUT_S))
+            call = partial(client.submit_batch, payload, producer, number, timeout_s)
+            digest = blake3.blake3(payload).hexdigest()
+            return self.record_call("submit", call, producer=producer, sequence=number, digest=digest)
+
+        acknowledged: dict[int, bytes] = {}
+        mean_delay_s = self._step_period_s * len(PRODUCER_NAMES)
+        while not self._is_stopped.wait(generator.expovariate(1 / mean_delay_s)):
+            if self._tail - self.head > MAX_BACKLOG_STEPS:
+                continue
+            payload = _make_non_finite(next(batches)) if generator.random() < 0.01 else next(batches)
+            while (operation := submit_batch(sequence, payload)).error is not None:
+                if operation.error == "ConflictError" or generator.random() < 0.3:
+                    return
+            self._tail = max(self._tail, operation.result)
+            acknowledged[sequence] = payload
+            acknowledged.pop(sequence - RESUBMISSION_WINDOW, None)
+            sequence += 1
+            draw, old_sequence = generator.random(), generator.choice(list(acknowledged))
+            if draw < 0.15:
+                submit_batch(old_sequence, acknowledged[old_sequence])
+            elif draw < 0.2:
+                submit_batch(old_sequence, next(batches))
+            elif draw < 0.22:
+                return
+
+    def _follow_commits(self, client: Client, _: random.Random) -> None:
+        step = self.head + 1
+        while not self._is_stopped.is_set():
+            call = partial(client.get_commits, step, wait_s=1.0)
+            if commits := self.record_call("commits", call, first_step=step).result:
+                step = commits[-1]["step"] + 1
+                self.head = max(self.head, step - 1)
+
+    def _read_old_records(self, client: Client, generator: random.Random) -> None:
+        """Read from followers too, whose disks may be empty, stale or corrupt."""
+
+        def read_hash(step: int, coordinator: str | None) -> str | None:
+            record = client.get_commit_record(step, coordinator)
+            return record and record.compute_hash().hex()
+
+        names = [None, *(endpoint.name for endpoint in client.config.coordinators)]
+        while not self._is_stopped.wait(0.1):
+            step = max(1, generator.choice((self.head, generator.randint(0, self.head))))
+            name = generator.choice(names)
+            self.record_call("record", partial(read_hash, step, name), step=step, coordinator=name)
+
+    def _poll_status(self, client: Client, _: random.Random) -> None:
+        def read_status() -> dict[str, Any]:
+            status = self.status = client.get_status()
+            fields = ("state", "halt", "leader", "term", "head", "tail", "stages", "summary")
+            return {field: getattr(status, field) for field in fields}
+
+        while not self._is_stopped.wait(0.2):
+            self.record_call("status", read_status)
+
+    def _export_snapshots(self, client: Client, generator: random.Random) -> None:
+        for index in itertools.count():
+            if self._is_stopped.wait(generator.uniform(0, 2 * self._export_interval_s)):
+                return
+            self._export_snapshot(client, f"export-{index}.safetensors", generator.random() < 0.5)
+
+    def _export_snapshot(self, client: Client, name: str, is_full_state: bool) -> None:
+        path = self._output_directory / name
+        call = partial(client.export_snapshot, path, full_state=is_full_state)
+        if self.record_call("export", call, file=name).error is not None and path.exists():
+            self.history.failures.append(f"the export of {name} failed, but the file exists")
+
+    def _repeat_call(self, kind: str, function: Callable[[], Any], **request: Any) -> None:
+        while self.record_call(kind, function, **request).error == "UnavailableError":
+            pass
+
+    def _send_commands(self, client: Client, generator: random.Random) -> None:
+        while not self._is_stopped.wait(generator.uniform(0.5, 3.0) + 4 * self._step_period_s):
+            draw = generator.random()
+            if draw < 0.4:
+                scale = generator.uniform(0.5, 1.5)
+                self._repeat_call("scale", partial(client.scale_learning_rate, scale), scale=scale)
+            elif draw < 0.6:
+                self._repeat_call("pause", client.pause_training)
+                time.sleep(0.5)
+                self._repeat_call("resume", client.resume_training)
+            else:
+                self.record_call("skip", partial(client.skip_step, step := self.head + 1), step=step)
+
+    def _drain_workers(self, client: Client, generator: random.Random) -> None:
+        while not self._is_stopped.wait(generator.uniform(5, 15)):
+            if self.status is not None:
+                names = [generator.choice(self.status.workers).name]
+                self._repeat_call("drain", partial(client.drain_workers, names), workers=names)
+                self.record_call("release", partial(client.wait_for_release, names, 20.0), workers=names)
+                self._repeat_call("uncordon", partial(client.uncordon_workers, names), workers=names)
+
+
+def _make_non_finite(payload: bytes) -> bytes:
+    arrays = decode_batch(payload)
+    return encode_batch({k: v + float("inf") if v.dtype.kind == "f" else v for k, v in arrays.items()})
+
+
+def _read_record_hashes(client: Client, coordinator: str, head: int) -> list[str]:
+    deadline_s = time.monotonic() + FINAL_TIMEOUT_S
+    while client.get_log_info(coordinator).head < head and time.monotonic() < deadline_s:
+        time.sleep(RETRY_DELAY_S)
+    hashes: list[str] = []
+    while len(hashes) < head:
+        entries = client.get_log_entries(len(hashes) + 1, head, coordinator)
+        hashes += [record.compute_hash().hex() for record, _ in entries]
+    return hashes
