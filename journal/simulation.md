@@ -38,6 +38,7 @@ that it needs: 12 s copies, log trims, a saturated pipeline. New kinds of run pa
 | No commit for over 30 s with two exports running | Exports shared the only holder's link with the learner. At the minimum window, a higher target delay gives no priority | The only holder drops clients' reads while a member reads. Under 16 s |
 | A stage never regained its holders | At utilization 1 a learner replays exactly as fast as the head moves, and only drains and two-holder stages throttled | The leader throttles for a learner whose pace is 0.85 to 1.25. A first attempt used the 4 s trend of the remaining bytes: one step is 12% of that window, so the throttle flapped and 2 of 5 seeds still failed |
 | A copy repeated for over 420 s | When a copy outlasts the records, every round starts again. Some rounds ended with slightly fewer remaining bytes by chance, which restarted the 300 s divergence timeout | The learner gives up after two such copies, and the leader reports the failure |
+| A drain ran into its 60 s deadline: a lagging holder of stage 0 never caught up. It showed only as the worst duration of a sweep | Stage 0 computes the total itself, but counted it as a missing input. After 0.6 s of compute it fetched the step record, and started the step again. First guess: with `max_lag_steps = 1`, each commit demoted the learner just promoted | The total is not awaited: the drain takes 16 s. Demoting only beyond two steps gained nothing alone, and now removes the two remaining demotions |
 | A partial copy stayed on disk | Its deletion was queued in the scope that then closed; or the restarted worker caught up from records and never looked at it | Both paths delete it |
 | A flipped bit in the log's manifest stayed until a restart | The scrub read only the segments. The random seeds hold this one | The scrub covers the manifest |
 
