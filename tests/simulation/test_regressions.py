@@ -206,3 +206,15 @@ def test_disk_error_of_an_abandoned_copy_ends_with_the_catch_up() -> None:
         simulation.scheduler.run_for(1)
         assert simulation.scheduler.coverage["copy_finished"] == 0
         assert [worker.problem for worker in cluster.get_status().workers] == [None] * 6
+
+
+def test_promoted_learner_is_not_demoted_by_the_next_commit() -> None:
+    shape = ModelShape(1, 24, True, 32, 1.6, 0)
+    settings = Settings(shape, 4, max_lag_steps=1, step_period_s=2.0, link_bytes_per_s=(1e5,))
+    with create_simulation(settings=settings) as simulation:
+        simulation.warm_up()
+        node = simulation.cluster.get_holders(0)[0]
+        Operations(simulation).drain_worker(node, 0, is_signal=False)
+        simulation.scheduler.run_for(40)
+        assert len(simulation.get_running_holders(0)) == 3
+        assert simulation.scheduler.coverage["holder_demoted_for_lag"] == 0

@@ -65,7 +65,10 @@ class StepRun:
 
     @property
     def has_all_inputs(self) -> bool:
-        return min(map(len, self.inputs.streams)) >= get_stream_length(self.spec)
+        """Whether nothing more must arrive. The first stage computes the total itself."""
+        forward_count, backward_count = map(len, self.inputs.streams)
+        length = get_stream_length(self.spec)
+        return min(forward_count + self._context.is_first_stage, backward_count) >= length
 
     @property
     def is_ready_to_apply(self) -> bool:
