@@ -131,7 +131,8 @@ class Membership:
             retention_floor=self._state.progress.retention_floor,
             promotion_version=min(head - 1, get_head_at(now_s - promotion.PROMOTION_LAG_S, head)),
             laggard_version=min(
-                head - self._context.job.max_lag_steps, get_head_at(now_s - promotion.DEMOTION_TIMEOUT_S, 0)
+                head - max(promotion.MIN_DEMOTION_LAG_STEPS, self._context.job.max_lag_steps),
+                get_head_at(now_s - promotion.DEMOTION_TIMEOUT_S, 0),
             ),
             blocking_version=get_head_at(now_s - promotion.BLOCKING_TIMEOUT_S, 0),
         )
@@ -149,6 +150,8 @@ class Membership:
         if member.role is Role.HOLDER:
             server.version, server.has_state = self._fleet.get_durable_version(worker), True
             server.has_lost_state = self._fleet.has_lost_state(worker)
+            if member.stage is not None and (record := self._state.commits.get(self._state.head)):
+                server.is_head_voter = member.name in record.voters[member.stage]
         elif member.stage is not None:
             server.has_state = worker.needed_version != NO_VERSION or heartbeat is None
             server.is_stalled = self._migrations.is_stalled(member.name)

@@ -90,11 +90,14 @@ def _trim_stage(roster: Roster, stage: StageServers, target: int) -> None:
     surplus = [s for s in stage.get_live_holders() if s.has_disk_error and s.member.drain is None]
     if len(staying) > max(target, REQUIRED_VOTE_COUNT):
         zone_counts = Counter(server.member.zone for server in staying)
+        # A holder that is cut off from its neighbors follows the head through step records, but too late.
+        needs_both_voters = len(staying) == REQUIRED_VOTE_COUNT + 1
         surplus.append(
             max(
                 staying,
                 key=lambda s: (
                     s.version < roster.head - 1,
+                    needs_both_voters and not s.is_head_voter,
                     zone_counts[s.member.zone],
                     not s.member.is_permanent,
                     s.member.failure_count,

@@ -28,6 +28,8 @@ class Server:
     has_state: bool = False
     """The worker has, or had when it was last heard, some of its stage's state."""
     has_lost_state: bool = False
+    is_head_voter: bool = False
+    """The commit of the head counted this holder's vote, so the holder gets its inputs in time."""
     has_disk_error: bool = False
     is_refused: bool = False
     is_cooling_down: bool = False
