@@ -210,6 +210,9 @@ class Election:
         self._observe_term(stored.term)
         if stored.term < self.known.term:
             return
+        # After a restart of all coordinators, no heartbeat tells how long the log should be.
+        archived_step = decode_value(values, schema.ARCHIVED_KEY, int, 0)
+        self.known.archived_step = max(self.known.archived_step, archived_step)
         lease_count = decode_value(values, schema.LEASE_KEY, int, 0)
         is_own_term = stored.leader == self._context.name
         if lease_count > self._lease_count:

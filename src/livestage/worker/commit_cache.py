@@ -36,10 +36,15 @@ class CommitCache:
         if commit is None and step <= context.view.head:
             now_s = context.environment.get_time()
             if now_s >= self._requests.get(step, -math.inf):
-                self._requests = {first: at_s for first, at_s in self._requests.items() if at_s > now_s}
+                oldest_s = now_s - _RETRY_INTERVAL_S
+                self._requests = {first: at_s for first, at_s in self._requests.items() if at_s > oldest_s}
+                # A repeat goes to all coordinators, since the leader may still be copying its log.
+                is_repeat = step in self._requests
                 self._requests[step] = now_s + _RETRY_INTERVAL_S
                 last_step = min(context.view.head, step + MAX_COMMITS_PER_MESSAGE - 1)
-                context.environment.send(context.leader, CommitRequest(context.stage, step, last_step))
+                for name in (coordinator.name for coordinator in context.config.coordinators):
+                    if is_repeat or name == context.leader:
+                        context.environment.send(name, CommitRequest(context.stage, step, last_step))
         return commit
 
     def get_state_digest(self, version: int) -> bytes | None:

@@ -37,6 +37,7 @@ class Inbox:
         self._batches: dict[int, tuple[bytes, memoryview]] = {}
         self._batch_request = (0, math.inf)
         """The step whose batch is missing, and the time of the next request for it."""
+        self._batch_request_count = 0
 
     def set_next_step(self, step: int) -> None:
         """Discard everything that is too old or too new for a worker whose next step is `step`."""
@@ -98,10 +99,16 @@ class Inbox:
         if self._batch_request[0] != spec.step:
             delay_s = _BATCH_PUSH_TIMEOUT_S if spec.step > context.view.head else 0.0
             self._batch_request = (spec.step, now_s + delay_s * 0.9)
+            self._batch_request_count = 0
             context.environment.call_later(delay_s, ignore_result)
         if now_s >= self._batch_request[1]:
             self._batch_request = (spec.step, now_s + _BATCH_RETRY_INTERVAL_S)
-            context.environment.send(context.leader, BatchRequest(spec.step, spec.batch_digest))
+            sources = [context.leader]
+            if spec.step <= context.view.head:  # The leader may still be copying its log.
+                sources += [peer.name for peer in context.config.coordinators if peer.name != context.leader]
+            source = sources[self._batch_request_count % len(sources)]
+            self._batch_request_count += 1
+            context.environment.send(source, BatchRequest(spec.step, spec.batch_digest))
         return None
 
     def _needs_batch(self, spec: StepSpec) -> bool:
