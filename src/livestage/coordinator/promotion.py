@@ -11,6 +11,8 @@ DEMOTION_TIMEOUT_S = 3.0
 """How long a holder may be silent, or more than `max_lag_steps` behind."""
 BLOCKING_TIMEOUT_S = 1.0
 """How long a holder may be behind the head while it blocks a promotion."""
+MIN_DEMOTION_LAG_STEPS = 2
+"""A learner is promoted one step behind the head, and the next commit must not demote it again."""
 PROMOTION_LAG_S = 0.25
 LINK_CLASS_RATIO = 3.0
 """Links whose rates differ by less than about this factor do not change the replica order."""
