@@ -55,6 +55,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A stage has fewer holders than the target."
+      # The target falls with the fleet, so LivestageLowRedundancy alone misses the loss of many workers.
+      - alert: LivestageFleetTooSmall
+        expr: |
+          livestage_target_holders < livestage_configured_holders
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Too few workers are in service for holders_per_stage. Start or uncordon servers."
       - alert: LivestageCoordinatorDown
         expr: |
           livestage_live_coordinators < livestage_coordinators

@@ -14,7 +14,6 @@ from livestage.protocol.messages import Role
 from livestage.protocol.nodes import CoordinatorConfig
 from livestage.protocol.status import HaltReason, JobState
 from livestage.replay import replay_log
-from livestage.replay.recovery import seed_initial_state
 from livestage.storage.log import LogReader
 from livestage.storage.log_format import TRIM_MARGIN_STEPS
 from livestage.testbed.cluster import LocalCluster
@@ -276,13 +275,32 @@ def test_status_names_each_coordinator_when_none_leads(tmp_path):
             cluster.client.submit_batch(create_batch(1), "test", 1, timeout_s=0.1)
 
 
-def test_log_copy_has_the_initial_snapshot_after_its_source_is_deleted(tmp_path):
+def test_recover_and_log_copy_have_the_initial_snapshot_after_its_source_is_deleted(tmp_path):
     snapshot = tmp_path / "start.safetensors"
     save_file(Regressor().build_stage(0, 1).state_dict(), snapshot)
     job = msgspec.structs.replace(create_job(), initial_snapshot=str(snapshot))
     with LocalCluster(tmp_path / "cluster", job, 2) as cluster:
         cluster.wait_for_status(lambda status: len(status.workers) == 2)
-        seed_initial_state(cluster.client)
         snapshot.unlink()
+        assert read_json("recover", cluster=cluster) == {"step": 0, "stages": [0]}
         commit_batches(cluster.client, 3)
         assert_replay_matches_export(cluster, tmp_path / "copy")
+
+
+def test_missing_coordinator_and_small_fleet_show_in_status_verify_and_metrics(tmp_path):
+    job = create_job(holders_per_stage=3)
+    with LocalCluster(tmp_path, job, 2, coordinator_count=3, stopped_nodes=["coordinator-2"]) as cluster:
+        commit_batches(cluster.client, 2)
+        output = run_command("status", cluster=cluster).stdout
+        assert "the target is 3, which needs 3 workers in service" in output
+        assert "Offline       coordinator-2" in output
+
+        leader = next(e for e in cluster.client.config.coordinators if e.name == cluster.get_leader())
+        metrics = send_request(cluster.client.config.tls, leader, "GET", "/metrics")[1].decode().splitlines()
+        assert {"livestage_configured_holders 3.0", "livestage_target_holders 2.0"} <= set(metrics)
+
+        lines = run_command(
+            "log", "verify", "--timeout", "1", cluster=cluster, exit_code=1
+        ).stdout.splitlines()
+        assert ["intact" in line for line in lines] == [True, True, False]
+        assert "no response from coordinator-2" in lines[2]

@@ -119,3 +119,5 @@ def _print_report(profile: "JobProfile", estimate: FleetEstimate, link_mbps: flo
     print(f"  shortest step  {estimate.step_s:.3g} s, without link latency and fsync time")
     print(f"  migration      {migration}")
     print(f"  disk writes    {decimal(estimate.disk_bytes_per_day)} per holder and day")
+    if estimate.period_s == estimate.step_s:
+        print("These assume that steps run back to back. For a slower feed, pass --step-period-s.")

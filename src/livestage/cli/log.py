@@ -22,18 +22,20 @@ _LogDirectoryArgument = Annotated[
     Path | None,
     typer.Argument(metavar="[LOG_DIR]", help="A copy of the log. Default: the running cluster's."),
 ]
+_TimeoutOption = Annotated[float, typer.Option("--timeout", min=0, help="Seconds to wait for a coordinator.")]
+DEFAULT_TIMEOUT_S = 5.0
 
 
 @contextlib.contextmanager
 def _open_sources(
-    log_directory: Path | None, config: Path | None, is_every_replica: bool
+    log_directory: Path | None, config: Path | None, timeout_s: float, is_every_replica: bool
 ) -> Iterator[list["LogSource"]]:
     from livestage.client.log_sources import ClusterLog, DirectoryLog
 
     if log_directory is not None:
         yield [DirectoryLog(log_directory)]
         return
-    with create_client(config) as client:
+    with create_client(config, timeout_s) as client:
         names = [endpoint.name for endpoint in client.config.coordinators]
         yield [ClusterLog(client, name) for name in names] if is_every_replica else [ClusterLog(client)]
 
@@ -46,6 +48,7 @@ def show_log(
         int | None, typer.Option("--from", min=1, help="The first step. Default: the newest steps.")
     ] = None,
     limit: Annotated[int, typer.Option(min=1, max=100_000, help="The number of steps.")] = 20,
+    timeout_s: _TimeoutOption = DEFAULT_TIMEOUT_S,
     is_json: Annotated[bool, typer.Option("--json", help="Print one JSON object per step.")] = False,
 ) -> None:
     """List committed steps, with the operator commands that took effect at each."""
@@ -54,7 +57,7 @@ def show_log(
     from livestage.protocol.summaries import summarize_commit
 
     rows = []
-    with _open_sources(log_directory, config, is_every_replica=False) as (source,):
+    with _open_sources(log_directory, config, timeout_s, is_every_replica=False) as (source,):
         steps = source.get_steps()
         if first_step is not None and first_step < steps.start:
             raise InvalidInputError(
@@ -93,7 +96,10 @@ def _format_record(record: "CommitRecord") -> tuple[object, ...]:
 
 @app.command("verify")
 def verify_log(
-    log_directory: _LogDirectoryArgument = None, config: ConfigOption = None, is_json: JsonOption = False
+    log_directory: _LogDirectoryArgument = None,
+    config: ConfigOption = None,
+    timeout_s: _TimeoutOption = DEFAULT_TIMEOUT_S,
+    is_json: JsonOption = False,
 ) -> None:
     """Check checksums, batches, the hash chain and the base snapshot, on every coordinator or in LOG_DIR.
 
@@ -102,7 +108,7 @@ def verify_log(
     from livestage.client.log_sources import verify_sources
 
     with (
-        _open_sources(log_directory, config, is_every_replica=True) as sources,
+        _open_sources(log_directory, config, timeout_s, is_every_replica=True) as sources,
         show_progress("Verifying") as update_progress,
     ):
         results = verify_sources(sources, update_progress)

@@ -1,5 +1,6 @@
 """`livestage recover`."""
 
+import tempfile
 from pathlib import Path
 from typing import Annotated
 
@@ -26,22 +27,34 @@ def recover_cluster(
 ) -> None:
     """Rebuild the stages that have no copy left, by replaying the log on this host.
 
-    It also starts a job that has an initial_snapshot.
+    It also starts a job that has an initial_snapshot, from the coordinators' copy of that file.
     """
     from rich.console import Console
     from rich.progress import Progress
 
+    from livestage.client.log_transfer import download_initial_snapshot
     from livestage.replay.recovery import recover_stages
+    from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE
 
     console = Console(stderr=True)
     # The replay forks, so no refresh thread may hold the console's lock.
     progress = Progress(console=console, transient=True, auto_refresh=False, disable=not console.is_terminal)
-    with create_client(config) as client, progress:
+    with (
+        create_client(config) as client,
+        tempfile.TemporaryDirectory(prefix="livestage-recover-", dir=work_directory) as directory,
+        progress,
+    ):
         task = progress.add_task("Connecting", total=None)
 
         def show_progress(phase: str, completed: int, total: int) -> None:
             progress.update(task, description=phase, completed=completed, total=total, refresh=True)
 
+        has_initial_snapshot = client.get_manifest().config.initial_snapshot is not None
+        if from_snapshot is None and has_initial_snapshot and client.get_status().head == 0:
+            # The manifest has the file's path on the host that ran `init`, which need not be this one.
+            from_snapshot = Path(directory) / INITIAL_SNAPSHOT_FILE
+            show_progress("Downloading initial_snapshot", 0, 1)
+            download_initial_snapshot(client, from_snapshot)
         result = recover_stages(
             client,
             from_snapshot,

@@ -1,14 +1,14 @@
 """`livestage status`."""
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import Annotated
 
 import typer
 
 from livestage.cli.options import ConfigOption, JsonOption, create_client, print_json
 from livestage.cli.output import MAX_LISTED_NAMES, escape_text, format_names, format_table
-from livestage.protocol.status import ClusterStatus, HaltReason, JobState, WorkerStatus
+from livestage.protocol.status import ClusterStatus, HaltReason, JobState, MigrationStatus, WorkerStatus
 
 EXIT_NOT_COMMITTING = 3
 _STATE_COLORS = {JobState.RUNNING: "green", JobState.DEGRADED: "red", JobState.HALTED: "red"}
@@ -29,6 +29,7 @@ def show_status(
     """Show whether training is healthy and, if not, why and what to do."""
     with create_client(config, timeout_s) as client:
         status = client.get_status()
+        holders_per_stage = client.get_manifest().config.holders_per_stage
     if is_json:
         print_json(status)
     else:
@@ -36,14 +37,18 @@ def show_status(
             status.state.value.upper(), fg=_STATE_COLORS.get(status.state, "yellow"), bold=True, nl=False
         )
         print(escape_text(f"  {status.summary}"))
-        print(escape_text("\n".join(format_details(status, len(client.config.coordinators)))))
+        coordinator_names = [endpoint.name for endpoint in client.config.coordinators]
+        print(escape_text("\n".join(format_details(status, coordinator_names, holders_per_stage))))
         if shows_workers:
             print(f"\n{_format_workers(status)}")
     if is_check and status.state in (JobState.HALTED, JobState.DEGRADED):
         raise typer.Exit(EXIT_NOT_COMMITTING)
 
 
-def format_details(status: ClusterStatus, coordinator_count: int) -> Iterator[str]:
+def format_details(
+    status: ClusterStatus, coordinator_names: Sequence[str], holders_per_stage: int
+) -> Iterator[str]:
+    """`holders_per_stage` is the job's setting. The one in `status` is lower if the fleet is too small."""
     if status.advice:
         yield f"What to do: {status.advice}"
     if status.halt is not None:
@@ -54,11 +59,13 @@ def format_details(status: ClusterStatus, coordinator_count: int) -> Iterator[st
     if status.halt is not None and status.halt.reason is HaltReason.MODEL_ERROR:
         yield f"\n{status.halt.detail.rstrip()}"
     yield ""
-    for label, text in _describe_rows(status, coordinator_count):
+    for label, text in _describe_rows(status, coordinator_names, holders_per_stage):
         yield f"{label:<14}{text}"
 
 
-def _describe_rows(status: ClusterStatus, coordinator_count: int) -> Iterator[tuple[str, str]]:
+def _describe_rows(
+    status: ClusterStatus, coordinator_names: Sequence[str], holders_per_stage: int
+) -> Iterator[tuple[str, str]]:
     yield "Job", f"{status.job_name} ({status.job_id})"
     figures = [f"{status.head} committed", f"{status.tail - status.head} waiting"]
     if status.step_time_s is not None:
@@ -76,30 +83,36 @@ def _describe_rows(status: ClusterStatus, coordinator_count: int) -> Iterator[tu
             f"{status.non_finite_step_count} updates skipped, last at step {status.last_non_finite_step}",
         )
     holder_counts = " ".join(str(len(stage.holders)) for stage in status.stages)
-    yield "Holders", f"{holder_counts} (by stage; the target is {status.holders_per_stage})"
+    target = f"the target is {holders_per_stage}"
+    if status.holders_per_stage < holders_per_stage:
+        target += f", which needs {holders_per_stage * len(status.stages)} workers in service"
+    yield "Holders", f"{holder_counts} (by stage; {target})"
     roles = Counter(_describe_role(worker) for worker in status.workers)
     yield "Workers", ", ".join(f"{count} {role}" for role, count in roles.most_common()) or "none registered"
     yield (
         "Coordinators",
-        f"{len(status.live_coordinators)} of {coordinator_count} live, led by {status.leader}",
+        f"{len(status.live_coordinators)} of {len(coordinator_names)} live, led by {status.leader}",
     )
+    offline_coordinators = [name for name in coordinator_names if name not in status.live_coordinators]
     for label, names in (
-        ("Offline", [worker.name for worker in status.workers if not worker.is_live]),
+        ("Offline", offline_coordinators + [worker.name for worker in status.workers if not worker.is_live]),
         ("Draining", [worker.name for worker in status.workers if worker.is_draining]),
         ("Quarantined", [worker.name for worker in status.workers if worker.is_quarantined]),
     ):
         if names:
             yield label, format_names(names)
-    migrations = [
-        f"stage {m.stage} to {m.learner}: {m.remaining_bytes / 1e6:.1f} MB left"
-        for m in status.migrations
-        if m.ended_unix_s is None
-    ]
+    migrations = [_describe_migration(status, m) for m in status.migrations if m.ended_unix_s is None]
     problems = [f"{worker.name}: {worker.problem}" for worker in status.workers if worker.problem]
     for label, lines in (("Migration", migrations), ("Problem", problems)):
         yield from ((label, line) for line in lines[:MAX_LISTED_NAMES])
         if len(lines) > MAX_LISTED_NAMES:
             yield label, f"{len(lines) - MAX_LISTED_NAMES} more: see --json"
+
+
+def _describe_migration(status: ClusterStatus, migration: MigrationStatus) -> str:
+    has_source = migration.received_bytes or status.stages[migration.stage].holders
+    progress = f"{migration.remaining_bytes / 1e6:.1f} MB left" if has_source else "no holder to copy from"
+    return f"stage {migration.stage} to {migration.learner}: {progress}"
 
 
 def _describe_role(worker: WorkerStatus) -> str:

@@ -42,7 +42,7 @@ def copy_log(client: "Client", output_directory: Path, on_progress: Callable[[in
             head = max(head, base_step)
             writer.discard_prefix(get_segment_start(base_step))
         elif manifest.config.initial_snapshot is not None:
-            _download_file(client, "/v1/log/initial", directory / INITIAL_SNAPSHOT_FILE, None)
+            download_initial_snapshot(client, directory / INITIAL_SNAPSHOT_FILE)
             file_system.sync_file(INITIAL_SNAPSHOT_FILE)
         while writer.last_step < head:
             entries = client.get_log_entries(writer.last_step + 1, head)
@@ -109,6 +109,11 @@ def download_base_snapshot(client: "Client", path: Path, coordinator: str | None
     """Write the log's base snapshot to `path`, and return its step."""
     _download_file(client, "/v1/log/base", path, coordinator)
     return read_snapshot_step(path)
+
+
+def download_initial_snapshot(client: "Client", path: Path) -> None:
+    """Write the leader's copy of the job's `initial_snapshot` to `path`."""
+    _download_file(client, "/v1/log/initial", path, None)
 
 
 def _download_file(client: "Client", route: str, path: Path, coordinator: str | None) -> None:

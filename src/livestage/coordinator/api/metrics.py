@@ -7,6 +7,7 @@ from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from livestage.protocol.job import JobConfig
 from livestage.protocol.messages import Role
 from livestage.protocol.nodes import CoordinatorConfig
 from livestage.protocol.status import ClusterStatus, HaltReason, JobState
@@ -22,8 +23,8 @@ _WORKER_COUNTERS = {
 }
 
 
-def format_metrics(status: ClusterStatus | None, config: CoordinatorConfig) -> bytes:
-    return generate_latest(_StatusCollector(status, config))
+def format_metrics(status: ClusterStatus | None, config: CoordinatorConfig, job: JobConfig) -> bytes:
+    return generate_latest(_StatusCollector(status, config, job))
 
 
 def _create_gauge(name: str, description: str, value: float | None) -> Metric:
@@ -38,14 +39,16 @@ def _create_labelled_gauge(name: str, description: str, label: str, values: Mapp
 
 
 class _StatusCollector(Collector):
-    def __init__(self, status: ClusterStatus | None, config: CoordinatorConfig) -> None:
+    def __init__(self, status: ClusterStatus | None, config: CoordinatorConfig, job: JobConfig) -> None:
         self._status = status
         self._config = config
+        self._job = job
 
     def collect(self) -> Iterator[Metric]:
         yield _create_gauge("is_leader", "1 on the leader.", self._status is not None)
         yield _create_gauge("coordinators", "Configured coordinators.", len(self._config.coordinators))
         yield _create_gauge("backlog_limit_steps", "max_pending_batches.", self._config.max_pending_batches)
+        yield _create_gauge("configured_holders", "The job's holders_per_stage.", self._job.holders_per_stage)
         if self._status is not None:
             yield from _collect_job_metrics(self._status)
             yield from _collect_fleet_metrics(self._status)

@@ -111,7 +111,9 @@ class ClusterRoutes:
             status = (await self._sampler.get_sample()).status
         except (NotLeaderError, UnavailableError):
             status = None
-        body = await asyncio.to_thread(format_metrics, status, self._config)
+        body = await asyncio.to_thread(
+            format_metrics, status, self._config, self._coordinator.manifest.config
+        )
         return web.Response(body=body, headers={"Content-Type": "text/plain; version=0.0.4; charset=utf-8"})
 
     async def _get_producer(self, request: web.Request) -> web.Response:
