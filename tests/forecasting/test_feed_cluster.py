@@ -1,7 +1,10 @@
 """`livestage feed` and `livestage evaluate` against a running cluster."""
 
+import itertools
 import json
 import os
+import re
+import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -20,7 +23,8 @@ from livestage.testbed.cluster import LocalCluster
 pytestmark = pytest.mark.cluster
 
 LIVESTAGE = [sys.executable, "-m", "livestage.cli.main"]
-ALARM_EXAMPLE = Path(__file__).parents[2] / "examples" / "alarm_model"
+ROOT = Path(__file__).parents[2]
+ALARM_EXAMPLE = ROOT / "examples" / "alarm_model"
 
 
 @pytest.fixture(autouse=True)
@@ -91,3 +95,35 @@ def test_forecaster_trains_from_standard_input_and_its_export_is_evaluated(tmp_p
         "evaluate", tmp_path / "model.safetensors", "--data", tmp_path / "traffic.csv"
     )
     assert evaluation["improvement"] > 0.1
+
+
+def test_each_example_of_the_feed_page_trains_the_example_forecaster(tmp_path):
+    times = pd.date_range("2024-01-01", periods=600, freq="h")
+    table = pd.DataFrame({"time": times, "bytes": 5 + np.sin(times.hour * np.pi / 12)})
+    for name in ("traffic.csv", "spool/a.csv", "history/a.csv"):
+        (tmp_path / name).parent.mkdir(exist_ok=True)
+        table.to_csv(tmp_path / name, index=False)
+    (tmp_path / "examples").symlink_to(ROOT / "examples")
+    block = re.search(r"```sh\n(.*?)```", (ROOT / "docs" / "feed.md").read_text(), re.DOTALL)[1]
+    environment = os.environ | {
+        "PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}",
+        "LIVESTAGE_CONFIG": "livestage-cluster",
+    }
+    job = load_config(ROOT / "examples" / "forecaster.toml", JobConfig)
+
+    with LocalCluster(tmp_path / "livestage-cluster", job, 2 * job.stage_count) as cluster:
+        commits = (cluster.client.wait_for_commit(step, 60) for step in itertools.count(1))
+        producers = set()
+        for line in block.replace("--steps 2000", "--steps 5").splitlines():
+            with subprocess.Popen(
+                ["bash", "-c", line], cwd=tmp_path, env=environment, start_new_session=True
+            ) as process:
+                try:
+                    if "--dry-run" not in line:
+                        producers.add(next(c.producer for c in commits if c.producer not in producers))
+                    if "--follow" not in line and "tail " not in line:
+                        assert process.wait(60) == 0, line
+                finally:
+                    if process.poll() is None:
+                        os.killpg(process.pid, signal.SIGKILL)
+    assert len(producers) == 4
