@@ -80,7 +80,6 @@ class Producer:
         self._batches: list[tuple[bytes, int]] = []
         self._on_submit = on_submit
         self._on_acknowledge = on_acknowledge
-        self.is_waiting = False
 
     def submit_next_batch(self) -> None:
         if self.is_stopped:
@@ -91,10 +90,8 @@ class Producer:
         self._on_submit(self.name, len(self._batches), payload)
         scheduler = self._cluster.scheduler
         due_s = scheduler.now + self._period_s
-        self.is_waiting = True
 
         def schedule_next_batch() -> None:
-            self.is_waiting = False
             scheduler.call_at(max(due_s, scheduler.now), self.submit_next_batch)
 
         self._submit_batch(len(self._batches), schedule_next_batch)

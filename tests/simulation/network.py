@@ -73,15 +73,6 @@ class Network:
         for fault in list(self._faults):
             self.remove_fault(fault)
 
-    def is_blocked(self, sender: str, receiver: str) -> bool:
-        return any(
-            (fault.is_holding or fault.loss_probability == 1.0)
-            and fault.matches is None
-            and (fault.senders is None or sender in fault.senders)
-            and (fault.receivers is None or receiver in fault.receivers)
-            for fault in self._faults
-        )
-
     def send(self, sender: "Node", peer: str, message: Message) -> None:
         if observer := self.observers.get(type(message)):
             observer(sender, peer, message)

@@ -1,6 +1,5 @@
 """The kinds of run. A seed chooses one, along with the fleet, the model and the faults."""
 
-import gc
 import random
 import statistics
 import time
@@ -35,7 +34,6 @@ class RunResult:
     violation: tuple[str, str] | None
     """The kind and the detail."""
     commit_count: int
-    event_count: int
     virtual_s: float
     cpu_s: float
     coverage: dict[str, int]
@@ -263,7 +261,6 @@ def run_seed(
     profile, settings, violation = profile or drawn_profile, draw_settings(generator, server_count), None
     if trace is not None:
         trace(f"seed {seed}, {profile}, {settings}")
-    gc.set_threshold(100_000)
     with create_simulation(seed, settings, trace) as simulation:
         simulation.cluster.network.traced_types = traced_messages
         try:
@@ -281,7 +278,6 @@ def run_seed(
         profile,
         violation,
         simulation.history.head,
-        scheduler.event_count,
         scheduler.now,
         time.process_time() - start_s,
         dict(scheduler.coverage),

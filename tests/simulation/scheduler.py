@@ -25,7 +25,6 @@ class Scheduler:
 
     def __init__(self, trace: Callable[[str], None] | None = None) -> None:
         self.now = 0.0
-        self.event_count = 0
         self.coverage: Counter[str] = Counter()
         self.trace = trace
         self.on_event: Callable[[str, str], None] | None = None
@@ -40,12 +39,10 @@ class Scheduler:
         heapq.heappush(self._heap, (self.now + delay_s, next(self._sequence), callback, arguments))
 
     def run_for(self, duration_s: float) -> None:
-        heap, end_s, count = self._heap, self.now + duration_s, 0
+        heap, end_s = self._heap, self.now + duration_s
         while heap and heap[0][0] <= end_s:
             self.now, _, callback, arguments = heapq.heappop(heap)
             callback(*arguments)
-            count += 1
-        self.event_count += count
         self.now = end_s
 
     def run_until(self, condition: Callable[[], bool], timeout_s: float, poll_s: float = 0.1) -> bool:

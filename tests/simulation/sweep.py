@@ -1,5 +1,6 @@
 """Runs a range of seeds on several processes, and merges the summaries of several machines."""
 
+import gc
 import multiprocessing
 import sys
 from collections import Counter
@@ -11,6 +12,7 @@ from tests.simulation.profiles import RunResult, run_seed
 
 SUMMARY_FORMAT_VERSION = 1
 MAX_PRINTED_FAILURES = 20
+GC_THRESHOLD = 100_000
 
 
 class Failure(msgspec.Struct):
@@ -83,6 +85,6 @@ def _run_task(task: tuple[int, int | None, str | None]) -> Summary:
 
 
 def run_sweep(seeds: range, server_count: int | None, profile: str | None, process_count: int) -> Summary:
-    with multiprocessing.get_context("fork").Pool(process_count) as pool:
+    with multiprocessing.get_context("fork").Pool(process_count, gc.set_threshold, (GC_THRESHOLD,)) as pool:
         tasks = ((seed, server_count, profile) for seed in seeds)
         return merge_summaries(pool.imap_unordered(_run_task, tasks))
