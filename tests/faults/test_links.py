@@ -18,6 +18,10 @@ def count_copies(run):
     return sum(len(run.read_events(name, "copy_finished")) for name in run.cluster.worker_names)
 
 
+def count_stuck_incidents(run):
+    return sum(incident.kind == "stage_stuck" for incident in run.client.get_status().incidents)
+
+
 def test_slow_and_flapping_holders_cause_no_stall_and_no_repeated_copy(tmp_path):
     def run_body(run):
         owner = run.get_holders(1)[0]
@@ -51,6 +55,7 @@ def test_holder_that_reaches_the_coordinators_but_not_its_neighbors(tmp_path, ho
         for is_own_stage_reachable in (True, False):
             run.wait_for_steady_state()
             holder, copy_count = run.get_holders(1)[0], count_copies(run)
+            stuck_count = count_stuck_incidents(run)
             neighbors = run.get_holders(0) + run.get_holders(2)
             others = neighbors if is_own_stage_reachable else set(run.cluster.worker_names) - {holder}
             with run.block_traffic([holder], others):
@@ -63,7 +68,10 @@ def test_holder_that_reaches_the_coordinators_but_not_its_neighbors(tmp_path, ho
                     assert run.get_longest_gap(start_s) < PLANNED_STALL_LIMIT_S
                 with run.require_no_stall():
                     time.sleep(3)
+                    if holder_count == 2:  # Retiring its replacement instead would stop commits again.
+                        run.wait_until(lambda name=holder: name not in run.get_holders(1), "its retirement")
             assert count_copies(run) <= copy_count + 1
+            assert count_stuck_incidents(run) <= stuck_count + (holder_count == 2)
 
     run_fault_test(tmp_path, run_body, stage_count=3, holders_per_stage=holder_count)
 
@@ -128,8 +136,18 @@ def test_handoffs_that_compete_with_activations_keep_the_bits(tmp_path):
     assert [migration["completed"] for migration in report["migrations"]] == [True, True]
 
 
+def has_next_record(run, learner):
+    """Return whether a holder of stage 1 has the step record after the version that `learner` copies."""
+    version = run.read_events(learner, "copy_round_started")[-1]["version"]
+    directories = map(run.cluster.get_data_directory, run.get_holders(1))
+    return any((directory / get_record_path(1, version + 1)).exists() for directory in directories)
+
+
 def test_copy_that_outlasts_the_timeouts_finishes_once_or_fails_clearly(tmp_path):
-    """F1. One copy outlasts the pin lease, the idle timeout and the record retention. Another is blocked."""
+    """F1. One copy outlasts the pin lease, the idle timeout and the record retention. Another is blocked.
+
+    Three holders remain, so the leader does not slow the steps down, which would preserve the records.
+    """
 
     def run_body(run):
         slow_learner, blocked_learner = run.stopped_nodes
@@ -138,7 +156,6 @@ def test_copy_that_outlasts_the_timeouts_finishes_once_or_fails_clearly(tmp_path
         with run.limit_links([slow_learner], 0.15):
             run.client.drain_worker(leavers[1], DRAIN_DEADLINE_S)
             migration, start_s = wait_for_partial_copy(run, slow_learner), run.get_time()
-            version = run.read_events(slow_learner, "copy_round_started")[0]["version"]
             heal = run.network.block_routes(run.get_holders(0) + run.get_holders(1), [blocked_learner])
             run.cluster.start_node(blocked_learner)
             run.client.drain_worker(leavers[0], DRAIN_DEADLINE_S)
@@ -146,19 +163,16 @@ def test_copy_that_outlasts_the_timeouts_finishes_once_or_fails_clearly(tmp_path
             assert "no progress" in run.get_worker(blocked_learner).problem
             assert len(run.read_events(blocked_learner, "copy_started")) == 1
             heal()
-            run.client.cancel_drain(leavers[:1])
             assert run.get_time() - start_s > 2 * PIN_LEASE_S
-            record_path = get_record_path(1, version + 1)
-            paths = [run.cluster.get_data_directory(name) / record_path for name in run.get_holders(1)]
-            run.wait_until(lambda: not any(path.exists() for path in paths), "the end of the retention")
+            run.wait_until(lambda: not has_next_record(run, slow_learner), "the end of the retention")
             assert not run.read_events(slow_learner, "copy_finished")
-        run.client.wait_for_release(leavers[1:], 30)
+        run.wait_until(lambda: slow_learner in run.get_holders(1), "its promotion")
         (finished,) = run.get_migrations(slow_learner)
         assert (finished.migration_id, finished.is_completed) == (migration.migration_id, True)
         assert len(run.read_events(slow_learner, "copy_finished")) == 1
         assert finished.chunk_bytes <= 2 * finished.state_bytes
 
-    run_fault_test(tmp_path, run_body, spare_count=2, stopped_count=2, row_count=512)
+    run_fault_test(tmp_path, run_body, holders_per_stage=4, spare_count=2, stopped_count=2, row_count=512)
 
 
 def read_resources(run, name):
