@@ -114,7 +114,8 @@ def check_record(directory: Path) -> None:
     calls = Counter(f"{call.kind} {call.error or 'ok'}" for call in history.operations)
     faults = Counter(f"{f.kind} {f.detail if f.kind == 'kill' else ''}".strip() for f in history.faults)
     terms = {status.result["term"] for status in history.list_successes("status")}
-    print(f"seed {history.seed}: {len(evidence.log)} steps, {len(terms)} terms")
+    states = Counter(status.result["state"] for status in history.list_successes("status"))
+    print(f"seed {history.seed}: {len(evidence.log)} steps, {len(terms)} terms, statuses {dict(states)}")
     print(f"calls: {dict(sorted(calls.items()))}\nfaults: {dict(sorted(faults.items()))}")
     stalls: dict[str, float] = {}
     for window in history.windows:

@@ -89,7 +89,7 @@ class FaultSchedule:
                     time.sleep(self._random.uniform(0.5, 1.5))
 
     def _change_fleet(self) -> None:
-        """Drain two holders of a stage and stop one of another. Erase each disk as soon as it is released."""
+        """Drain two holders of a stage and erase their disks. Restart another holder, and the leader."""
         first, second = self._random.sample(self._get_status().stages, 2)
         drained, stopped = self._random.sample(first.holders, 2), self._random.choice(second.holders)
         client = self._cluster.client
@@ -101,6 +101,10 @@ class FaultSchedule:
                 self._cluster.wait_for_exit(stopped, RECOVERY_TIMEOUT_S + MAX_PLANNED_STALL_S)
                 self._wait_for_commits()
             self._cluster.start_node(stopped)
+            self._cluster.terminate_node(leader := self._get_status().leader)
+            self._cluster.wait_for_exit(leader)
+            self._cluster.kill_node(leader)  # Its etcd member.
+            self._cluster.start_node(leader)
             self._wait_for_recovery("rejoin", MAX_PLANNED_STALL_S)
 
     def _lose_stage(self) -> None:
@@ -122,7 +126,7 @@ class FaultSchedule:
             self._history.stage_losses.append(StageLoss(stage.stage, start_s, time.time()))
 
     def _keep_one_holder(self) -> None:
-        """Kill all workers, perhaps all coordinators too, and keep the disk of one holder per stage."""
+        """Kill all workers and keep one holder's disk per stage. Perhaps kill all coordinators too."""
         cluster = self._cluster
         survivors = [self._random.choice(stage.holders) for stage in self._get_status().stages]
         # A short pause makes one survivor lag, and is too short to demote it.
@@ -131,8 +135,10 @@ class FaultSchedule:
         erased = [name for name in cluster.worker_names if name not in survivors]
         with self._hold_fault("kill", survivors), self._hold_fault("kill", erased, "empty"):
             self._history.censuses.append(take_disk_census(cluster))
-            if self._random.random() < 0.5:
-                with self._hold_fault("kill", cluster.coordinator_names):
+            if self._random.random() < 0.7:
+                leader, disk = self._get_status().leader, self._random.choice(DAMAGED_DISKS)
+                followers = [name for name in cluster.coordinator_names if name != leader]
+                with self._hold_fault("kill", followers), self._hold_fault("kill", [leader], disk):
                     pass
 
     def _overlap_faults(self) -> None:

@@ -18,8 +18,13 @@ def _get_last_submission(history: History) -> Operation:
     return max(history.list_successes("submit"), key=lambda submission: submission.result)
 
 
-def _remove_commit_reads(history: History, _: Evidence) -> None:
-    history.operations = [operation for operation in history.operations if operation.kind != "commits"]
+def _insert_stall(history: History, _: Evidence) -> None:
+    window = history.windows[-1]
+    middle_s, stall_s = (window.start_s + window.end_s) / 2, window.max_stall_s + 0.01
+    window.end_s += stall_s
+    for operation in history.operations:
+        if operation.end_s > middle_s:
+            operation.end_s += stall_s
 
 
 def _kill_voter(history: History, evidence: Evidence) -> None:
@@ -51,7 +56,7 @@ MUTATIONS: list[tuple[str, str, Mutation]] = [
     ("P2 replay", "a wrong state", lambda h, e: e.log[-1].state_digests.reverse()),
     ("P3 snapshots", "a wrong tensor", lambda h, e: e.snapshot_differences.update(file=["weight"])),
     ("P3 snapshots", "an uncommitted step", lambda h, e: _append_call(h, "export", 10**9, file="x")),
-    ("P4 stalls", "no commits", _remove_commit_reads),
+    ("P4 stalls", "a stall just over the limit", _insert_stall),
     ("P5 halts", "an unreported loss", lambda h, e: h.stage_losses.append(StageLoss(0, 0.0, 1.0))),
     ("P5 halts", "a wrong last step", _add_wrong_halt),
     ("P6 batches", "a lost batch", lambda h, e: e.log.pop(_get_last_submission(h).result - 1)),
