@@ -108,12 +108,18 @@ class FaultSchedule:
             self._wait_for_recovery("rejoin", MAX_PLANNED_STALL_S)
 
     def _lose_stage(self) -> None:
-        """Kill a stage's members, return all but one with a damaged disk, and that one after the halt."""
+        """A recent stale disk can roll forward without a halt. In that case, repeat with empty disks."""
+        if not self._damage_stage(self._random.choice(DAMAGED_DISKS)):
+            self._wait_for_recovery("after lose_stage", MAX_CRASH_STALL_S)
+            self._damage_stage("empty")
+
+    def _damage_stage(self, disk: DiskMode) -> bool:
+        """Kill a stage's members, and restart all but one with `disk`. Return whether the job halted."""
         stage = self._random.choice(self._get_status().stages)
         survivor = self._random.choice(stage.holders)
         others = [name for name in (*stage.holders, *stage.learners) if name != survivor]
         with self._hold_fault("kill", [survivor]):
-            with self._hold_fault("kill", others, self._random.choice(DAMAGED_DISKS)):
+            with self._hold_fault("kill", others, disk):
                 start_s = time.time()
                 head = self._get_status().head
 
@@ -124,6 +130,7 @@ class FaultSchedule:
             self._poll_until(is_resolved, MAX_CRASH_STALL_S)
             time.sleep(2.0)
             self._history.stage_losses.append(StageLoss(stage.stage, start_s, time.time()))
+            return self._get_status().state is JobState.HALTED
 
     def _keep_one_holder(self) -> None:
         """Kill all workers and keep one holder's disk per stage. Perhaps kill all coordinators too."""
