@@ -197,12 +197,11 @@ def test_revoked_worker_and_operator_stay_refused_after_restarts(tmp_path):
         cluster.kill_nodes([revoked_worker, *cluster.coordinator_names])
         cluster.start_node("coordinator-0")
         with Client.from_file(tmp_path / "laptop" / "client.toml") as laptop:
-            laptop.timeout_s = 2
-            with pytest.raises(UnavailableError):
+            laptop.timeout_s = 30
+            with pytest.raises(AccessDeniedError):
                 laptop.get_log_entries(1, 1, "coordinator-0")
             for name in (revoked_worker, "coordinator-1", "coordinator-2"):
                 cluster.start_node(name)
-            laptop.timeout_s = 30
             for name in cluster.coordinator_names:
                 with pytest.raises(AccessDeniedError):
                     laptop.get_log_entries(1, 1, name)
