@@ -90,24 +90,28 @@ def measure_livestage(case, directory, duration_s):
     return {"step_s": statistics.mean(intervals), "median_s": statistics.median(intervals), "losses": losses}
 
 
-def measure_peer(case, directory, settings, warm_up_step_count, step_count):
-    """Return a result for each (schedule, microbatch count) in `settings` that PyTorch accepts."""
-    hosts = [f"rank-{rank}" for rank in range(case.workload.stage_count)]
+def measure_peer(case, directory, settings, warm_up_step_count, step_count, copy_count=1):
+    """Return a result for each (schedule, microbatch count) in `settings` that PyTorch accepts.
+
+    `copy_count` independent pipelines run at once, and the results are those of the last.
+    """
+    hosts = [f"host-{index}" for index in range(copy_count * case.workload.stage_count)]
     network = case.link_mbps and ShapedNetwork(dict.fromkeys(hosts, case.link_mbps))
     node_cpus, _ = assign_cpus(len(hosts), case.core_count)
     request = {
         "workload": dataclasses.asdict(case.workload),
         "core_count": case.core_count,
-        "init_method": f"file://{directory}/store",
         "settings": settings,
         "warm_up_step_count": warm_up_step_count,
         "step_count": step_count,
     }
     with contextlib.ExitStack() as stack:
         processes = {}
-        for rank, (host, cpus) in enumerate(zip(hosts, node_cpus, strict=True)):
+        for index, (host, cpus) in enumerate(zip(hosts, node_cpus, strict=True)):
+            copy_index, rank = divmod(index, case.workload.stage_count)
+            request |= {"rank": rank, "init_method": f"file://{directory}/store-{copy_index}"}
             command = ["taskset", "--cpu-list", ",".join(map(str, cpus)), sys.executable]
-            command += ["-m", "benchmarks.peers.stock_pipeline", json.dumps(request | {"rank": rank})]
+            command += ["-m", "benchmarks.peers.stock_pipeline", json.dumps(request)]
             log_path = directory / f"{host}.log"
             processes[log_path] = stack.enter_context(launch.start_process(command, log_path, network, host))
         deadline_s = time.monotonic() + PEER_TIMEOUT_S
@@ -166,7 +170,9 @@ def compare_case(arguments, name, case):
         own = run_measurement(arguments, measure_livestage, case, arguments.duration_s)
         step_count = max(2, len(own["losses"]) // 4)
         settings = [(case.peer_schedule, case.peer_microbatch_count)]
-        (peer,) = run_measurement(arguments, measure_peer, case, settings, 1, step_count)
+        (peer,) = run_measurement(
+            arguments, measure_peer, case, settings, 1, step_count, arguments.peer_copies
+        )
         # The third loss depends on two updates of every stage.
         if not math.isclose(own["losses"][2], peer["losses"][2], rel_tol=LOSS_TOLERANCE):
             raise RuntimeError(f"{name}: the losses differ: {own['losses'][:3]}, {peer['losses'][:3]}")
@@ -188,8 +194,11 @@ def main():
     parser.add_argument("--duration-s", type=float, default=30, help="timed period of a livestage run")
     parser.add_argument("--tuning-steps", type=int, default=3, help="timed steps per setting")
     parser.add_argument("--microbatches", type=int, nargs="+", help="counts for `tune` and `livestage`")
+    parser.add_argument(
+        "--peer-copies", type=int, default=1, help="2 makes the peer load the host as livestage's holders do"
+    )
     parser.add_argument("--work-directory", type=Path, help="where the nodes' disks are")
-    arguments = parser.parse_args()
+    arguments = parser.parse_intermixed_args()
     if unknown := set(arguments.cases) - set(cases):
         parser.error(f"cases.toml has no case {sorted(unknown)}")
     sys.stdout.reconfigure(line_buffering=True)
