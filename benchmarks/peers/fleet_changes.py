@@ -176,7 +176,8 @@ def run_torchrun(arguments, directory, event):
 def run_torchft(arguments, directory, event):
     stage_count = WORKLOAD.stage_count
     with PeerFleet(arguments, directory, (REPLICA_COUNT + 1) * stage_count) as fleet:
-        options = ("--min_replicas=2", "--heartbeat_timeout_ms=1000", "--join_timeout_ms=1000")
+        # A short join timeout lets the spare form a quorum with one pipeline, which leaves the other behind.
+        options = ("--min_replicas=2", "--heartbeat_timeout_ms=1000")
         fleet.start_program("service", "torchft_lighthouse", *options)
         processes = []
         for index in range((REPLICA_COUNT + 1) * stage_count):
