@@ -29,6 +29,7 @@ that it needs: 12 s copies, log trims, a saturated pipeline. New kinds of run pa
 |---|---|---|
 | Every stage lost after a log trim and a fleet restart | Workers verify each replayed step against its commit record, and the trim had deleted the records after their checkpoints | A trim keeps 2,048 steps before its snapshot. Replaying without records would have weakened what "verified" means |
 | A stage lost although one holder survived | The survivor lagged, and its restart made it a learner, which the promotion rules do not protect. The adjacent stage promoted fresh copies and released the one holder with the old outputs | No release while an adjacent stage may need those outputs |
+| A stage lost although one holder survived | Its other holders had been dead for 0.1 s, so the planner still took it for the richest stage and moved the survivor to another one, which deleted its files | A holder that moves is a spare for 1.5 s first, and keeps its disk. By then the crash shows, and it returns to its stage |
 | P1: a voter's step record could not be replayed | A bit flipped inside the NaN of a non-finite step's total. The vote has the canonical NaN and so matched; the record has the received bytes and did not. About 1 seed in 15,000 | A reduction that is not canonical is rejected |
 | No commit for over 30 s while one holder could send but not receive | The leader yielded, since its peers heard one more worker. Each new leader presumed that worker live, promoted it, and cancelled its replacement's copy | A learner is promoted only once it reports the current term |
 | A healthy holder counted as faulty for good, and its stage kept a surplus holder that another stage needed | A copy failed on a full disk, and step records then caught up. Only a successful copy cleared that error | Catching up clears it |
@@ -50,6 +51,6 @@ that it needs: 12 s copies, log trims, a saturated pipeline. New kinds of run pa
 | P4 during a recovery | The 30 s start when the stage has a copy again, and not at the operator's command | The wait for the first recovered holder has its own limit |
 | A copy loop | The shrunken retention for learners was 2% of the state, and the product's is four times it | The ratio is kept. The loop became a directed test, which found the bug above |
 | F3: queued work; a pin | A slow disk's operation outlived the fault; a delayed request started its lease after the timer had begun | Slow operations end with their fault; the check waits 60 s |
-| Exports that did not end in 120 s | Up to 40 concurrent exports of 12 s each shared one link | The limit grows by their wire time |
+| Exports, or a third holder's copy beside them, did not end in 120 s | Up to 40 concurrent exports of 12 s each shared one link | The limit grows by their wire time |
 | F3: a third checkpoint | The injected `EMFILE` also hit `unlink`, which needs no descriptor | Deletions do not fail. A deletion that fails for another reason leaves its file until the next restart |
 | A worker's start raised `ENOSPC` | A process that cannot write its identity file exits, as it should | The simulator restarts it, as a supervisor does |
