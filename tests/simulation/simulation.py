@@ -88,7 +88,7 @@ class Simulation:
             return all(len(self.get_running_holders(stage)) >= target for stage in range(stage_count))
 
         start_s = self.scheduler.now
-        self.wait_until(is_full, CONVERGENCE_LIMIT_S, "redundancy", "all holders in place")
+        self.wait_until(is_full, self._get_transfer_limit(), "redundancy", "all holders in place")
         self.record_duration("full_redundancy_s", self.scheduler.now - start_s)
 
     def start_export(self) -> ExportClient:
@@ -96,11 +96,9 @@ class Simulation:
         return self.exports[-1]
 
     def wait_for_exports(self) -> None:
-        # Concurrent exports share the links of their sources.
-        wire_s = self.settings.shape.state_bytes / min(self.settings.link_bytes_per_s)
         self.wait_until(
             lambda: not any(client.node.process for client in self.exports),
-            CONVERGENCE_LIMIT_S + len(self.exports) * wire_s,
+            self._get_transfer_limit(),
             "export",
             "the end of every export",
         )
@@ -162,6 +160,11 @@ class Simulation:
 
     def record_duration(self, name: str, duration_s: float) -> None:
         self.durations[name] = max(duration_s, self.durations.get(name, 0.0))
+
+    def _get_transfer_limit(self) -> float:
+        """Exports share the links of their sources with each other, and with copies that are not urgent."""
+        wire_s = self.settings.shape.state_bytes / min(self.settings.link_bytes_per_s)
+        return CONVERGENCE_LIMIT_S + len(self.exports) * wire_s
 
     def _record_service_time(self, record: CommitRecord) -> None:
         due_s = self.batches.submit_times[record.batch.producer, record.batch.sequence]

@@ -18,7 +18,7 @@ from tests.simulation.node import Node
 from tests.simulation.operations import Operations
 from tests.simulation.profiles import destroy_all_but
 from tests.simulation.resources import check_resources
-from tests.simulation.scenarios import wait_for_setup
+from tests.simulation.scenarios import resume_feed, stop_feed, wait_for_setup
 from tests.simulation.settings import SLOW_COPIES, Settings
 from tests.simulation.simulation import Simulation, create_simulation
 
@@ -218,3 +218,21 @@ def test_promoted_learner_is_not_demoted_by_the_next_commit() -> None:
         simulation.scheduler.run_for(40)
         assert len(simulation.get_running_holders(0)) == 3
         assert simulation.scheduler.coverage["holder_demoted_for_lag"] == 0
+
+
+@pytest.mark.parametrize("survivor_index", range(4))
+def test_only_survivor_keeps_its_stage_while_the_others_seem_live(survivor_index: int) -> None:
+    with create_simulation(settings=Settings(server_count=8, holders_per_stage=4)) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        stop_feed(simulation)
+        first_holders, second_holders = cluster.get_holders(0), cluster.get_holders(1)
+        for node in first_holders[1:]:
+            cluster.replace_disk(node)
+        simulation.scheduler.run_for(0.6)
+        for node in second_holders[:survivor_index] + second_holders[survivor_index + 1 :]:
+            cluster.replace_disk(node)
+        simulation.scheduler.run_for(3)
+        cluster.start_stopped_nodes()
+        resume_feed(simulation)
+        simulation.require_progress("one_survivor")

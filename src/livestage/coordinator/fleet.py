@@ -43,6 +43,8 @@ class WorkerState:
     cooldown_end_s: float = 0.0
     failed_migration_count: int = 0
     is_copy_deferred: bool = False
+    holder_end_s: float = -math.inf
+    """When the worker last stopped being a holder."""
     problem: str | None = None
 
     @property
@@ -209,6 +211,7 @@ class Fleet:
         if member.role is not old.role:
             worker.holder_view_sequence = 0
         if old.role is Role.HOLDER and member.role is not Role.HOLDER:
+            worker.holder_end_s = now_s
             worker.needed_version, worker.voted_version = member.last_version, NO_VERSION
 
     def _record_report(self, worker: WorkerState, heartbeat: Heartbeat) -> None:

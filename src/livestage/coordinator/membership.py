@@ -9,7 +9,7 @@ from livestage.coordinator import promotion, retirement, schema
 from livestage.coordinator.committer import Committer
 from livestage.coordinator.context import Context
 from livestage.coordinator.drains import DrainForecast, start_drain
-from livestage.coordinator.fleet import Fleet, WorkerState
+from livestage.coordinator.fleet import MEMBER_TIMEOUT_S, Fleet, WorkerState
 from livestage.coordinator.head_history import HeadHistory
 from livestage.coordinator.migrations import Migrations
 from livestage.coordinator.planner import plan_assignments
@@ -26,6 +26,7 @@ TAKEOVER_SETTLE_S = 1.0
 STARTUP_QUIET_S = 0.3
 STARTUP_MAX_DELAY_S = 5.0
 """Before the first commit, placement waits for a gap between registrations, to have a choice of zones."""
+REASSIGNMENT_DELAY_S = 1.5 * MEMBER_TIMEOUT_S
 COOLDOWN_S = (20.0, 600.0)
 
 
@@ -112,12 +113,23 @@ class Membership:
         if self._can_place(now_s) or roster.recovering_stages:
             self._placement_s = now_s
             for name, stage in plan_assignments(roster).items():
-                roster.assign_stage(roster.servers[name], stage, "learner_added")
+                self._place_server(roster, roster.servers[name], stage, now_s)
         retirement.release_servers(roster)
         has_changed = self._add_roster(draft, roster)
         if edit_count := len(self._edits):
             draft.on_applied.append(lambda: self._finish_edits(edit_count))
         return has_changed
+
+    def _place_server(self, roster: Roster, server: Server, stage: int, now_s: float) -> None:
+        """Another stage deletes a recent holder's copy, so it waits as a spare until a crash would show."""
+        worker = self._fleet.workers.get(server.member.name)
+        is_recent_holder = worker is not None and (
+            worker.member.role is Role.HOLDER or now_s - worker.holder_end_s < REASSIGNMENT_DELAY_S
+        )
+        if roster.head == 0 or not is_recent_holder or server.disk_stage in (None, stage):
+            roster.assign_stage(server, stage, "learner_added")
+        elif server.member.role is not Role.SPARE:
+            roster.make_spare(server, "member_moving")
 
     def _can_place(self, now_s: float) -> bool:
         is_quiet = (
