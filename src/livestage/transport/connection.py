@@ -12,6 +12,7 @@ from typing import Protocol
 
 from livestage.protocol.errors import InvalidInputError
 from livestage.transport import sockets
+from livestage.transport.bulk_gate import MIN_TENSOR_BYTES, BulkGate
 from livestage.transport.frames import TLS_RECORD_BYTES, Channel, EncodedFrame, Frame, FrameParser
 from livestage.transport.rate_limiter import RateLimiter
 
@@ -26,6 +27,7 @@ _WOULD_BLOCK = (ssl.SSLWantReadError, ssl.SSLWantWriteError)
 
 
 class ConnectionOwner(Protocol):
+    bulk_gate: BulkGate
     send_limiter: RateLimiter | None
     receive_limiter: RateLimiter | None
     receive_buffer: memoryview
@@ -81,6 +83,7 @@ class Connection:
         self.is_closed = True
         self._loop.remove_reader(self._descriptor)
         self._loop.remove_writer(self._descriptor)
+        self._owner.bulk_gate.forget_socket(self.socket)
         self.socket.close()
         self._queue.clear()
         self._unsent_parts.clear()
@@ -160,6 +163,13 @@ class Connection:
             self.close()
 
     def _request_write_turn(self) -> None:
+        if self.channel is Channel.BULK and (self._unsent_parts or self._queued_bytes >= MIN_TENSOR_BYTES):
+            self._is_write_pending = True
+            self._owner.bulk_gate.request_write(self._request_limiter_turn)
+        else:
+            self._request_limiter_turn()
+
+    def _request_limiter_turn(self) -> None:
         limiter = self._owner.send_limiter
         if limiter is None:
             self._write_turn()
@@ -195,6 +205,8 @@ class Connection:
             self.close(error)
             return
         self.send_time = time.monotonic()
+        if self.channel is Channel.LIVE and total_size >= MIN_TENSOR_BYTES:
+            self._owner.bulk_gate.record_tensor(self.socket)
         if limiter is not None:
             limiter.charge(total_size)
         self._is_write_pending = bool(parts or self._queue)

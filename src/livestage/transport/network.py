@@ -18,6 +18,7 @@ from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.messages import PROTOCOL_VERSION, BulkMessage, Message
 from livestage.protocol.nodes import TlsConfig
 from livestage.transport import sockets
+from livestage.transport.bulk_gate import BulkGate
 from livestage.transport.connection import MAX_QUEUED_BYTES, MAX_QUEUED_FRAMES, Connection
 from livestage.transport.frames import (
     TLS_RECORD_BYTES,
@@ -97,6 +98,7 @@ class Network:
         log_event: Callable[..., None],
         max_bandwidth_mbps: float | None,
     ) -> None:
+        self.bulk_gate = BulkGate()
         self.send_limiter = RateLimiter(max_bandwidth_mbps) if max_bandwidth_mbps else None
         self.receive_limiter = RateLimiter(max_bandwidth_mbps) if max_bandwidth_mbps else None
         self.receive_buffer = memoryview(bytearray(TLS_RECORD_BYTES))

@@ -9,14 +9,16 @@ import math
 
 from livestage.protocol.messages import Announce, Direction, Peer, Subscribe, Unsubscribe
 from livestage.worker.context import StageContext
+from livestage.worker.publication import LEADING_REPLICA_COUNT
 
 PROBE_DELAY_S = 0.04
 PROBE_TIMEOUT_S = 0.12
 MIN_LATENESS_LIMIT_S = 0.45
 _LATENESS_FACTOR = 3.0
+_TRAILING_REPLICA_FACTOR = 3.0
 _LATENESS_SMOOTHING = 0.2
 _MAX_LATENESS_LIMIT_S = 8.0
-_MAX_RETURN_DELAY_STEPS = 64
+_MAX_RETURN_DELAY_STEPS = 8
 
 
 class Subscription:
@@ -160,6 +162,14 @@ class Subscription:
             self._is_timer_set = True
             environment.call_later(PROBE_DELAY_S, self._check_source)
 
+    def _is_awaited(self) -> bool:
+        """Return whether a commit may be waiting for this worker."""
+        holders = [peer.name for peer in self._context.view.members if peer.is_holder and peer.is_live]
+        return (
+            self._context.config.name in holders[:LEADING_REPLICA_COUNT]
+            or sum(map(self._has_missing_payload, self._announcements.values())) < LEADING_REPLICA_COUNT
+        )
+
     def _check_source(self) -> None:
         self._is_timer_set = False
         if self._late_since_s is None or self.source is None:
@@ -169,6 +179,8 @@ class Subscription:
         active_s = max(self._late_since_s, environment.get_receive_time(self.source))
         backoff = 2 ** min(self._switch_count, 6)
         limit_s = max(MIN_LATENESS_LIMIT_S, _LATENESS_FACTOR * self._typical_lateness_s) * backoff
+        if not self._is_awaited():
+            limit_s *= _TRAILING_REPLICA_FACTOR  # A switch would load another replica and gain nothing.
         is_silent = active_s <= self._probe_s <= now_s - PROBE_TIMEOUT_S * backoff
         own = self._announcements.get(self.source)
         is_too_new = own is not None and own.first_step > self._step
