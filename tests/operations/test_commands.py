@@ -280,6 +280,7 @@ def test_recover_and_log_copy_have_the_initial_snapshot_after_its_source_is_dele
     job = msgspec.structs.replace(create_job(), initial_snapshot=str(snapshot))
     with LocalCluster(tmp_path / "cluster", job, 2) as cluster:
         cluster.wait_for_status(lambda status: len(status.workers) == 2)
+        assert "livestage recover" in cluster.client.get_status().advice
         snapshot.unlink()
         assert read_json("recover", cluster=cluster) == {"step": 0, "stages": [0]}
         commit_batches(cluster.client, 3)

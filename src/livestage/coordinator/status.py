@@ -121,7 +121,11 @@ def _describe_job(leader: Leader, job_state: JobState, halt: Halt | None) -> tup
         needed_count, live_count = REQUIRED_VOTE_COUNT * len(fleet.stages), fleet.count_live_workers()
         advice = f"Start more workers: {live_count} are live, and the job needs {needed_count}."
         summary = f"Starting: waiting for two holders of {_format_stages(short_stages)}."
-        return summary, advice if live_count < needed_count else None
+        if live_count < needed_count:
+            return summary, advice
+        if leader.context.job.initial_snapshot is not None:
+            return summary, "Run `livestage recover` to send the job's initial_snapshot to the workers."
+        return summary, None
     if job_state is JobState.DEGRADED:
         is_copying = all(any(w.is_live for w in fleet.stages[index].learners) for index in short_stages)
         summary = f"Degraded: commits wait for a second holder of {_format_stages(short_stages)}."

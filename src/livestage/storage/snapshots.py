@@ -12,11 +12,11 @@ import os
 import secrets
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Any, Self
+from typing import Annotated, Any, Self
 
 import msgspec
 import safetensors
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import CorruptDataError, InvalidInputError, check_invariant
@@ -44,7 +44,7 @@ _LENGTH_SIZE = 8
 class _StageMetadata(Struct, frozen=True):
     tensors: tuple[TensorEntry, ...]
     values: str
-    state_digest: str
+    state_digest: Annotated[str, Meta(pattern=r"^[0-9a-f]{32}\Z")]
 
 
 def _get_tensor_names(entry: TensorEntry) -> tuple[str, ...]:
