@@ -1,0 +1,100 @@
+# Audit of the promises
+
+A model that wrote none of livestage did this audit. It read the brief, the manual and the protocol code, wrote
+the recorder and checker in `benchmarks/audit/`, and tried to reproduce each suspicion.
+
+The testbed's checker and the product have the same authors, so they can share a wrong assumption. The audit
+uses the testbed only to start and break nodes. It does share the client, the file decoders and the stage
+executor with the product, so it cannot find wrong tensor math.
+
+## Promises and checks
+
+| Promise | Source | Check |
+|---|---|---|
+| Each stage's result is on two servers | P1 | Every commit has two distinct voters per stage, none dead since before the batch. After all workers are killed, the audit executes each voter's step records on its checkpoint, and two must give the head's digest |
+| No commit is lost or applied twice while any one holder per stage survives | P1 | All other disks are erased. Every commit that any client read, from a leader or follower, is in the final log |
+| The log is gap-free, ordered and equal on all coordinators | P2 | Step numbers, hash chain, and each coordinator's hashes |
+| Replay gives the same bits | P2 | The audit's own sequential loop matches every step's digests, and `livestage replay` matches that loop |
+| A snapshot is one committed step; a failed export leaves no file | P3 | Every tensor of every export equals the loop's state at that step |
+| At most 5 s for a planned change, 30 s after a crash | P4 | The longest interval between commits as clients see them, which includes the step itself |
+| A lost stage halts, and status names it, the last step and the last holders | P5 | A stage's holders return with damaged disks. Either status says so, or a copy rolls forward and the replay agrees |
+| An acknowledged batch is in exactly one step | P6 | Bytes, step, sequence order and real-time order of every submission |
+| A repeat gets the same step, other bytes a conflict, and a restart the last sequence | docs/api.md | Four producers with 10 ms timeouts, restarts and old resubmissions. Two share a name |
+| Pause, scale and skip apply at the step that they return | docs/operations.md | Against the log and the commit times |
+| A released server is safe to take | docs/operations.md | Its disk is erased at once |
+| An export, log copy, status or commit read is not older than the request | docs/guarantees.md, docs/api.md | Against the commits seen before the request |
+| One leader per term; only documented errors; no node exits | docs/architecture.md, docs/api.md | All statuses, errors and exit codes |
+
+Not audited: unsynced writes lost in a power failure (SIGKILL keeps them), damage to etcd's disks, log trims,
+`livestage recover`, the CSV feed, revocation, other CPUs and full-size states.
+
+## The checks can fail
+
+Each run ends by making 26 changes to its own record, and fails unless each adds a violation of the expected
+check. One run also used a product with five deliberate bugs, and all five were reported:
+
+| Bug | Violations in 142 steps |
+|---|---|
+| One vote commits | 99 of P1 |
+| A resubmission's bytes are not compared | 48 of P6 |
+| An export returns the previous step's number | 7 of P3, 1 of read recency |
+| `get_last_sequence` is one too low | 4 of P6 |
+| A learning-rate change is dropped | 3 of commands |
+
+## Runs
+
+`python -m benchmarks.audit run OUTPUT --seed N`: 3 stages of 3 holders, 3 spares, 3 coordinators with etcd, on
+5 cores of a host with a load average of 45 to 175. The producers kept a backlog of up to about 48 steps.
+Seed 1 ran before the fixes below, with larger stages, and seed 2 before the fourth.
+
+| Seed | Steps | Calls | Faults | Terms | Exports checked | Longest planned stall, s | Longest other stall, s |
+|---|---|---|---|---|---|---|---|
+| 1 | 567 | 3563 | 63 | 8 | 21 | 0.78 | 6.68 |
+| 2 | 351 | 2608 | 49 | 8 | 28 | 0.97 | 7.82 |
+| 3 | 646 | 3766 | 71 | 8 | 27 | 0.55 | 4.58 |
+| 4 | 555 | 3517 | 61 | 8 | 33 | 0.8 | 6.48 |
+| 5 | 620 | 3656 | 72 | 10 | 32 | 0.62 | 3.19 |
+| 6 | 557 | 3451 | 77 | 10 | 32 | 0.38 | 6.06 |
+| 7 | 486 | 3311 | 64 | 9 | 32 | 0.76 | 5.76 |
+
+No run had a violation. The seed fixes the episodes and the draws, but targets depend on the placement, so a
+run is not reproduced exactly. A failed run keeps the nodes' disks.
+
+## Faults found
+
+All four came from reading the code. The random run before the fixes passed: the windows are short, or need a
+long log. Each has a test that fails without its fix.
+
+1. **A deposed leader denied committed steps.** It answered reads until the store had not confirmed it for
+   2.5 s, but a successor commits after 1 s. Status had an old head, `get_commit_record` returned `None`, and
+   `copy_log` succeeded with a short log. An export starts from that status. These reads now wait for a
+   transaction that compares the term. Waiting for the next lease renewal would need no transaction, but adds up
+   to 0.19 s. The first test only partitioned the leader, and its status case passed, probably because a leader
+   that hears no worker reports no halt. Pausing the leader showed the fault.
+2. **A timed-out command applied after later ones.** `close` leaves unsent bytes to the kernel. A pause that
+   timed out in a 3.8 s link drop was retransmitted after the operator's next pause and resume, and stopped
+   training. A scale or an uncordon takes the same path. Client sockets now reset on close. A request that the
+   network itself holds for seconds, or one from another HTTP client, can still apply late. Excluding that needs
+   a version in each command.
+3. **Frequent reads prevented archiving.** Any transaction, even a confirmation, restarted the 0.5 s timer after
+   which an idle leader archives. Fix 1 would have made that common, and commits wait at 256 unarchived steps.
+4. **A leader with an empty disk kept the fleet halted.** After a restart of all coordinators, none knew how long
+   the log should be, so the old leader won even with an empty disk. Restarted workers asked only the leader for
+   the commit records after their checkpoints, and it copies its log from step 1. That breaks P4 once the copy
+   takes 30 s. Workers now repeat the request to all coordinators, and candidates read the log's length from the
+   store. The first change alone restores progress. The second keeps the log's readers served.
+
+## Suspicions that did not hold, and limits that remain
+
+In the simulator, with 2, 3 and 5 holders and 6 seeds each, commits resumed within 8.2 s of these permanent faults:
+a hung disk on the leader, with and without a restart of all workers; hung disks or compute on all but one holder
+of a stage; the leader cut from a stage or from its followers; all but one holder cut from the next stage; and a
+sole holder cut from a spare. The cuts were one-way or two-way.
+
+- **Every link between two adjacent stages cut for good** needs two spares. With one, commits stay stopped and
+  status says so: the planner does not exchange holders between stages.
+- A leader that only the producers cannot reach stays leader, and gets no batches.
+- With one coordinator down and another still copying the log, commits stop after 256 steps.
+- A worker that returned with a stale disk of a 0.6 MB stage took 19 s to be promoted on the overloaded host, where
+  the state needs 0.24 s on its link. The choice between step records and a copy counts bytes and not compute.
+  Commits continued meanwhile.
