@@ -137,7 +137,11 @@ class Coordinator:
 
     def confirm_leadership(self, callback: ResultCallback[None]) -> None:
         """Answer once the store confirms the term. This leader then knows every commit before the call."""
-        self._run_request(lambda leader, done: leader.writer.confirm_term(lambda: done(None)), callback)
+
+        def confirm_term(leader: Leader, done: ResultCallback[None]) -> None:
+            leader.writer.confirm_term(lambda: done(None))
+
+        self._run_request(confirm_term, callback)
 
     def get_status(self) -> ClusterStatus:
         leader, node = self._get_working_leader(), self._get_node()
