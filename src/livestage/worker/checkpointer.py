@@ -22,14 +22,20 @@ from livestage.worker.context import StageContext
 from livestage.worker.record_store import MIN_RETAINED_BYTES, RecordStore
 from livestage.worker.scope import Scope, ignore_result
 
-MAX_REPLAY_S = 12.0
-"""Compute time between checkpoints. With start-up, loading and the retention lag, a restart fits 30 s."""
+MAX_REPLAY_S = 14.0
+"""The compute time that a restart repeats. The rest of P4's 30 s is for start-up, loading and one step."""
+MIN_INTERVAL_S = 5.0
 MAX_REPLAY_STEPS = 1000
 RECORD_BYTES_FACTOR = 2
 _OVERDUE_FACTOR = 1.4
 _MIN_UNCHANGED_FRACTION = 0.25
 _RETRY_DELAY_S = 2.0
 _FILE_KIND = "checkpoint"
+
+
+def compute_interval_s(step_compute_s: float, max_lag_steps: int) -> float:
+    """Return the compute time between checkpoints. A restart also repeats the steps after the floor."""
+    return max(MIN_INTERVAL_S, MAX_REPLAY_S - max_lag_steps * step_compute_s)
 
 
 class Checkpointer:
@@ -61,7 +67,10 @@ class Checkpointer:
         return self.writing_version is None and self._context.environment.get_time() >= self._retry_s
 
     def is_due(self, version: int, compute_s: float, has_pins: bool) -> bool:
-        """Return whether to checkpoint `version`. A pin postpones that, since each holds an image."""
+        """Return whether to checkpoint `version`.
+
+        A pin postpones that, since each holds an image. So does catching up, which the write would slow.
+        """
         if len(self.versions) != 1 or version <= self.versions[-1]:
             return False
         context = self._context
@@ -70,13 +79,16 @@ class Checkpointer:
             byte_limit = min(
                 byte_limit, max(1, int(context.config.max_disk_mb * 1e6) - 2 * context.state_bytes) // 2
             )
+        step_count, interval_compute_s = version - self.versions[-1], compute_s - self._start_compute_s
+        limit_s = compute_interval_s(interval_compute_s / step_count, context.manifest.config.max_lag_steps)
         elapsed = max(
-            (compute_s - self._start_compute_s) / MAX_REPLAY_S,
+            interval_compute_s / limit_s,
             (self._records.written_bytes - self._start_record_bytes) / max(1, byte_limit),
-            (version - self.versions[-1]) / MAX_REPLAY_STEPS,
+            step_count / MAX_REPLAY_STEPS,
         )
         is_damaged = self._records.last_lost_step > self.versions[-1]
-        is_elapsed = elapsed >= (_OVERDUE_FACTOR if has_pins else self._interval_scale)
+        is_postponed = has_pins or not context.is_holder
+        is_elapsed = elapsed >= (_OVERDUE_FACTOR if is_postponed else self._interval_scale)
         return (is_damaged or is_elapsed) and self.can_write()
 
     def write_checkpoint(
