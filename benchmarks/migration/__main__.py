@@ -4,8 +4,8 @@ Every case runs once per seed, and all cases of a seed run before the next seed,
 """
 
 import json
-import math
 import shutil
+import statistics
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -24,14 +24,16 @@ _MIGRATION_COLUMNS = {
     "Median stall, s": ("median_stall_s", 1, 2),
     "Goodput, %": ("goodput", 100, 0),
     "Sent / state": ("sent_ratio", 1, 2),
-    "Rounds": ("round_count", 1, 0),
 }
 _COLUMNS = {
+    "strategy": {
+        **{title: column for title, column in _MIGRATION_COLUMNS.items() if title != "Median stall, s"},
+        "Rounds": ("round_count", 1, 0),
+    },
     "holders": {
         "Stall, s": ("max_stall_s", 1, 2),
         "CPU, ms": ("cpu_s_per_holder_step", 1e3, 0),
         "Network, kB": ("network_bytes_per_holder_step", 1e-3, 0),
-        "Disk, kB": ("disk_bytes_per_holder_step", 1e-3, 0),
     },
     "disk": {
         "Steps per checkpoint": ("checkpoint_interval_steps", 1, 0),
@@ -62,27 +64,31 @@ def run_once(case: Case, seed: int, output: Path) -> None:
     print(directory.name, process.stdout, end="", flush=True)
 
 
-def format_range(results: list[dict], figure: str, factor: float, decimal_count: int) -> str:
-    values = sorted(factor * (math.nan if result[figure] is None else result[figure]) for result in results)
-    return " to ".join(dict.fromkeys(f"{value:.{decimal_count}f}" for value in (values[0], values[-1])))
+def format_figure(results: list[dict], figure: str, factor: float, decimal_count: int) -> str:
+    """Return the median, and the worst run in parentheses."""
+    values = [factor * result[figure] for result in results]
+    worst = min(values) if figure == "goodput" else max(values)
+    median_text, worst_text = (f"{value:.{decimal_count}f}" for value in (statistics.median(values), worst))
+    return median_text if median_text == worst_text else f"{median_text} ({worst_text})"
 
 
 def format_table(comparison: str, output: Path) -> str:
     cases, columns = COMPARISONS[comparison], _COLUMNS.get(comparison, _MIGRATION_COLUMNS)
     fields = [name for name in Case.__struct_fields__ if len({getattr(case, name) for case in cases}) > 1]
+    columns = {**columns, "Host load": ("load_average", 1, 0)}
     fields.sort(key=lambda name: name == "form")
     rows = [[*fields, "Runs", *columns, "Failures"], ["---"] * (len(fields) + len(columns) + 2)]
     for case in cases:
         if results := [json.loads(path.read_text()) for path in sorted(output.glob(f"{case.name}.*.json"))]:
             failures = [violation["promise"] for result in results for violation in result["violations"][:1]]
             failures += ["replay" for result in results if not result["replay_matches"]]
-            if case.form != "undisturbed" and case.event != "restart":
+            if case.form != "undisturbed" and case.event == "leave":
                 failures += ["not completed" for result in results if not result["is_completed"]]
             rows.append(
                 [
                     *(str(getattr(case, name) or case.link_gbps) for name in fields),
                     str(len(results)),
-                    *(format_range(results, *column) for column in columns.values()),
+                    *(format_figure(results, *column) for column in columns.values()),
                     ", ".join(f"{name} ({failures.count(name)})" for name in dict.fromkeys(failures)),
                 ]
             )
@@ -108,7 +114,7 @@ def run_comparisons(
 
 @app.command("report")
 def print_report(output: Path) -> None:
-    """Print the lowest and the highest value of each figure, for all runs in OUTPUT."""
+    """Print the median and the worst value of each figure, for all runs in OUTPUT."""
     for name in COMPARISONS:
         print(f"{name}\n\n{format_table(name, output)}\n")
 

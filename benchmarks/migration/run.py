@@ -112,7 +112,7 @@ class CaseRunner(ScenarioRunner):
             client.resume_training()
 
     def _restart_holders(self, recorder, injector) -> None:
-        """Measure one checkpoint interval, and crash all holders at its end, when the replay is longest."""
+        """Measure one checkpoint interval, then crash and restart all holders at once."""
         cluster = self.cluster
         holder = cluster.get_holders(MIGRATING_STAGE)[0]
 
