@@ -145,10 +145,24 @@ def test_unusable_arguments_are_refused(history, tmp_path):
     other.run_step(create_batch(77))
     with pytest.raises(ReplayMismatchError, match="step 1, stage 0: the state digest of snapshot"):
         replay_states(history.log, from_snapshot=other.export(tmp_path / "other", full_state=True))
-    fingerprint = history.manifest.fingerprint | {"model_code": "other"}
-    write_log(tmp_path / "log", replace(history.manifest, fingerprint=fingerprint), history.entries)
-    with pytest.raises(InvalidInputError, match="model_code"):
-        replay_states(tmp_path / "log")
+
+
+def test_other_model_code_replays_only_if_it_gives_the_same_bits(history, tmp_path):
+    manifest = replace(history.manifest, fingerprint=history.manifest.fingerprint | {"model_code": "other"})
+    write_log(tmp_path / "same", manifest, history.entries)
+    replay_log(tmp_path / "same", tmp_path / "out", core_count=2)
+    assert (tmp_path / "out").read_bytes() == (history.directory / "8.weights").read_bytes()
+
+    config = replace(manifest.config, max_gradient_norm=1e-3)
+    write_log(tmp_path / "changed", replace(manifest, config=config), history.entries)
+    with pytest.raises(InvalidInputError, match=r"step 1, stage 0: state_digest is .* model_code is"):
+        replay_log(tmp_path / "changed", tmp_path / "wrong", core_count=2)
+    assert not (tmp_path / "wrong").exists()
+
+    config = replace(manifest.config, model="absent_package:Model")
+    write_log(tmp_path / "absent", replace(manifest, config=config), history.entries)
+    with pytest.raises(InvalidInputError, match=r"cannot replay the job: .*absent_package"):
+        replay_states(tmp_path / "absent")
 
 
 def test_trimmed_log_starts_from_its_base_snapshot(tmp_path):

@@ -135,17 +135,25 @@ def create_initial_executor(manifest: JobManifest, stage: int, snapshot: Path | 
 
 
 def find_refusal(manifest: JobManifest) -> str | None:
-    """Return why this server must not compute the job, or `None`. Later calls, also after fork, are quick."""
-    if manifest.numerics_profile != NUMERICS_PROFILE:
-        return f"numerics profile is {NUMERICS_PROFILE}, but the job uses {manifest.numerics_profile}"
+    """Return why this server must not compute new steps of the job, or `None`."""
     try:
-        activate_profile(get_core_count())
-        with report_model_errors("loading the model"):
-            actual = _compute_job_fingerprint(type(load_model(manifest.config)))
+        return find_fingerprint_differences(manifest)
     except LivestageError as error:
         return str(error)
+
+
+def find_fingerprint_differences(manifest: JobManifest) -> str | None:
+    """Describe how this installation differs from the job's. Later calls, also after fork, are quick.
+
+    Raises `LivestageError` if the numerics profile or the model cannot be loaded.
+    """
+    activate_profile(get_core_count())
+    with report_model_errors("loading the model"):
+        actual = _compute_job_fingerprint(type(load_model(manifest.config)))
     # The first optimizer imports this, which takes a second. A spare must not pay that when given a stage.
     importlib.import_module("torch._dynamo")
+    if manifest.numerics_profile != NUMERICS_PROFILE:
+        return f"numerics profile is {NUMERICS_PROFILE}, but the job uses {manifest.numerics_profile}"
     differences = [
         f"{name} is {actual.get(name)}, but the job has {manifest.fingerprint.get(name)}"
         for name in manifest.fingerprint | actual

@@ -19,7 +19,7 @@ from livestage.coordinator.api.server import serve_api
 from livestage.coordinator.machine import Coordinator
 from livestage.coordinator.stores import open_store
 from livestage.protocol.config_files import load_manifest
-from livestage.protocol.digests import compute_digest
+from livestage.protocol.digests import compute_marker_checksum
 from livestage.protocol.environment import FileSystem
 from livestage.protocol.errors import InvalidInputError, InvariantError
 from livestage.protocol.job import JobManifest
@@ -85,14 +85,19 @@ def _claim_data_directory(file_system: FileSystem, config: CoordinatorConfig, jo
         data = file_system.read(OWNER_FILE)
         damage = f"{OWNER_FILE} was damaged, and was rewritten"
         owner = msgspec.json.decode(data, type=_Owner)
-        if owner.checksum == compute_digest(owner.job_id.encode()).hex():
+        if owner.checksum == compute_marker_checksum(owner.format_version, owner.job_id):
+            if owner.format_version != OWNER_FORMAT_VERSION:
+                raise InvalidInputError(
+                    f"data_directory = {config.data_directory!r}: {OWNER_FILE} has format_version "
+                    f"{owner.format_version}, expected {OWNER_FORMAT_VERSION}"
+                )
             if owner.job_id == job_id:
                 return None
             raise InvalidInputError(
                 f"data_directory = {config.data_directory!r}: it belongs to job_id {owner.job_id!r}, but the "
                 f"manifest has {job_id!r}; give each job a directory of its own"
             )
-    owner = _Owner(OWNER_FORMAT_VERSION, job_id, compute_digest(job_id.encode()).hex())
+    owner = _Owner(OWNER_FORMAT_VERSION, job_id, compute_marker_checksum(OWNER_FORMAT_VERSION, job_id))
     write_file_atomically(file_system, OWNER_FILE, [msgspec.json.encode(owner)])
     return damage
 

@@ -24,6 +24,11 @@ def combine_digests(digests: Iterable[bytes]) -> bytes:
     return compute_digest(b"".join(digests))
 
 
+def compute_marker_checksum(format_version: int, value: str | int) -> str:
+    """Return the checksum of a JSON file with one value. It tells a damaged version from an unknown one."""
+    return compute_digest(f"{format_version}:{value}".encode()).hex()
+
+
 def compute_secure_digest(data: Buffer) -> bytes:
     """Return the 32-byte BLAKE3 digest of `data`."""
     return blake3.blake3(data).digest()

@@ -6,13 +6,14 @@ import multiprocessing
 import multiprocessing.connection
 import multiprocessing.util
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from multiprocessing.connection import Connection
 from pathlib import Path
 
-from livestage.compute.manifest import find_refusal
+from livestage.compute.manifest import find_fingerprint_differences
 from livestage.protocol.errors import InvalidInputError, LivestageError
+from livestage.protocol.job import JobManifest
 from livestage.protocol.state import StateDescriptor, StateImage
 from livestage.replay.mailbox import Channels
 from livestage.replay.origin import choose_origin
@@ -86,8 +87,6 @@ def replay_states(
     """
     log_directory = Path(log_directory)
     log = LogReader.open_directory(log_directory)
-    if (refusal := find_refusal(log.manifest)) is not None:
-        raise InvalidInputError(f"this installation cannot replay the job: {refusal}")
     origin = choose_origin(log, log_directory, None if from_snapshot is None else Path(from_snapshot))
     last_step = log.last_step if until_step is None else until_step
     if not origin.step <= last_step <= log.last_step:
@@ -98,7 +97,7 @@ def replay_states(
     stages = log.manifest.stages
     process_count = min(core_count, len(stages))
     useful_thread_count = max(stage.state_bytes for stage in stages) // MIN_STATE_BYTES_PER_THREAD
-    with contextlib.ExitStack() as stack:
+    with _explain_failure_by_fingerprint(log.manifest), contextlib.ExitStack() as stack:
         files = [stack.enter_context(open(os.memfd_create("image"), "rb")) for _ in stages]
         plan = ReplayPlan(
             log_directory,
@@ -124,6 +123,26 @@ def replay_states(
             for descriptor, file in zip(descriptors, files, strict=True)
         ]
     return ReplayResult(origin.step, last_step, images)
+
+
+@contextlib.contextmanager
+def _explain_failure_by_fingerprint(manifest: JobManifest) -> Iterator[None]:
+    """Replay checks every digest, so an installation with another fingerprint may attempt it.
+
+    A log then stays replayable after any edit of the model or of livestage that leaves its bits unchanged.
+    """
+    try:
+        differences = find_fingerprint_differences(manifest)
+    except LivestageError as error:
+        raise InvalidInputError(f"this installation cannot replay the job: {error}") from error
+    try:
+        yield
+    except LivestageError as error:
+        if differences is None or isinstance(error, LogDamageError):
+            raise
+        raise InvalidInputError(
+            f"{error}. This installation differs from the job's: {differences}"
+        ) from error
 
 
 def _start_process(stack: contextlib.ExitStack, plan: ReplayPlan, index: int) -> Connection:

@@ -12,7 +12,13 @@ from typing import NamedTuple
 import msgspec
 from msgspec import Struct
 
-from livestage.protocol.digests import DIGEST_SIZE, Buffer, compute_digest, compute_secure_digest
+from livestage.protocol.digests import (
+    DIGEST_SIZE,
+    Buffer,
+    compute_digest,
+    compute_marker_checksum,
+    compute_secure_digest,
+)
 from livestage.protocol.errors import CorruptDataError, InvalidInputError
 from livestage.protocol.records import CommitRecord
 
@@ -69,7 +75,16 @@ def compute_genesis_hash(job_id: str) -> bytes:
 
 
 def create_trim_marker(first_step: int) -> TrimMarker:
-    return TrimMarker(first_step=first_step, checksum=compute_digest(str(first_step).encode()).hex())
+    return TrimMarker(first_step=first_step, checksum=compute_marker_checksum(LOG_FORMAT_VERSION, first_step))
+
+
+def check_trim_marker(marker: TrimMarker, path: str) -> None:
+    if marker.checksum != compute_marker_checksum(marker.format_version, marker.first_step):
+        raise CorruptDataError(f"{path} has a wrong checksum: {marker}")
+    if marker.format_version != LOG_FORMAT_VERSION:
+        raise InvalidInputError(
+            f"{path} has format_version {marker.format_version}, expected {LOG_FORMAT_VERSION}"
+        )
 
 
 def get_segment_start(step: int) -> int:

@@ -35,8 +35,7 @@ class LogSegments:
             return 1
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
             raise CorruptDataError(f"{path} is malformed: {error}") from error
-        if marker != log_format.create_trim_marker(marker.first_step):
-            raise CorruptDataError(f"{path} has a wrong checksum or format_version: {marker}")
+        log_format.check_trim_marker(marker, path)
         return marker.first_step
 
     def get_segment_size(self, step: int) -> int:
