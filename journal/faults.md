@@ -30,6 +30,7 @@ does not work for step records, whose temporary name is unlinked first. Only the
 |---|---|---|
 | Ten link drops of up to 4 s gave one holder two full copies | A learner took 2.5 s without input as proof that its step records were gone. That time had run during the drop | It copies only when sources answer for 1 s that they lack the record. No copy in the same test |
 | With two holders and one cut off from its neighbors, commits stopped for 5 s again after 25 s | The cut-off holder followed the head through step records, so it did not look behind, and the trim retired a working holder | A trim to two holders keeps the head's voters. One stall of 5.6 s |
+| A copy at 0.15 Mbit/s discarded 57 s of progress, and received 2.2 times the state | One read from the only source of its version timed out, and after 1 s the learner took another holder's newer pin | It waits 10 s while that source is live, unless commits wait for the copy |
 | A flipped bit in `owner.json` was not reported | The file was rewritten silently | It is an incident |
 
 The second passed its test at first: each stall was within the 30 s. It showed only in the leader's log. The
@@ -42,7 +43,8 @@ and shows as a `model_error` halt for 0.1 s.
 ## Wrong guesses in the tests
 
 - The copy that should outlast the record retention did not. With two holders the leader delays steps by up to
-  1 s to help the learner, so 95 s gave 166 steps instead of 475. The test now has four holders.
+  1 s to help the learner, so 95 s gave 166 steps instead of 475. The test now has four holders. It then failed
+  once at a load average of 175, when the learner was not promoted within 30 s of its copy.
 - "Promoted, but the leaver is not yet released" is not a phase when commits are stopped: one transaction does
   both. The test crashes a node between the promotion and the new holder's first vote instead.
 

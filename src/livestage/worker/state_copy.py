@@ -35,6 +35,8 @@ MAX_ROUND_COUNT = 16
 _PIN_RETRY_INTERVAL_S = 0.4
 _PIN_RENEWAL_INTERVAL_S = 10.0
 _VERSION_SWITCH_DELAY_S = 1.0
+_LIVE_SOURCE_SWITCH_DELAY_S = 10.0
+"""Longer than a read timeout, after which a live source on a congested link must offer its pin again."""
 _NEXT_ROUND_TIMEOUT_S = 0.5
 _MAX_LAG_WITHOUT_ROUND = 2
 _MAX_DIRTY_FRACTION = 0.5
@@ -83,6 +85,8 @@ class StateCopy:
         self._offers: dict[str, PinResponse] = {}
         """Offers that wait for their commit record."""
         self._request_times_s: dict[str, float] = {}
+        self._version_sources: set[str] = set()
+        """The peers whose last offer was `version`."""
         self._other_version_since_s = math.inf
         self._publish_s = math.inf
         self._are_records_missing = False
@@ -221,16 +225,24 @@ class StateCopy:
             self._start_round(offer.version, offer.descriptor)
         elif (offer.version, offer.descriptor) != (self.version, self._descriptor):
             # Wait a little for a source of the current version, since a switch can repeat the whole copy.
+            self._version_sources.discard(sender)
             self._other_version_since_s = (
                 math.inf if self.sources else min(self._other_version_since_s, now_s)
             )
-            if now_s - self._other_version_since_s < _VERSION_SWITCH_DELAY_S:
+            if now_s - self._other_version_since_s < self._get_switch_delay():
                 return
             self._scope.log_event("copy_switched_version", old_version=self.version, version=offer.version)
             self._start_round(offer.version, offer.descriptor)
         self._other_version_since_s = math.inf
         if self._download is not None:
+            self._version_sources.add(sender)
             self._download.add_source(sender)
+
+    def _get_switch_delay(self) -> float:
+        context = self._context
+        has_live_source = any(peer.name in self._version_sources for peer in context.get_other_members())
+        can_wait = has_live_source and not context.view.is_urgent
+        return _LIVE_SOURCE_SWITCH_DELAY_S if can_wait else _VERSION_SWITCH_DELAY_S
 
     def _start_round(self, version: int, descriptor: StateDescriptor) -> None:
         context = self._context
@@ -238,6 +250,7 @@ class StateCopy:
             self._download.cancel()
         self._allocate(descriptor)
         self.phase, self.version = CopyPhase.DOWNLOADING, version
+        self._version_sources.clear()
         self._round_count += 1
         dirty_chunks = self._find_dirty_chunks(descriptor)
         self._scope.log_event(
