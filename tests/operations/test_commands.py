@@ -198,12 +198,15 @@ def test_revoked_worker_and_operator_stay_refused_after_restarts(tmp_path):
         cluster.start_node("coordinator-0")
         with Client.from_file(tmp_path / "laptop" / "client.toml") as laptop:
             laptop.timeout_s = 30
-            with pytest.raises(AccessDeniedError):
+            with pytest.raises(AccessDeniedError, match="revoked"):
                 laptop.get_log_entries(1, 1, "coordinator-0")
+            # Without a leader it cannot know of later revocations, so it serves no certificate.
+            with cluster.create_client(2) as operator, pytest.raises(UnavailableError, match="has not heard"):
+                operator.get_log_entries(1, 1, "coordinator-0")
             for name in (revoked_worker, "coordinator-1", "coordinator-2"):
                 cluster.start_node(name)
             for name in cluster.coordinator_names:
-                with pytest.raises(AccessDeniedError):
+                with pytest.raises(AccessDeniedError, match="revoked"):
                     laptop.get_log_entries(1, 1, name)
         cluster.wait_for_status(lambda status: len(set(status.stages[0].holders) - {revoked_worker}) == 2)
         step = commit_batches(cluster.client, 3)
