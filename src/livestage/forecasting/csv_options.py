@@ -33,7 +33,10 @@ class CsvOptions(Struct, frozen=True, kw_only=True):
     id_columns: tuple[str, ...] = ()
     value_columns: tuple[str, ...] = ()
     merge_files: bool = False
-    """Files without an id column are parts of the same series, not one series each."""
+    """Files without an id column are parts of the same series, not one series each.
+
+    Off because it would mix unrelated series. Turn it on for one series that is split into files by time.
+    """
 
     text_columns: tuple[str, ...] = ()
     """Columns that a user's model receives as text, even if they start with numbers."""
