@@ -1,6 +1,6 @@
 # Audit of the promises
 
-A model that wrote none of livestage did this audit. It read the brief, the manual and the protocol code, wrote
+A model that wrote none of livestage did this audit. It read the requirements, the manual and the protocol code, wrote
 the recorder and checker in `benchmarks/audit/`, and tried to reproduce each suspicion.
 
 The testbed's checker and the product have the same authors, so they can share a wrong assumption. The audit

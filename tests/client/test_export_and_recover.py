@@ -1,7 +1,6 @@
 """Export and recovery against real coordinator and worker processes."""
 
 import contextlib
-import json
 import os
 import subprocess
 import sys
@@ -16,16 +15,10 @@ from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.status import JobState
 from livestage.storage.snapshots import SnapshotReader
 from livestage.testbed.cluster import LocalCluster
+from tests.operations.helpers import read_json, run_command
 
 pytestmark = pytest.mark.cluster
 JOB = create_sized_job(2, 3_000_000, 16_000, 0.2, holders_per_stage=2)
-
-
-def run_command(*arguments):
-    command = [sys.executable, "-m", "livestage", *map(str, arguments)]
-    result = subprocess.run(command, capture_output=True, text=True, check=False)
-    assert result.returncode == 0, result.stderr
-    return result.stdout
 
 
 def train_until(cluster, step):
@@ -67,9 +60,7 @@ def test_export_under_load_equals_the_replay_and_survives_a_source_and_the_leade
     with LocalCluster(tmp_path / "c", JOB, 5, coordinator_count=3, link_mbps=10, is_loopback=True) as cluster:
         cluster.wait_for_holders()
         with train_continuously(cluster):
-            output = run_command(
-                "export", tmp_path / "weights", "--config", cluster.client_config_path, "--json"
-            )
+            exported_step = read_json("export", tmp_path / "weights", cluster=cluster)["step"]
             victims = [cluster.get_leader(), cluster.get_holders(1)[0]]
 
             def kill_victims(received_bytes, total_bytes):
@@ -83,14 +74,7 @@ def test_export_under_load_equals_the_replay_and_survives_a_source_and_the_leade
             assert not victims
         check_against_commit(cluster, tmp_path / "full", step)
         cluster.client.copy_log(tmp_path / "log")
-    run_command(
-        "replay",
-        tmp_path / "log",
-        "--output",
-        tmp_path / "replayed",
-        "--until-step",
-        json.loads(output)["step"],
-    )
+    run_command("replay", tmp_path / "log", "--output", tmp_path / "replayed", "--until-step", exported_step)
     assert (tmp_path / "replayed").read_bytes() == (tmp_path / "weights").read_bytes()
 
 
@@ -108,7 +92,7 @@ def test_retention_then_recovery_then_a_successor_job(tmp_path):
             train_until(cluster, step)
             paths.append(export_with_retention(client, exports, 2)[1])
         assert set(os.listdir(exports)) == {"other.safetensors", *(path.name for path in paths)}
-        assert "Nothing to recover" in run_command("recover", "--config", cluster.client_config_path)
+        assert "Nothing to recover" in run_command("recover", cluster=cluster).stdout
 
         for step, options in ((6, ()), (8, ("--from-snapshot", paths[-1]))):
             train_until(cluster, step)
@@ -119,14 +103,13 @@ def test_retention_then_recovery_then_a_successor_job(tmp_path):
                 client.export_snapshot(paths[0], timeout_s=1)
             for name in holders:
                 cluster.start_node(name, "empty")
-            output = run_command("recover", "--config", cluster.client_config_path, "--json", *options)
-            assert json.loads(output) == {"step": step, "stages": [1]}
+            assert read_json("recover", *options, cluster=cluster) == {"step": step, "stages": [1]}
         train_until(cluster, 9)
         check_against_commit(cluster, paths[0], 2)
 
     successor = msgspec.structs.replace(JOB, seed=1, initial_snapshot=str(paths[0]))
     with LocalCluster(tmp_path / "second", successor, 4) as cluster:
-        run_command("recover", "--config", cluster.client_config_path)
+        run_command("recover", cluster=cluster)
         assert cluster.client.export_snapshot(tmp_path / "seeded", full_state=True) == 0
         with SnapshotReader(tmp_path / "seeded") as seeded, SnapshotReader(paths[0]) as original:
             assert seeded.get_state_digests() == original.get_state_digests()

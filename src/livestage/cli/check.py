@@ -6,7 +6,8 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 from msgspec import Struct
 
-from livestage.cli.options import JsonOption, print_json
+from livestage.cli.options import JsonOption
+from livestage.cli.output import print_json
 
 if TYPE_CHECKING:
     from livestage.compute.check import JobProfile

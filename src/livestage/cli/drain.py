@@ -6,8 +6,8 @@ from typing import Annotated
 
 import typer
 
-from livestage.cli.options import ConfigOption, JsonOption, create_client, print_json
-from livestage.cli.output import escape_text, format_names, format_table, show_progress
+from livestage.cli.options import ConfigOption, JsonOption, create_client
+from livestage.cli.output import escape_text, format_names, format_table, print_json, show_progress
 from livestage.client import Client, WaitTimeoutError
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.status import DrainStatus

@@ -6,7 +6,8 @@ from typing import Annotated
 import typer
 
 from livestage.cli import csv_options as csv
-from livestage.cli.options import JsonOption, print_json
+from livestage.cli.options import JsonOption
+from livestage.cli.output import print_json
 
 MAX_LISTED_SERIES = 40
 

@@ -12,7 +12,8 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from livestage.cli import csv_options as csv
-from livestage.cli.options import ConfigOption, JsonOption, create_client, print_json
+from livestage.cli.options import ConfigOption, JsonOption, create_client
+from livestage.cli.output import print_json
 from livestage.protocol.errors import InvalidInputError
 
 if TYPE_CHECKING:

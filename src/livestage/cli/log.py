@@ -8,8 +8,8 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from livestage.cli.options import ConfigOption, JsonOption, create_client, print_json
-from livestage.cli.output import format_table, show_progress
+from livestage.cli.options import ConfigOption, JsonOption, create_client
+from livestage.cli.output import format_table, print_json, show_progress
 from livestage.protocol.errors import InvalidInputError
 
 if TYPE_CHECKING:

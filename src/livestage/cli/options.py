@@ -1,6 +1,5 @@
-"""Options and output helpers that several commands share."""
+"""Options that several commands share, and the client that they configure."""
 
-import sys
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -14,7 +13,6 @@ if TYPE_CHECKING:
 
 CONFIG_VARIABLE = "LIVESTAGE_CONFIG"
 CLIENT_CONFIG_NAME = "client.toml"
-DEFAULT_CONFIG = Path(CLIENT_CONFIG_NAME)
 
 ConfigOption = Annotated[
     Path | None,
@@ -49,11 +47,3 @@ def create_client(path: Path | None, timeout_s: float | None = 30.0) -> "Client"
     from livestage.client import Client
 
     return Client(load_client_config(path), timeout_s)
-
-
-def print_json(value: object) -> None:
-    """Print `value`, which may contain msgspec structs, as one line."""
-    import msgspec
-
-    sys.stdout.write(msgspec.json.encode(value).decode() + "\n")
-    sys.stdout.flush()

@@ -9,6 +9,14 @@ MAX_LISTED_NAMES = 8
 _PLAIN_PROGRESS_INTERVAL_S = 5.0
 
 
+def print_json(value: object) -> None:
+    """Print `value`, which may contain msgspec structs, as one line."""
+    import msgspec
+
+    sys.stdout.write(msgspec.json.encode(value).decode() + "\n")
+    sys.stdout.flush()
+
+
 def escape_text(text: str) -> str:
     """Return `text` with control characters escaped, so that a node's report cannot drive the terminal."""
     return "".join(c if c.isprintable() or c == "\n" else repr(c)[1:-1] for c in text)

@@ -6,7 +6,8 @@ from typing import Annotated
 
 import typer
 
-from livestage.cli.options import ConfigOption, JsonOption, create_client, print_json
+from livestage.cli.options import ConfigOption, JsonOption, create_client
+from livestage.cli.output import print_json
 
 app = typer.Typer()
 

@@ -7,7 +7,8 @@ from typing import Annotated
 
 import typer
 
-from livestage.cli.options import JsonOption, print_json
+from livestage.cli.options import JsonOption
+from livestage.cli.output import print_json
 
 app = typer.Typer(help="Run a fault scenario on real processes and check the promises.", no_args_is_help=True)
 

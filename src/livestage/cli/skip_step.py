@@ -4,7 +4,8 @@ from typing import Annotated
 
 import typer
 
-from livestage.cli.options import ConfigOption, JsonOption, create_client, print_json
+from livestage.cli.options import ConfigOption, JsonOption, create_client
+from livestage.cli.output import print_json
 from livestage.protocol.errors import InvalidInputError
 
 app = typer.Typer()

@@ -6,8 +6,8 @@ from typing import Annotated
 
 import typer
 
-from livestage.cli.options import ConfigOption, JsonOption, create_client, print_json
-from livestage.cli.output import MAX_LISTED_NAMES, escape_text, format_names, format_table
+from livestage.cli.options import ConfigOption, JsonOption, create_client
+from livestage.cli.output import MAX_LISTED_NAMES, escape_text, format_names, format_table, print_json
 from livestage.protocol.status import ClusterStatus, HaltReason, JobState, MigrationStatus, WorkerStatus
 
 EXIT_NOT_COMMITTING = 3

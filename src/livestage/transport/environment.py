@@ -110,10 +110,6 @@ class AsyncioEnvironment:
         """Return why the last connection to `peer` failed, unless a later one succeeded."""
         return self._network.get_peer_error(peer)
 
-    def get_traffic_bytes(self) -> tuple[int, int]:
-        """Return the total size of the messages sent, and of those received."""
-        return self._network.sent_bytes, self._network.received_bytes
-
     @property
     def random(self) -> random.Random:
         return self._random

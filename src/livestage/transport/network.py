@@ -102,8 +102,6 @@ class Network:
         self.send_limiter = RateLimiter(max_bandwidth_mbps) if max_bandwidth_mbps else None
         self.receive_limiter = RateLimiter(max_bandwidth_mbps) if max_bandwidth_mbps else None
         self.receive_buffer = memoryview(bytearray(TLS_RECORD_BYTES))
-        self.sent_bytes = 0
-        self.received_bytes = 0
         self._loop = asyncio.get_running_loop()
         self._tls = tls
         self._client_context = create_client_context(tls)
@@ -173,7 +171,6 @@ class Network:
             self._log_problem("message_too_large", peer, f"{type(message).__name__}: {error}")
             return
         link = self._get_link(peer, Channel.BULK if isinstance(message, BulkMessage) else Channel.LIVE)
-        self.sent_bytes += frame.size
         if link.connections:
             if not link.connections[0].send_frame(frame):
                 self._log_problem("send_queue_full", peer, f"dropped {type(message).__name__}")
@@ -215,7 +212,6 @@ class Network:
             self._accept_hello(connection, state, decode_hello(frame))
             return
         message = decode_message(frame)
-        self.received_bytes += len(frame.envelope) + len(frame.payload)
         if type(message) in state.permitted_types:
             self._deliver(state.link.peer, message)
         else:
