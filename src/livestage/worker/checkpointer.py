@@ -81,8 +81,10 @@ class Checkpointer:
             )
         step_count, interval_compute_s = version - self.versions[-1], compute_s - self._start_compute_s
         limit_s = compute_interval_s(interval_compute_s / step_count, context.manifest.config.max_lag_steps)
+        # While commits wait for this learner, the head stands still, so its replay cannot grow.
+        is_awaited = not context.is_holder and sum(peer.is_holder for peer in context.get_other_members()) < 2
         elapsed = max(
-            interval_compute_s / limit_s,
+            0.0 if is_awaited else interval_compute_s / limit_s,
             (self._records.written_bytes - self._start_record_bytes) / max(1, byte_limit),
             step_count / MAX_REPLAY_STEPS,
         )
