@@ -57,7 +57,7 @@ def _find_node_leak(node: Node) -> str | None:
     if max(map(len, node.process.lanes.values())) > MAX_QUEUE_LENGTH:
         return "queued work"
     objects = list(_iterate_objects(node.process.machine))
-    if any(item.get_pinned_images() for item in objects if isinstance(item, PinServer)):
+    if any(item.get_pinned_versions() for item in objects if isinstance(item, PinServer)):
         return "a pin"
     image_count = sum(isinstance(item, StateImage) for item in objects)
     return f"{image_count} state images in memory" if image_count > MAX_IMAGE_COUNT else None

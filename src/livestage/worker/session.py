@@ -26,6 +26,7 @@ from livestage.transfer.reader import RangeReader
 from livestage.worker.checkpointer import Checkpointer
 from livestage.worker.commit_cache import CommitCache
 from livestage.worker.context import StageContext
+from livestage.worker.image_budget import ImageBudget
 from livestage.worker.inbox import Inbox
 from livestage.worker.publication import (
     IDLE_REPEAT_INTERVAL_S,
@@ -55,6 +56,7 @@ class StageSession:
         self._inbox = Inbox(context)
         self._records = RecordStore(context, files.record_sizes)
         self._pins = PinServer(context.environment, context.stage, self._handle_corrupt_pin)
+        self._image_budget = ImageBudget(context, self._pins)
         self.reader = RangeReader(context.environment, context.stage)
         self.stepper = Stepper(context, executor, self._commits, self._inbox, self._records, self._pins)
         self.checkpointer = Checkpointer(context, self._records, files.checkpoint_versions)
@@ -146,7 +148,7 @@ class StageSession:
         self._pins.expire_leases()
         if now_s >= self._prune_s and stepper.version != NO_VERSION:
             self._prune_s = now_s + _PRUNE_INTERVAL_S
-            floors = [*self._pins.get_pinned_images(), context.view.learner_floor]
+            floors = [*self._pins.get_pinned_versions(), context.view.learner_floor]
             learner_floor = min((floor for floor in floors if floor != NO_VERSION), default=NO_VERSION)
             self._records.prune(self.checkpointer.base_version, learner_floor)
             self._pins.first_record_step = min(self._records.sizes, default=stepper.version + 1)
@@ -179,7 +181,8 @@ class StageSession:
             return
         if wait_s >= _FALLBACK_DELAY_S or stepper.failed_attempt_count:
             self._fallback_step = stepper.next_step
-        stepper.advance(self._can_use_streams())
+        self._image_budget.advance()
+        stepper.advance(self._can_use_streams(), self._can_apply)
         self._advance_checkpoints()
         if stepper.version != NO_VERSION:
             self._request_inputs()
@@ -191,6 +194,7 @@ class StageSession:
 
     def close(self) -> None:
         self._stop_subscriptions()
+        self._image_budget.close()
         self.checkpointer.cancel_write()
         if self._supplier.copy is not None:
             self._supplier.copy.cancel()
@@ -228,6 +232,9 @@ class StageSession:
         if key != self._waiting_key or (run is not None and run.has_all_inputs):
             self._waiting_key, self._waiting_since_s = key, now_s
         return now_s - self._waiting_since_s
+
+    def _can_apply(self) -> bool:
+        return self._image_budget.can_apply(self.stepper.version, self.checkpointer.writing_version)
 
     def _can_use_streams(self) -> bool:
         step = self.stepper.next_step

@@ -10,6 +10,7 @@ A step is settled once its result equals the commit record's and its step record
 """
 
 import traceback
+from collections.abc import Callable
 from functools import partial
 
 from livestage.protocol.environment import Lane
@@ -138,7 +139,7 @@ class Stepper:
         self._reset(NO_VERSION)
         self.outputs.clear()
 
-    def advance(self, can_use_streams: bool) -> None:
+    def advance(self, can_use_streams: bool, can_apply: Callable[[], bool]) -> None:
         self._advance_run()
         if self.applied is not None:
             self._send_vote(self.applied)
@@ -146,7 +147,7 @@ class Stepper:
         if self.run is None and self.image is not None:
             self._start_run(can_use_streams)
         run = self.run
-        if run is not None and run.is_ready_to_apply and self.applied is None:
+        if run is not None and run.is_ready_to_apply and self.applied is None and can_apply():
             check_invariant(run.spec.step == self.version + 1, "a state accepts only the next step")
             run.apply()
             if not run.is_durable:
