@@ -48,13 +48,13 @@ files applied to learners too, which a job with short steps reaches in one copy.
 ## Disk bytes
 
 Step records are float32 inputs that P1 needs before each vote: 32 MB per step, or 1.4 TB per day. The rest is
-checkpoints. Single runs at 1.5 GB, with 1.2 to 1.5 s of compute per step on a loaded host:
+checkpoints. Single runs at 1.5 GB, with up to 1.5 s of compute per step, depending on the host load:
 
 | Change | Before | After |
 |---|---|---|
 | Frozen model: overwrite the pruned checkpoint's changed chunks | 1,507 MB per checkpoint | 3.2 MB |
 | Dense model: subtract the retention lag from the interval | Restart in 42 s, 248 MB per step | 30.1 s, 243 MB at a lower host load |
-| No checkpoint for compute time while commits wait for the learner | 30.1 s, two holders wrote during their replay | Not measured |
+| No checkpoint for compute time while commits wait for the learner | 30.1 s, two holders wrote during their replay | 25.9 s from the last start on a quiet host; 35.6 s from the first, which the checker reports as P4 |
 
 A chain of delta files would save the second file, but needs a new format, compaction, and a longer load.
 Overwriting keeps every checkpoint a whole file. Each chunk that stays is read and hashed, so that damage does
