@@ -213,4 +213,5 @@ def _compute_utilization(start: Meters, end: Meters, step_interval_s: float) -> 
         for worker in end.status.workers
         if (counters := before.get(worker.name)) and worker.counters.step_count > counters.step_count
     ]
+    compute_times = [time_s for time_s in compute_times if time_s > 0]  # A restart resets the counters.
     return statistics.median(compute_times) / step_interval_s if compute_times else math.nan

@@ -181,7 +181,12 @@ class StateSupplier:
 
         self._is_busy = True
         self._stepper.discard_state()
+        self._prepare_executor()
         self._checkpointer.load_checkpoint(version, finish_load)
+
+    def _prepare_executor(self) -> None:
+        """Build the module and fault in its memory while the state is read or copied."""
+        self._context.environment.submit(Lane.COMPUTE, self._executor.prepare, ignore_result, self._refuse)
 
     def _create_initial_image(self) -> StateImage:
         self._executor.initialize()
@@ -231,7 +236,7 @@ class StateSupplier:
             self._abandoned_until_s = None
             context.environment.log_event("copy_started", own_version=self._stepper.version)
             self.copy = StateCopy(context, self._commits, self._reader, self._stepper.image)
-            context.environment.submit(Lane.COMPUTE, self._executor.prepare, ignore_result, self._refuse)
+            self._prepare_executor()
 
     def _advance_copy(self, copy: StateCopy) -> None:
         context, stepper = self._context, self._stepper
