@@ -54,3 +54,19 @@ that it needs: 12 s copies, log trims, a saturated pipeline. New kinds of run pa
 | Exports, or a third holder's copy beside them, did not end in 120 s | Up to 40 concurrent exports of 12 s each shared one link | The limit grows by their wire time |
 | F3: a third checkpoint | The injected `EMFILE` also hit `unlink`, which needs no descriptor | Deletions do not fail. A deletion that fails for another reason leaves its file until the next restart |
 | A worker's start raised `ENOSPC` | A process that cannot write its identity file exits, as it should | The simulator restarts it, as a supervisor does |
+
+## Failures of a sweep of 100,000 seeds
+
+All were `P4` in `one_survivor`, at commit 10bbc0a. No disk had lost data, but the first three never resumed.
+`test_survivors.py` has a directed scenario for each.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 332131, halted | The survivor restarted, which made it a learner. Votes that its crashed peers had already sent then committed a step, and that commit raised the retention floor from at most 8 to 12. The adjacent stage dropped the outputs that the survivor, at version 8, needed | The first commit after a restart or demotion keeps the floor at that worker's version. Crashed holders cannot have voted for a second step |
+| 389592, halted | The survivor was demoted for silence while its crashed peers still counted as live. That allowed the retirement of the only adjacent holder with the survivor's inputs | A demoted holder blocks departures from adjacent stages as a restarted one does, until the second commit. A silent one does so for 1.5 s, after which the crash is detected |
+| 369309, degraded | A learner was promoted with base version 25 during a copy. The copy then replaced that checkpoint with version 26, so an adjacent holder at 25 could not get the inputs of step 26 | A learner behind the head is not promoted during a copy, and a holder that has a state cancels its copy |
+| 1081 with 240 servers | All 24 survivors were one step behind, and subscribed to learners with empty disks. Each switched only once its source was late: 0.8 s per stage and direction, in sequence | A learner that has announced no outputs is replaced as soon as another member announces some. With 12 stages, commits resumed after 13.8 s, and now within 8 s |
+
+One case of the third kind remains: a learner that starts and finishes a whole copy between the heartbeat on
+which it is promoted and the view that says so. Closing it needs the leader's acknowledgement before a copy
+replaces a checkpoint.

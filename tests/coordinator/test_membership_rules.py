@@ -101,7 +101,12 @@ def test_leaver_stays_as_third_holder_while_its_deadline_allows(
 
 @pytest.mark.parametrize(
     ("holder_count", "restart_head", "expected"),
-    [(0, HEAD - 1, Role.HOLDER), (1, HEAD, Role.HOLDER), (1, HEAD - 1, Role.RELEASED)],
+    [
+        (0, HEAD - 2, Role.HOLDER),
+        (1, HEAD, Role.HOLDER),
+        (1, HEAD - 1, Role.HOLDER),
+        (1, HEAD - 2, Role.RELEASED),
+    ],
 )
 def test_leaver_stays_while_a_restarted_neighbor_may_need_its_outputs(
     holder_count: int, restart_head: int, expected: Role

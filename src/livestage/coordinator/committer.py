@@ -167,7 +167,14 @@ class Committer:
     def _compute_retention_floor(self) -> int:
         floor = self._state.progress.retention_floor
         holders = (worker for stage in self._fleet.stages for worker in stage.holders)
-        lowest_durable_version = min(map(self._fleet.get_durable_version, holders))
+        # This commit may count the votes of crashed holders, which leaves a former holder as the only copy.
+        former_holder_versions = [
+            worker.member.last_version
+            for stage in self._fleet.stages
+            for worker in stage.learners
+            if worker.member.restart_head == self._state.head
+        ]
+        lowest_durable_version = min(*map(self._fleet.get_durable_version, holders), *former_holder_versions)
         lag_limit = self._state.head + 1 - self._context.job.max_lag_steps
         recent_head = self._history.get_head_at(self._context.get_time() - RETENTION_DURATION_S, floor)
         return max(floor, min(lowest_durable_version, lag_limit, recent_head))

@@ -113,18 +113,18 @@ class Membership:
         if self._can_place(now_s) or roster.recovering_stages:
             self._placement_s = now_s
             for name, stage in plan_assignments(roster).items():
-                self._place_server(roster, roster.servers[name], stage, now_s)
+                self._place_server(roster, roster.servers[name], stage)
         retirement.release_servers(roster)
         has_changed = self._add_roster(draft, roster)
         if edit_count := len(self._edits):
             draft.on_applied.append(lambda: self._finish_edits(edit_count))
         return has_changed
 
-    def _place_server(self, roster: Roster, server: Server, stage: int, now_s: float) -> None:
+    def _place_server(self, roster: Roster, server: Server, stage: int) -> None:
         """Another stage deletes a recent holder's copy, so it waits as a spare until a crash would show."""
         worker = self._fleet.workers.get(server.member.name)
-        is_recent_holder = worker is not None and (
-            worker.member.role is Role.HOLDER or now_s - worker.holder_end_s < REASSIGNMENT_DELAY_S
+        is_recent_holder = server.is_recent_holder or (
+            worker is not None and worker.member.role is Role.HOLDER
         )
         if roster.head == 0 or not is_recent_holder or server.disk_stage in (None, stage):
             roster.assign_stage(server, stage, "learner_added")
@@ -154,6 +154,7 @@ class Membership:
         silent_s = now_s - (worker.heard_s if worker.is_live else min(worker.heard_s, worker.acknowledged_s))
         server = Server(member, worker.is_live, silent_s)
         server.is_cooling_down = now_s < worker.cooldown_end_s
+        server.is_recent_holder = now_s - worker.holder_end_s < REASSIGNMENT_DELAY_S
         if heartbeat is None:
             # Nothing is known of its disk or fingerprint yet.
             server.is_refused = member.role is Role.SPARE
@@ -173,6 +174,8 @@ class Membership:
                 # A new leader presumes workers live, also one that can send but not receive.
                 is_reachable = report.term == self._state.term
                 server.is_verified = is_reachable and report.durable_digest == committed_digest
+                progress = report.progress
+                server.is_copying = progress is not None and progress.needed_version != server.version
         return server
 
     def _observe_heartbeat(self, server: Server, heartbeat: Heartbeat) -> None:

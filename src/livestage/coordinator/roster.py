@@ -30,6 +30,10 @@ class Server:
     has_lost_state: bool = False
     is_head_voter: bool = False
     """The commit of the head counted this holder's vote, so the holder gets its inputs in time."""
+    is_copying: bool = False
+    """A learner has a copy in progress, which would replace the checkpoint of `base_version`."""
+    is_recent_holder: bool = False
+    """The worker stopped being a holder so recently that a simultaneous crash of the others is undetected."""
     has_disk_error: bool = False
     is_refused: bool = False
     is_cooling_down: bool = False
@@ -111,11 +115,17 @@ class Roster:
     def is_needed_by_neighbor(self, stage: int) -> bool:
         """Return whether an adjacent stage's only copy may be one that needs this stage's old outputs.
 
-        The promotion rules protect holders, but a holder that has restarted is a learner.
+        The promotion rules protect holders, but one that was restarted or demoted is a learner. The votes
+        of holders that had already crashed at that time can commit one more step.
         """
         return self.head > 0 and any(
             not neighbor.get_live_holders()
-            or any(s.member.restart_head == self.head > s.version and s.is_staying for s in neighbor.learners)
+            or any(
+                s.member.restart_head >= self.head - 1
+                and s.version < self.head
+                and (s.is_staying or s.is_recent_holder)
+                for s in neighbor.learners
+            )
             for neighbor in self._get_adjacent_stages(stage)
         )
 
@@ -145,9 +155,13 @@ class Roster:
 
     def demote_holder(self, server: Server, event: str) -> None:
         self._make_learner(
-            server, event, last_version=server.version, failure_count=server.member.failure_count + 1
+            server,
+            event,
+            last_version=server.version,
+            restart_head=self.head,
+            failure_count=server.member.failure_count + 1,
         )
-        server.is_verified = False
+        server.is_verified, server.is_recent_holder = False, True
 
     def make_spare(self, server: Server, event: str) -> None:
         self.update_member(

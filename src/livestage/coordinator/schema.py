@@ -87,7 +87,7 @@ class Member(Struct, frozen=True, kw_only=True, array_like=True):
     """The membership version at which the worker last became a learner."""
     migration_unix_s: float = 0.0
     restart_head: int = NO_VERSION
-    """The head when a restart last made this worker a learner instead of a holder."""
+    """The head when a restart or a demotion last made this worker a learner instead of a holder."""
 
 
 class Settings(Struct, frozen=True):

@@ -26,6 +26,13 @@ MAX_FUTILE_COPY_COUNT = 2
 """Copies that end without the worker reaching the head. One can be due to a fault that has since ended."""
 ABANDONED_COPY_DELAY_S = 120.0
 """Outlasts the leader's timeout for an idle learner, so the leader reports it and uses another server."""
+_LAG_SAMPLE_INTERVAL_S = 8.0
+MAX_CATCH_UP_S = 30.0
+"""A replay that would take longer to reach the moving head is compared with a copy."""
+MIN_SKIPPED_COMPUTE_S = 10.0
+_COPY_TIME_FACTOR = 1.5
+_ASSUMED_BYTES_PER_S = 125e6
+"""Step records can be too small to measure the link, so their rate is only a lower bound."""
 
 
 class StateSupplier:
@@ -56,6 +63,9 @@ class StateSupplier:
         self._copy_retry_s = 0.0
         self._download_start = (context.view.head, 0)
         """The head and the reader's received bytes before the current catch-up's first download."""
+        self._lag_sample: tuple[float, int] | None = None
+        """The time, and the steps between the worker's version and the head."""
+        self._is_replay_slow = False
         self._futile_copy_count = 0
         self._abandoned_until_s: float | None = None
         self._may_have_old_partial_file = True
@@ -88,6 +98,7 @@ class StateSupplier:
         """`input_wait_s` is for how long the next step, if committed, has received no input."""
         stepper, checkpointer = self._stepper, self._checkpointer
         self._track_catch_up()
+        self._track_lag()
         if self._is_busy or stepper.is_loading:
             return
         if self.copy is not None:
@@ -119,6 +130,28 @@ class StateSupplier:
             step_count >= _MIN_RATE_SAMPLE_STEPS
             and step_count * self._records.record_bytes > URGENT_RECORD_SHARE * received_bytes
         )
+
+    def _track_lag(self) -> None:
+        context, version = self._context, self._stepper.version
+        now_s, lag_steps = context.environment.get_time(), context.view.head - version
+        if context.is_holder or version == NO_VERSION or self.copy is not None or lag_steps <= 0:
+            self._lag_sample, self._is_replay_slow = None, False
+        elif self._lag_sample is None:
+            self._lag_sample = (now_s, lag_steps)
+        elif (elapsed_s := now_s - self._lag_sample[0]) >= _LAG_SAMPLE_INTERVAL_S:
+            gained_steps_per_s = (self._lag_sample[1] - lag_steps) / elapsed_s
+            self._is_replay_slow = lag_steps > gained_steps_per_s * MAX_CATCH_UP_S
+            self._lag_sample = (now_s, lag_steps)
+
+    def _is_replay_compute_bound(self) -> bool:
+        """Return whether a first copy would skip more compute than it costs. See journal/redundancy.md."""
+        context, stepper = self._context, self._stepper
+        holder_count = sum(peer.is_holder for peer in context.get_other_members())
+        if not self._is_replay_slow or self._futile_copy_count or holder_count < 2:
+            return False
+        copy_s = context.state_bytes / max(self._reader.meter.peak_bytes_per_s, _ASSUMED_BYTES_PER_S)
+        replay_s = (context.view.head - stepper.version) * stepper.last_compute_s
+        return replay_s > max(MIN_SKIPPED_COMPUTE_S, _COPY_TIME_FACTOR * copy_s)
 
     def _delete_old_partial_file(self) -> None:
         """An earlier process may have left a copy that step records have made unnecessary."""
@@ -164,6 +197,8 @@ class StateSupplier:
         if input_wait_s >= _RECORD_TIMEOUT_S and self._fetcher.is_record_refused(stepper.next_step):
             return True
         if stepper.failed_attempt_count >= _MAX_FAILED_ATTEMPTS:
+            return True
+        if self._fetcher.is_record_invalid(stepper.next_step) or self._is_replay_compute_bound():
             return True
         if self._is_catching_up or not any(peer.is_holder for peer in context.get_other_members()):
             return False
@@ -238,6 +273,11 @@ class StateSupplier:
             self.copy = StateCopy(context, self._commits, self._reader, self._stepper.image)
             self._prepare_executor()
 
+    def _is_copy_needed(self) -> bool:
+        """A holder keeps its state, since adjacent holders may need its outputs of every later step."""
+        context, version = self._context, self._stepper.version
+        return version == NO_VERSION or (version < context.view.head and not context.is_holder)
+
     def _advance_copy(self, copy: StateCopy) -> None:
         context, stepper = self._context, self._stepper
         if copy.phase is CopyPhase.DONE:
@@ -250,7 +290,7 @@ class StateSupplier:
             self._futile_copy_count += 1
         elif copy.phase is CopyPhase.FAILED:
             self._copy_retry_s = context.environment.get_time() + _COPY_RETRY_DELAY_S
-        elif copy.phase is not CopyPhase.PUBLISHING and stepper.version >= max(0, context.view.head):
+        elif copy.phase is not CopyPhase.PUBLISHING and not self._is_copy_needed():
             copy.cancel()
         else:
             self._checkpointer.cancel_write()

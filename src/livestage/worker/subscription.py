@@ -52,6 +52,8 @@ class Subscription:
         self._heard_s = self._context.environment.get_time()
         if any(peer.name == sender for peer in self._get_peers()):
             self._announcements[sender] = message
+            if message.step > 0 and message.first_step <= self._step and self._is_source_empty():
+                self._set_source(sender)
             self._update_lateness()
 
     def handle_view(self) -> None:
@@ -105,6 +107,16 @@ class Subscription:
     def _get_peers(self) -> tuple[Peer, ...]:
         view = self._context.view
         return view.upstream if self._direction is Direction.FORWARD else view.downstream
+
+    def _is_source_empty(self) -> bool:
+        """Return whether the source is a learner that has announced no outputs.
+
+        Such a source is replaced before it is late. Otherwise the stages would switch one after another.
+        """
+        if self.source is None or any(p.name == self.source and p.is_holder for p in self._get_peers()):
+            return False
+        announcement = self._announcements.get(self.source)
+        return announcement is None or announcement.step == 0
 
     def _get_preferred_source(self) -> str | None:
         """Return the holder in this worker's pipeline replica. Surplus subscribers load the last replicas."""
