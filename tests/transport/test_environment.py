@@ -312,3 +312,35 @@ def test_keys_are_private_and_an_authority_is_never_replaced(tmp_path):
         CertificateAuthority.create(tmp_path)
     with pytest.raises(InvalidInputError, match="name = 'op/1'"):
         authority.issue_certificate("op/1", CertificateRole.WORKER, tmp_path / "b")
+
+
+@pytest.mark.parametrize(
+    "method",
+    [
+        "network.Network._sweep_connections",
+        "network.Network._accept_connections",
+        "network.Network._dial_once",
+        "connection.Connection._continue_handshake",
+        "connection.Connection._read_turn",
+        "rate_limiter.RateLimiter._grant_turn",
+    ],
+)
+def test_exception_in_a_transport_callback_stops_the_node(method, tmp_path, monkeypatch):
+    error = KeyError(method)
+
+    def raise_error(*_):
+        raise error
+
+    async def run_nodes():
+        fleet = Fleet(tmp_path)
+        try:
+            sender, receiver = fleet.add_node("a", max_bandwidth_mbps=100), fleet.add_node("b")
+            sender.set_address("b", receiver.address)
+            message = ReadResponse(1, 1, memoryview(bytes(100_000)))
+            await wait_until(lambda: sender.failures or receiver.failures, lambda: sender.send("b", message))
+            assert {*sender.failures, *receiver.failures} == {error}
+        finally:
+            fleet.close()
+
+    monkeypatch.setattr(f"livestage.transport.{method}", raise_error)
+    run_event_loop(run_nodes())

@@ -22,7 +22,8 @@ _MAX_BURST_S = 0.3
 
 
 class BulkGate:
-    def __init__(self) -> None:
+    def __init__(self, run_callback: Callable[..., None]) -> None:
+        self._run_callback = run_callback
         self._loop = asyncio.get_running_loop()
         self._tensor_times: dict[socket.socket, float] = {}
         self._held_writes: list[Callable[[], None]] = []
@@ -42,13 +43,13 @@ class BulkGate:
                 write()
                 return
             self._hold_time = now
-            self._loop.call_later(_POLL_INTERVAL_S, self._release_writes)
+            self._loop.call_later(_POLL_INTERVAL_S, self._run_callback, self._release_writes)
         self._held_writes.append(write)
 
     def _release_writes(self) -> None:
         now = time.monotonic()
         if now - self._hold_time < MAX_HOLD_S and self._has_tensor_in_flight(now):
-            self._loop.call_later(_POLL_INTERVAL_S, self._release_writes)
+            self._loop.call_later(_POLL_INTERVAL_S, self._run_callback, self._release_writes)
             return
         self._open_until_time = now + _MIN_OPEN_S
         writes, self._held_writes = self._held_writes, []

@@ -8,6 +8,7 @@ import asyncio
 import ssl
 import time
 from collections import deque
+from collections.abc import Callable
 from typing import Protocol
 
 from livestage.protocol.errors import InvalidInputError
@@ -27,6 +28,8 @@ _WOULD_BLOCK = (ssl.SSLWantReadError, ssl.SSLWantWriteError)
 
 
 class ConnectionOwner(Protocol):
+    run_callback: Callable[..., None]
+    """Runs every event loop callback, and treats an exception as a broken invariant."""
     bulk_gate: BulkGate
     send_limiter: RateLimiter | None
     receive_limiter: RateLimiter | None
@@ -50,6 +53,7 @@ class Connection:
         self.send_time = self._bbr_start_time = time.monotonic()
         self.receive_time = float("-inf")
         self._owner = owner
+        self._run_callback = owner.run_callback
         self._loop = asyncio.get_running_loop()
         self._descriptor = tls_socket.fileno()
         self._parser = FrameParser()
@@ -59,7 +63,7 @@ class Connection:
         self._retry_size = 0
         """After a write that would block, OpenSSL requires the same bytes again."""
         self._is_write_pending = False
-        self._loop.call_soon(self._continue_handshake)
+        self._loop.call_soon(self._run_callback, self._continue_handshake)
 
     def send_frame(self, frame: EncodedFrame) -> bool:
         """Write or queue `frame`, after the handshake. Return false if the queue is full."""
@@ -102,12 +106,12 @@ class Connection:
         self._loop.remove_writer(self._descriptor)
         try:
             self.socket.do_handshake()
-            self._loop.add_reader(self._descriptor, self._handle_readable)
+            self._loop.add_reader(self._descriptor, self._run_callback, self._handle_readable)
             self._owner.handle_handshake(self)
         except ssl.SSLWantReadError:
-            self._loop.add_reader(self._descriptor, self._continue_handshake)
+            self._loop.add_reader(self._descriptor, self._run_callback, self._continue_handshake)
         except ssl.SSLWantWriteError:
-            self._loop.add_writer(self._descriptor, self._continue_handshake)
+            self._loop.add_writer(self._descriptor, self._run_callback, self._continue_handshake)
         except (OSError, InvalidInputError) as error:
             self.close(error)
 
@@ -119,7 +123,7 @@ class Connection:
 
         def read_throttled() -> None:
             if not self.is_closed:
-                self._loop.add_reader(self._descriptor, self._handle_readable)
+                self._loop.add_reader(self._descriptor, self._run_callback, self._handle_readable)
                 self._read_turn(min(TURN_BYTES, limiter.turn_bytes))
 
         self._loop.remove_reader(self._descriptor)
@@ -211,7 +215,7 @@ class Connection:
             limiter.charge(total_size)
         self._is_write_pending = bool(parts or self._queue)
         if self._is_write_pending:
-            self._loop.add_writer(self._descriptor, self._handle_writable)
+            self._loop.add_writer(self._descriptor, self._run_callback, self._handle_writable)
 
     def _dequeue_frames(self) -> None:
         """Move the next frame to `_unsent_parts`, with the following ones that fit the same TLS record."""

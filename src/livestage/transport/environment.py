@@ -68,7 +68,9 @@ class AsyncioEnvironment:
         self._handle_message: Callable[[str, Message], None] = lambda sender, message: None
         self._lanes: dict[Lane, tuple[queue.SimpleQueue[_Task | None], threading.Thread]] = {}
         self._is_closed = False
-        self._network = Network(tls, job_id, self._deliver_message, self.log_event, max_bandwidth_mbps)
+        self._network = Network(
+            tls, job_id, self._deliver_message, self.log_event, self.run_callback, max_bandwidth_mbps
+        )
         self._event_log = EventLog(name, log_stream or sys.stderr)
         _raise_open_file_limit()
 
@@ -97,7 +99,7 @@ class AsyncioEnvironment:
             thread.join(None if deadline is None else max(0.0, deadline - time.monotonic()))
 
     def run_callback(self, callback: Callable[..., None], *arguments: Any) -> None:
-        """Call protocol code now, and treat an exception as a broken invariant."""
+        """Call protocol or transport code now, and treat an exception as a broken invariant."""
         if self._is_closed:
             return
         try:

@@ -96,11 +96,13 @@ class Network:
         job_id: str,
         deliver: Callable[[str, Message], None],
         log_event: Callable[..., None],
+        run_callback: Callable[..., None],
         max_bandwidth_mbps: float | None,
     ) -> None:
-        self.bulk_gate = BulkGate()
-        self.send_limiter = RateLimiter(max_bandwidth_mbps) if max_bandwidth_mbps else None
-        self.receive_limiter = RateLimiter(max_bandwidth_mbps) if max_bandwidth_mbps else None
+        self.run_callback = run_callback
+        self.bulk_gate = BulkGate(run_callback)
+        self.send_limiter = RateLimiter(max_bandwidth_mbps, run_callback) if max_bandwidth_mbps else None
+        self.receive_limiter = RateLimiter(max_bandwidth_mbps, run_callback) if max_bandwidth_mbps else None
         self.receive_buffer = memoryview(bytearray(TLS_RECORD_BYTES))
         self._loop = asyncio.get_running_loop()
         self._tls = tls
@@ -120,7 +122,9 @@ class Network:
         self._log_times: dict[tuple[str, str], float] = {}
         self._listener: socket.socket | None = None
         self._is_closed = False
-        self._sweep_timer = self._loop.call_later(SWEEP_INTERVAL_S, self._sweep_connections)
+        self._sweep_timer = self._loop.call_later(
+            SWEEP_INTERVAL_S, self.run_callback, self._sweep_connections
+        )
 
     def listen(self, address: str, listen_host: str | None) -> int:
         """Accept connections, and return the port."""
@@ -181,6 +185,7 @@ class Network:
             link.drop_waiting_frames(now - MAX_WAITING_AGE_S)
             if link.dial_task is None:
                 link.dial_task = self._loop.create_task(self._dial_link(link))
+                link.dial_task.add_done_callback(self._check_dial_result)
 
     def handle_handshake(self, connection: Connection) -> None:
         state = self._states[connection]
@@ -292,6 +297,10 @@ class Network:
         finally:
             link.dial_task = None
 
+    def _check_dial_result(self, task: asyncio.Task[None]) -> None:
+        if not task.cancelled():
+            self.run_callback(task.result)
+
     async def _dial_once(self, link: _Link) -> None:
         with await sockets.connect_socket(self._addresses[link.peer]) as tcp_socket:
             if link.connections:
@@ -311,7 +320,9 @@ class Network:
 
     def _resume_accepting(self) -> None:
         if self._listener is not None:
-            self._loop.add_reader(self._listener.fileno(), self._accept_connections, self._listener)
+            self._loop.add_reader(
+                self._listener.fileno(), self.run_callback, self._accept_connections, self._listener
+            )
 
     def _accept_connections(self, listener: socket.socket) -> None:
         for _ in range(MAX_ACCEPTS_PER_TURN):
@@ -322,7 +333,7 @@ class Network:
             except OSError as error:  # Out of descriptors: the listener would stay readable.
                 self._log_problem("accept_failed", "", error)
                 self._loop.remove_reader(listener.fileno())
-                self._loop.call_later(sockets.DIAL_INTERVAL_S, self._resume_accepting)
+                self._loop.call_later(sockets.DIAL_INTERVAL_S, self.run_callback, self._resume_accepting)
                 return
             with tcp_socket:
                 if len(self._unestablished) >= MAX_UNESTABLISHED_CONNECTIONS:
@@ -338,7 +349,9 @@ class Network:
             self._open_connection(tls_socket, _ConnectionState(host, None, time.monotonic()))
 
     def _sweep_connections(self) -> None:
-        self._sweep_timer = self._loop.call_later(SWEEP_INTERVAL_S, self._sweep_connections)
+        self._sweep_timer = self._loop.call_later(
+            SWEEP_INTERVAL_S, self.run_callback, self._sweep_connections
+        )
         now = time.monotonic()
         for connection, state in list(self._states.items()):
             if state.permitted_types is None and now - state.open_time > HANDSHAKE_TIMEOUT_S:

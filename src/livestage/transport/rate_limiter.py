@@ -16,7 +16,8 @@ BULK_TURN_INTERVAL = 5
 class RateLimiter:
     """Gives connections turns, live before bulk. A turn moves up to `turn_bytes`, and calls `charge`."""
 
-    def __init__(self, rate_mbps: float) -> None:
+    def __init__(self, rate_mbps: float, run_callback: Callable[..., None]) -> None:
+        self._run_callback = run_callback
         self._loop = asyncio.get_running_loop()
         self._bytes_per_s = rate_mbps * 1e6 / 8
         self._burst_bytes = self._bytes_per_s * BURST_S
@@ -45,7 +46,8 @@ class RateLimiter:
         if not self._is_scheduled and any(self._waiters.values()):
             self._is_scheduled = True
             self._refill_tokens()
-            self._loop.call_later(max(0.0, -self._tokens / self._bytes_per_s), self._grant_turn)
+            delay_s = max(0.0, -self._tokens / self._bytes_per_s)
+            self._loop.call_later(delay_s, self._run_callback, self._grant_turn)
 
     def _grant_turn(self) -> None:
         live, bulk = self._waiters[Channel.LIVE], self._waiters[Channel.BULK]
