@@ -39,9 +39,11 @@ def test_estimates_follow_link_rate_and_utilization():
         update_s=0.4,
     )
     profile = JobProfile(None, 4, 0, 4, [stage] * 3)
-    estimate = estimate_fleet(profile, link_mbps=1000, step_period_s=2)
+    estimate = estimate_fleet(profile, link_mbps=1000, step_period_s=2, max_lag_steps=4)
     assert estimate.migration_s == pytest.approx(12 / 0.9 / 0.6)
     assert estimate.disk_bytes_per_day > 25_000_000 * 43_200
     assert 0.8 < estimate.step_s < 2
-    assert estimate_fleet(profile, link_mbps=10, step_period_s=2).period_s >= 20
-    assert estimate_fleet(JobProfile(None, 4, 1, 1, [stage]), 1e9, 0).migration_s is None
+    assert estimate_fleet(profile, link_mbps=10, step_period_s=2, max_lag_steps=4).period_s >= 20
+    assert estimate_fleet(JobProfile(None, 4, 1, 1, [stage]), 1e9, 0, 4).migration_s is None
+    # A larger `max_lag_steps` shortens the checkpoint interval.
+    assert estimate_fleet(profile, 1000, 2, max_lag_steps=16).disk_bytes_per_day > estimate.disk_bytes_per_day

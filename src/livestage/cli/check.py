@@ -28,8 +28,10 @@ class FleetEstimate(Struct, frozen=True):
     disk_bytes_per_day: int
 
 
-def estimate_fleet(profile: "JobProfile", link_mbps: float, step_period_s: float) -> FleetEstimate:
-    from livestage.worker.checkpointer import MAX_REPLAY_S, MAX_REPLAY_STEPS, RECORD_BYTES_FACTOR
+def estimate_fleet(
+    profile: "JobProfile", link_mbps: float, step_period_s: float, max_lag_steps: int
+) -> FleetEstimate:
+    from livestage.worker.checkpointer import MAX_REPLAY_STEPS, RECORD_BYTES_FACTOR, compute_interval_s
     from livestage.worker.record_store import MIN_RETAINED_BYTES
 
     stages, count = profile.stages, profile.microbatch_count
@@ -56,7 +58,7 @@ def estimate_fleet(profile: "JobProfile", link_mbps: float, step_period_s: float
         if max(link_share, utilization) < 0.999:
             migrations_s.append(stage.state_bytes / bytes_per_s / (1 - link_share) / (1 - utilization))
         checkpoint_steps = min(
-            MAX_REPLAY_S / stage.compute_s,
+            compute_interval_s(stage.compute_s, max_lag_steps) / stage.compute_s,
             max(MIN_RETAINED_BYTES, RECORD_BYTES_FACTOR * stage.state_bytes) / received,
             MAX_REPLAY_STEPS,
         )
@@ -92,7 +94,7 @@ def check_job(
     with Progress(console=console, transient=True, disable=not console.is_terminal) as progress:
         task = progress.add_task("Trying the stages", total=2 * config.stage_count)
         profile = profile_job(config, lambda: progress.advance(task))
-    estimate = estimate_fleet(profile, link_mbps, step_period_s)
+    estimate = estimate_fleet(profile, link_mbps, step_period_s, config.max_lag_steps)
     if as_json:
         print_json(
             {"batch_schema": profile.manifest.batch_schema, "stages": profile.stages, "estimate": estimate}
