@@ -113,7 +113,7 @@ class StageSession:
                     return
                 if isinstance(message, Announce):
                     subscription.handle_announce(sender, message)
-                else:
+                elif subscription.is_source_member(sender):
                     self._inbox.handle_payload(message)
             case Subscribe() if message.direction in self._publications:
                 if message.source_stage == self.context.stage:

@@ -48,9 +48,17 @@ class Subscription:
         is_unserved = self._switch_count > 1 or self._heard_s < since_s
         return self.source is not None and self.progress_s < since_s and is_unserved
 
+    def is_source_member(self, name: str) -> bool:
+        """Return whether `name` is a member of the source stage in the current view.
+
+        `source` always is, and a new source restarts at the first missing payload, so dropping the
+        payloads of any other sender loses none.
+        """
+        return any(peer.name == name for peer in self._get_peers())
+
     def handle_announce(self, sender: str, message: Announce) -> None:
         self._heard_s = self._context.environment.get_time()
-        if any(peer.name == sender for peer in self._get_peers()):
+        if self.is_source_member(sender):
             self._announcements[sender] = message
             if message.step > 0 and message.first_step <= self._step and self._is_source_empty():
                 self._set_source(sender)
@@ -66,6 +74,13 @@ class Subscription:
             replacement = self._choose_announcer() or self._get_preferred_source()
             if replacement is not None or self.source not in peers:
                 self._set_source(replacement)
+        elif self.source is not None and self._count == 0 and self._step >= self._return_step:
+            # A change of holders shifts the replicas. Follow it before the stream starts, or two leading
+            # replicas share a source for this step.
+            preferred = self._get_preferred_source()
+            announcement = self._announcements.get(preferred or "")
+            if preferred != self.source and announcement is not None and announcement.step >= self._step - 1:
+                self._set_source(preferred)
 
     def stop(self) -> None:
         if self.source is not None:
