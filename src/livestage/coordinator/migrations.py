@@ -48,14 +48,18 @@ class Migration:
     """The time, the learner's version and the head at the start of the current pace measurement."""
     needs_slack: bool = False
     """The learner replays as fast as a saturated stage trains, and so comes no closer."""
+    replay_steps_per_s: float = 0.0
+    lag_steps: int = 0
 
     def measure_pace(self, now_s: float, version: int, head: int) -> None:
+        self.lag_steps = 0 if version == NO_VERSION else head - version
         if version == NO_VERSION or self.replay_start is None:
             self.replay_start = None if version == NO_VERSION else (now_s, version, head)
             return
         start_s, start_version, start_head = self.replay_start
         if now_s - start_s >= PACE_INTERVAL_S and head - start_head >= PACE_STEP_COUNT:
             pace = (version - start_version) / (head - start_head)
+            self.replay_steps_per_s = (version - start_version) / (now_s - start_s)
             self.needs_slack = pace >= SATURATED_PACE[0] and (self.needs_slack or pace <= SATURATED_PACE[1])
             self.replay_start = (now_s, version, head)
 

@@ -35,6 +35,17 @@ def find_needed_delay(migration: Migration, time_left_s: float, delay_s: float) 
     return min(GENTLE_DELAY_S, delay_s + DELAY_INCREMENT_S)
 
 
+def find_replay_delay(migration: Migration, time_left_s: float) -> float:
+    """Return the delay with which a learner that replays at a saturated stage's pace meets the deadline."""
+    rate, lag_steps = migration.replay_steps_per_s, migration.lag_steps - 1
+    if not migration.needs_slack or not 0 < lag_steps < rate * time_left_s:
+        return 0.0
+    affordable_s = (time_left_s - DEADLINE_MARGIN_S) / SAFETY_FACTOR
+    if lag_steps >= rate * affordable_s:
+        return MAX_DELAY_S
+    return min(MAX_DELAY_S, 1 / (rate - lag_steps / affordable_s) - 1 / rate)
+
+
 class Throttle:
     def __init__(self, context: Context, fleet: Fleet, migrations: Migrations) -> None:
         self._context = context
@@ -81,7 +92,10 @@ class Throttle:
             (deadline - unix_s for deadline in deadlines if deadline > unix_s), default=DEFAULT_TIME_LEFT_S
         )
         migrations = (self._migrations.running[worker.member.name] for worker in learners)
-        delays_s = sorted(find_needed_delay(migration, time_left_s, self.delay_s) for migration in migrations)
+        delays_s = sorted(
+            max(find_needed_delay(item, time_left_s, self.delay_s), find_replay_delay(item, time_left_s))
+            for item in migrations
+        )
         return delays_s[:missing_count][-1]
 
     def _find_replacement_delay(self, learners: list[WorkerState]) -> float | None:

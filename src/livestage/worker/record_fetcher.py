@@ -1,5 +1,6 @@
 """Supplies the step records of committed steps, from the worker's own disk or from its stage's members."""
 
+from collections import Counter
 from dataclasses import dataclass
 from functools import partial
 
@@ -23,6 +24,7 @@ _MIN_RETRY_DELAY_S = 0.02
 _MAX_RETRY_DELAY_S = 0.5
 _REFUSAL_TIMEOUT_S = 1.0
 _MAX_RECORD_BYTES = 8 << 30
+_MAX_MISMATCH_COUNT = 10
 
 
 @dataclass
@@ -33,6 +35,7 @@ class _Fetch:
     retry_delay_s: float = _MIN_RETRY_DELAY_S
     buffer: memoryview | None = None
     received_bytes: int = 0
+    attempt_count: int = 0
 
 
 class RecordFetcher:
@@ -53,6 +56,8 @@ class RecordFetcher:
         self._local_reads: set[int] = set()
         self._unusable_steps: set[int] = set()
         """Steps whose local record is damaged or belongs to an attempt that did not commit."""
+        self._mismatch_counts: Counter[int] = Counter()
+        """Step to the number of downloads that were damaged or did not match the commit record."""
 
     @property
     def sources(self) -> tuple[str, ...]:
@@ -66,6 +71,10 @@ class RecordFetcher:
         fetch = self._fetches.get(step)
         return fetch is not None and fetch.read.refused_duration_s >= _REFUSAL_TIMEOUT_S
 
+    def is_record_invalid(self, step: int) -> bool:
+        """Return whether sources keep sending a record of `step` that does not match the commit record."""
+        return self._mismatch_counts[step] >= _MAX_MISMATCH_COUNT and not self._inbox.has_record(step)
+
     def advance(self, first_step: int, can_download: bool) -> None:
         count = _PREFETCH_BYTES // max(1, self._records.record_bytes)
         count = min(_MAX_PREFETCH_STEPS, max(_MIN_PREFETCH_STEPS, count))
@@ -74,6 +83,8 @@ class RecordFetcher:
             self._reader.remove_read(self._fetches.pop(step).read)
         if self._unusable_steps:
             self._unusable_steps = {step for step in self._unusable_steps if step >= self._inbox.next_step}
+        for step in [step for step in self._mismatch_counts if step < self._inbox.next_step]:
+            del self._mismatch_counts[step]
         for step in steps:
             if self._inbox.has_record(step) or step in self._local_reads:
                 continue
@@ -98,11 +109,17 @@ class RecordFetcher:
             read = Read(ObjectKind.STEP_RECORD, step, partial(self._store_range, step))
             read.ranges.append((0, MIN_REQUEST_SIZE))
             fetch = self._fetches[step] = _Fetch(commit, read)
+            fetch.retry_s = now_s + min(_MAX_RETRY_DELAY_S, self._mismatch_counts[step] * _MIN_RETRY_DELAY_S)
             self._reader.add_read(read)
         if not fetch.read.sources and now_s >= fetch.retry_s:
             # A source that lacked the record may not have seen the commit yet.
             members = self._context.get_other_members()
-            fetch.read.sources = [peer.name for peer in [p for p in members if p.is_holder] or members]
+            sources = [peer.name for peer in [p for p in members if p.is_holder] or members]
+            if sources and (mismatch_count := self._mismatch_counts[step]):
+                # A source can have the record of an attempt that did not commit, so try each one alone.
+                sources = [sources[(mismatch_count + fetch.attempt_count) % len(sources)]]
+            fetch.read.sources = sources
+            fetch.attempt_count += 1
             fetch.retry_s = now_s + fetch.retry_delay_s * 0.9
             environment.call_later(fetch.retry_delay_s, ignore_result)
             fetch.retry_delay_s = min(_MAX_RETRY_DELAY_S, 2 * fetch.retry_delay_s)
@@ -126,5 +143,6 @@ class RecordFetcher:
                 raise CorruptDataError(f"step record {step} from {source} does not match the commit record")
             self._records.record_bytes = size
         except (CorruptDataError, InvalidInputError) as error:
+            self._mismatch_counts[step] += 1
             self._context.report_corruption(str(error))
         self._reader.remove_read(self._fetches.pop(step).read)
