@@ -80,7 +80,8 @@ def test_demotion_rules(other_count: int, fields: dict[str, Any], expected: Role
         ((100,), Role.HOLDER),
         ((100, 99), Role.HOLDER),
         ((100, 100), Role.RELEASED),
-        ((99, 99, 100), Role.RELEASED),
+        ((99, 99, 100), Role.HOLDER),
+        ((99, 100, 100), Role.RELEASED),
     ],
 )
 def test_release_rules(versions: tuple[int, ...], expected: Role) -> None:

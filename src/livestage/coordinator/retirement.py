@@ -27,9 +27,9 @@ def can_release(server: Server, roster: Roster) -> bool:
         if not stage.get_live_holders():
             return False
         return not stage.is_short_of_holders() or server.version == NO_VERSION or not server.is_live
-    if sum(holder.version >= roster.head - 1 for holder in stage.get_staying_holders()) >= SAFE_HOLDER_COUNT:
-        return True
-    return roster.can_retire(server) and not _is_needed_as_third_holder(server, stage, roster)
+    current_count = sum(holder.version >= roster.head - 1 for holder in stage.get_staying_holders())
+    is_needed = current_count < SAFE_HOLDER_COUNT and _is_needed_as_third_holder(server, stage, roster)
+    return roster.can_retire(server) and not is_needed
 
 
 def _is_needed_as_third_holder(server: Server, stage: StageServers, roster: Roster) -> bool:
