@@ -1,7 +1,8 @@
 """Holds back a node's bulk writes while its own tensors are on the wire.
 
 The receiver's window bounds the queue that a copy adds, but a shared queue still gives the copy part of
-the link. Only the sender knows when its tensors need all of it.
+the link, and several readers each get one. Only the sender knows when its tensors need all of it. A single
+reader is not held: that saved little stall, and slowed a 1.5 GB copy by a third (journal/source-switching.md).
 """
 
 import asyncio
@@ -15,6 +16,8 @@ from collections.abc import Callable
 MIN_TENSOR_BYTES = 4096
 MAX_HOLD_S = 0.1
 """Bulk writes then get a turn, which is their minimum share."""
+_SHARED_S = 1.0
+"""The gate acts for this long after two readers took turns."""
 _MIN_OPEN_S = 0.003
 _POLL_INTERVAL_S = 0.002
 _MAX_BURST_S = 0.3
@@ -27,7 +30,8 @@ class BulkGate:
         self._loop = asyncio.get_running_loop()
         self._tensor_times: dict[socket.socket, float] = {}
         self._held_writes: list[Callable[[], None]] = []
-        self._hold_time = self._open_until_time = 0.0
+        self._hold_time = self._open_until_time = self._shared_until_time = self._last_write_time = 0.0
+        self._last_socket: socket.socket | None = None
 
     def record_tensor(self, live_socket: socket.socket) -> None:
         self._tensor_times[live_socket] = time.monotonic()
@@ -35,11 +39,20 @@ class BulkGate:
     def forget_socket(self, live_socket: socket.socket) -> None:
         self._tensor_times.pop(live_socket, None)
 
-    def request_write(self, write: Callable[[], None]) -> None:
+    def request_write(self, bulk_socket: socket.socket, write: Callable[[], None]) -> None:
         """Call `write` now, or once the tensors are acknowledged, or after `MAX_HOLD_S`."""
         now = time.monotonic()
+        if bulk_socket is not self._last_socket:
+            if now - self._last_write_time < _SHARED_S:
+                self._shared_until_time = now + _SHARED_S
+            self._last_socket = bulk_socket
+        self._last_write_time = now
         if not self._held_writes:
-            if now < self._open_until_time or not self._has_tensor_in_flight(now):
+            if (
+                now < self._open_until_time
+                or now >= self._shared_until_time
+                or not self._has_tensor_in_flight(now)
+            ):
                 write()
                 return
             self._hold_time = now

@@ -169,7 +169,7 @@ class Connection:
     def _request_write_turn(self) -> None:
         if self.channel is Channel.BULK and (self._unsent_parts or self._queued_bytes >= MIN_TENSOR_BYTES):
             self._is_write_pending = True
-            self._owner.bulk_gate.request_write(self._request_limiter_turn)
+            self._owner.bulk_gate.request_write(self.socket, self._request_limiter_turn)
         else:
             self._request_limiter_turn()
 

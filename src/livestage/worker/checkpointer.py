@@ -83,8 +83,11 @@ class Checkpointer:
         limit_s = compute_interval_s(interval_compute_s / step_count, context.manifest.config.max_lag_steps)
         # While commits wait for this learner, the head stands still, so its replay cannot grow.
         is_awaited = not context.is_holder and sum(peer.is_holder for peer in context.get_other_members()) < 2
+        # Only its last checkpoint before the promotion bounds a learner's restart, and each slows its replay.
+        lag_steps = context.view.head - version
+        is_far_behind = not context.is_holder and lag_steps > context.manifest.config.max_lag_steps
         elapsed = max(
-            0.0 if is_awaited else interval_compute_s / limit_s,
+            0.0 if is_awaited or is_far_behind else interval_compute_s / limit_s,
             (self._records.written_bytes - self._start_record_bytes) / max(1, byte_limit),
             step_count / MAX_REPLAY_STEPS,
         )
