@@ -26,6 +26,8 @@ _SYNC_THREAD_COUNT = 32
 _MADV_POPULATE_WRITE = 23
 _PREFAULT_SIZE = 16 << 20
 _thread_state = threading.local()
+_prefault_lock = threading.Lock()
+"""Page faults do not get faster in parallel, and the first buffer is the one needed first."""
 
 
 def allocate_buffer(size: int, should_prefault: bool = False) -> memoryview:
@@ -46,9 +48,10 @@ def allocate_buffer(size: int, should_prefault: bool = False) -> memoryview:
 def _prefault_region(region: mmap.mmap) -> None:
     # Unlike `mmap.madvise`, ctypes releases the GIL. Before Linux 5.14 the call fails, and changes nothing.
     madvise = ctypes.CDLL(None).madvise
-    for offset in range(0, len(region), _PREFAULT_SIZE):
-        length = ctypes.c_size_t(min(_PREFAULT_SIZE, len(region) - offset))
-        madvise(ctypes.byref(ctypes.c_char.from_buffer(region, offset)), length, _MADV_POPULATE_WRITE)
+    with _prefault_lock:
+        for offset in range(0, len(region), _PREFAULT_SIZE):
+            length = ctypes.c_size_t(min(_PREFAULT_SIZE, len(region) - offset))
+            madvise(ctypes.byref(ctypes.c_char.from_buffer(region, offset)), length, _MADV_POPULATE_WRITE)
 
 
 def write_file_atomically(file_system: FileSystem, path: str, parts: Sequence[Buffer]) -> None:

@@ -2,7 +2,7 @@
 
 The receiver's window bounds the queue that a copy adds, but a shared queue still gives the copy part of
 the link, and several readers each get one. Only the sender knows when its tensors need all of it. A single
-reader is not held: that saved little stall, and slowed a 1.5 GB copy by a third (journal/source-switching.md).
+reader is not held, since it adds little stall and holding it slows a saturated job's migration.
 """
 
 import asyncio
