@@ -1,0 +1,46 @@
+# Comparing fleet changes with torchrun and torchft
+
+## Problem
+
+A stall figure means little without the usual tools on the same model and links. Their results depend on
+settings, so `benchmarks/peers/fleet_changes.py` decides each doubt in their favor.
+[The figures](../docs/performance-steps.md#fleet-changes) are in the manual.
+
+## Bound
+
+A stage is 14.8 MB, which is 12.4 s on a 10 Mbit/s link with headers. A system that copies it while training
+waits cannot do better. livestage with two holders is such a system after a crash, because P1 needs a second
+copy before the next commit: it measured 13.8 to 14.1 s. With three holders the copy is off the critical path.
+
+## What the peers were given
+
+| Peer | Choice | Effect |
+|---|---|---|
+| torchrun | A checkpoint after every step, written at no network cost | It loses at most the step in progress |
+| | Only a stage that another host wrote crosses the link | One transfer time, in parallel on all hosts that need one |
+| | A spare agent on the wait list; keep-alive 1 s with 3 attempts; gloo timeout 2 s | SIGSTOP costs about 2 s more than SIGKILL |
+| torchft | The spare pipeline has already imported PyTorch and built its model | No start-up time |
+| | A planned leave happens between two steps | No collective fails |
+| | A fault hits all ranks of one pipeline | No failure detection inside the pipeline |
+| | The spare joins two steps after the recovery | The two delays are in separate gaps |
+
+Each peer process has its address as its host name, in its own UTS namespace, because both advertise the host
+name. torchft's undisturbed step is 6.3 s, of which 6 s is the all-reduce of 4.9 MB over three pipelines.
+
+## Wrong guess: a short join timeout helps torchft
+
+The first runs had `--join_timeout_ms=1000`, and the spare did not join. The suspect was the collective timeout,
+since the copy takes longer than 7 s. Longest gap after SIGSTOP, one run each on a loaded host:
+
+| Collective timeout | 7 s | 13 s | 14 s | 16 s | 17 s | 20 s |
+|---|---|---|---|---|---|---|
+| Result | no join in 180 s | 88 s | no join in 180 s | 113 s | 25 s | 89 s |
+
+The logs showed another cause. The spare had waited longer than the join timeout, so it formed a quorum with the
+first pipeline that arrived. That left the other one a step behind, and the pipelines healed each other in turn,
+at 22 s a step. With the default join timeout of 60 s and a heartbeat timeout of 1 s, which alone excludes a dead
+pipeline, a 7 s collective timeout gave 20.3 to 20.9 s in eight of nine trials. The ninth, a SIGKILL, did not finish
+two steps within 180 s. Its logs were not kept, so the cause is unknown and may be in the benchmark.
+
+Collective timeouts above 7 s were not repeated with the corrected join timeout. One above the copy time could
+shorten the join to about 17 s, and would lengthen the gap after SIGSTOP.
