@@ -15,22 +15,25 @@ executor with the product, so it cannot find wrong tensor math.
 | No commit is lost or applied twice while any one holder per stage survives | P1 | All other disks are erased. Every commit that any client read, from a leader or follower, is in the final log |
 | The log is gap-free, ordered and equal on all coordinators | P2 | Step numbers, hash chain, and each coordinator's hashes |
 | Replay gives the same bits | P2 | The audit's own sequential loop matches every step's digests, and `livestage replay` matches that loop |
-| A snapshot is one committed step; a failed export leaves no file | P3 | Every tensor of every export equals the loop's state at that step |
+| A snapshot is one committed step; a failed export leaves the older file | P3 | Every tensor of every export equals the loop's state at that step |
 | At most 5 s for a planned change, 30 s after a crash | P4 | The longest interval between commits as clients see them, which includes the step itself |
 | A lost stage halts, and status names it, the last step and the last holders | P5 | A stage's holders return with damaged disks. Either status says so, or a copy rolls forward and the replay agrees |
 | An acknowledged batch is in exactly one step | P6 | Bytes, step, sequence order and real-time order of every submission |
+| A skipped or non-finite batch applies no update | P6 | The replay's parameters stay the same in exactly those steps |
 | A repeat gets the same step, other bytes a conflict, and a restart the last sequence | docs/api.md | Four producers with 10 ms timeouts, restarts and old resubmissions. Two share a name |
 | Pause, scale and skip apply at the step that they return | docs/operations.md | Against the log and the commit times |
 | A released server is safe to take | docs/operations.md | Its disk is erased at once |
 | An export, log copy, status or commit read is not older than the request | docs/guarantees.md, docs/api.md | Against the commits seen before the request |
 | One leader per term; only documented errors; no node exits | docs/architecture.md, docs/api.md | All statuses, errors and exit codes |
 
-Not audited: unsynced writes lost in a power failure (SIGKILL keeps them), damage to etcd's disks, log trims,
-`livestage recover`, the CSV feed, revocation, other CPUs and full-size states.
+Not audited here, and left to the tests that docs/guarantees.md names: log trims, `livestage recover`, the CSV feed,
+revocation, full-size states, other CPUs and the fingerprint, flipped bits in memory or in a chunk, the incident after
+a repair, batches accepted during a halt, the warning of a short drain notice, and F1 to F13. Damage to etcd's disks is
+outside the promises. SIGKILL keeps unsynced writes, so only the runs on separate machines test a power failure.
 
 ## The checks can fail
 
-Each run ends by making 26 changes to its own record, and fails unless each adds a violation of the expected
+Each run ends by making 27 changes to its own record, and fails unless each adds a violation of the expected
 check. One run also used a product with five deliberate bugs, and all five were reported:
 
 | Bug | Violations in 142 steps |
@@ -95,6 +98,38 @@ sole holder cut from a spare. The cuts were one-way or two-way.
   status says so: the planner does not exchange holders between stages.
 - A leader that only the producers cannot reach stays leader, and gets no batches.
 - With one coordinator down and another still copying the log, commits stop after 256 steps.
-- A worker that returned with a stale disk of a 0.6 MB stage took 19 s to be promoted on the overloaded host, where
-  the state needs 0.24 s on its link. The choice between step records and a copy counts bytes and not compute.
-  Commits continued meanwhile.
+
+## Second audit
+
+Another model, which also wrote none of livestage, reviewed the changed fault tests and repeated the audit. It compared
+the list above with README.md and docs/guarantees.md, and added two checks: skipped updates, and the older export file.
+
+### Changed fault tests
+
+| Change | Reason | Strictness | Action |
+|---|---|---|---|
+| `stage_loss` uses old disks only with two or more stages | Sound: the log has all inputs of a single stage | Kept. `chaos` still gives one stage old disks | None |
+| A recovery's first holder had 120 s instead of 30 s | Sound: P4 starts at the first copy | Too loose for copies that mostly take under 1 s | 30 s plus the wire time of two copies |
+| Retention for learners keeps its ratio to the state | Sound | Kept by the directed test | None |
+| Slow operations end with their fault | Sound: the check is for a fleet at rest | Kept | None |
+| The leak check waited 60 s instead of 35 s | Sound for a delayed request | Lost: a lease of 59 s passed in every run | 35 s after the last delivered `PinRequest` |
+| The limits for exports and for full redundancy grew with the exports | Sound: 40 exports of 12 s cannot share a link in 120 s. No promise bounds either | Lost: finished and killed exports counted too | Only running exports count |
+| Deletions do not fail with `EMFILE` | Sound | Kept for that error. No test fails a deletion | None |
+| A start on a full disk is retried | Sound | Kept | None |
+| The simulated F1 test accepted any problem that contains "migration". No journal listed this | The fix changed the message | Lost | It expects the exact reason |
+| The real F1 test has four holders, and waits for the promotion instead of the release | Sound: with two, the copy did not outlast the records | Kept: the same 30 s, one copy, and twice the state | None |
+| The neighbor test counts stalls per phase | Sound | Stricter | None |
+| A migration's crash falls between promotion and first vote | Sound: the planned phase does not exist | Kept | None |
+
+The stricter checks passed 400 `stage_loss` seeds from 700,000 and 500 mixed seeds from 710,000.
+
+### Two faults fixed
+
+- **A recovery could start four copies on the client's link.** It offered the state to the first two learners of each
+  status, and that order changes as learners are assigned. The 5 s after which all learners get the offer also ran
+  before there was a learner. It now keeps its choice, and prefers those that read. The simulator had its own copy of
+  this logic, and now runs the product's.
+- **An old disk replayed its step records even where a copy was far faster**: 19 s against 0.24 s in the first audit.
+  The choice counted bytes and not compute. The [rule for slow replays](redundancy.md) fixes it: in the simulator, at a
+  utilization of 0.7 and after 60 s away, promotion takes 8.2 s instead of 144 s. A rule that decided after three
+  replayed steps took 1.2 s, but covered only restarts, so it was not added as a second one.

@@ -50,8 +50,8 @@ that it needs: 12 s copies, log trims, a saturated pipeline. New kinds of run pa
 | P5: a commit from an old disk | A model of one stage has all its inputs in the log, so the disk legitimately rolled forward | `stage_loss` uses old disks only with two or more stages |
 | P4 during a recovery | The 30 s start when the stage has a copy again, and not at the operator's command | The wait for the first recovered holder has its own limit |
 | A copy loop | The shrunken retention for learners was 2% of the state, and the product's is four times it | The ratio is kept. The loop became a directed test, which found the bug above |
-| F3: queued work; a pin | A slow disk's operation outlived the fault; a delayed request started its lease after the timer had begun | Slow operations end with their fault; the check waits 60 s |
-| Exports, or a third holder's copy beside them, did not end in 120 s | Up to 40 concurrent exports of 12 s each shared one link | The limit grows by their wire time |
+| F3: queued work; a pin | A slow disk's operation outlived the fault; a delayed request started its lease after the timer had begun | Slow operations end with their fault; the check waits 35 s after the last request |
+| Exports, or a third holder's copy beside them, did not end in 120 s | Up to 40 concurrent exports of 12 s each shared one link | The limit grows by the wire time of those that still run |
 | F3: a third checkpoint | The injected `EMFILE` also hit `unlink`, which needs no descriptor | Deletions do not fail. A deletion that fails for another reason leaves its file until the next restart |
 | A worker's start raised `ENOSPC` | A process that cannot write its identity file exits, as it should | The simulator restarts it, as a supervisor does |
 

@@ -168,6 +168,13 @@ def check_batches(history: History, evidence: Evidence) -> Violations:
             yield f"{key} has step {entry.step}, but step {earlier_step} was acknowledged before it was sent"
 
 
+def check_updates(history: History, evidence: Evidence) -> Violations:
+    """The parameters stay the same in exactly those steps that were skipped or had no finite loss."""
+    expected = {entry.step for entry in evidence.log if entry.is_skipped} | set(evidence.non_finite_steps)
+    for step in sorted(expected ^ set(evidence.unchanged_steps)):
+        yield f"step {step} applied {'an' if step in expected else 'no'} update"
+
+
 def check_last_sequences(history: History, evidence: Evidence) -> Violations:
     submissions, reads = history.list_operations("submit"), history.list_successes("last_sequence")
     for producer in {read.request["producer"] for read in reads}:
@@ -252,6 +259,7 @@ CHECKS: dict[str, Callable[[History, Evidence], Violations]] = {
     "P4 stalls": check_stalls,
     "P5 halts": check_halts,
     "P6 batches": check_batches,
+    "P6 updates": check_updates,
     "P6 last sequence": check_last_sequences,
     "commands": check_commands,
     "read recency": check_read_recency,

@@ -1,5 +1,6 @@
 """Replays the copied log in a sequential loop, and compares every snapshot with that replay."""
 
+import math
 import subprocess
 import sys
 from collections import defaultdict
@@ -65,7 +66,13 @@ def collect_evidence(directory: Path, history: History) -> Evidence:
                 is_skipped=record.spec.is_skipped,
             )
         )
-        evidence.replayed_digests.append(execute_step(executors, record.spec, bytes(batch)))
+        old_digest = compute_parameter_digest(executors)
+        digests, total = execute_step(executors, record.spec, bytes(batch))
+        evidence.replayed_digests.append(digests)
+        if compute_parameter_digest(executors) == old_digest:
+            evidence.unchanged_steps.append(step)
+        if not math.isfinite(total.loss + total.squared_norm):
+            evidence.non_finite_steps.append(step)
         compare_snapshots(step, files_by_step[step])
     if command.wait() == 0:
         compare_snapshots(reader.last_step, [REPLAYED_SNAPSHOT_FILE])
@@ -74,7 +81,17 @@ def collect_evidence(directory: Path, history: History) -> Evidence:
     return evidence
 
 
-def execute_step(executors: list[TorchStageExecutor], spec: StepSpec, batch: bytes) -> list[str]:
+def compute_parameter_digest(executors: list[TorchStageExecutor]) -> bytes:
+    hasher = blake3.blake3()
+    for executor in executors:
+        for parameter in executor.module.parameters():
+            hasher.update(parameter.detach().numpy().tobytes())
+    return hasher.digest()
+
+
+def execute_step(
+    executors: list[TorchStageExecutor], spec: StepSpec, batch: bytes
+) -> tuple[list[str], Reduction]:
     for executor in executors:
         executor.begin_step(spec, batch)
     for index in range(spec.microbatch_count):
@@ -86,7 +103,7 @@ def execute_step(executors: list[TorchStageExecutor], spec: StepSpec, batch: byt
     total = Reduction()
     for executor in [] if spec.is_skipped else reversed(executors):
         total = total.add(executor.finish_backward())
-    return [executor.apply(total).hex() for executor in executors]
+    return [executor.apply(total).hex() for executor in executors], total
 
 
 def find_snapshot_differences(path: Path, step: int, executors: list[TorchStageExecutor]) -> list[str]:

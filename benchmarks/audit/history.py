@@ -97,6 +97,10 @@ class Evidence(Struct):
     """Each step's state digests from the audit's own replay loop."""
     snapshot_differences: dict[str, list[str]]
     """For each snapshot file, what differs from the audit's replay at the step that its export returned."""
+    unchanged_steps: list[int] = []
+    """The steps of the replay that changed no parameter."""
+    non_finite_steps: list[int] = []
+    """The steps of the replay whose loss or gradient norm was not finite."""
     format_version: int = FORMAT_VERSION
 
 

@@ -63,6 +63,7 @@ MUTATIONS: list[tuple[str, str, Mutation]] = [
     ("P6 batches", "a batch in two steps", lambda h, e: e.log.append(e.log[-1])),
     ("P6 batches", "other bytes", lambda h, e: _get_last_submission(h).request.update(digest="00")),
     ("P6 batches", "another step", lambda h, e: setattr(_get_last_submission(h), "result", 1)),
+    ("P6 updates", "an applied non-finite step", lambda h, e: e.non_finite_steps.append(0)),
     ("P6 last sequence", "a forgotten batch", _forget_acknowledgement),
     ("commands", "an ignored scale", lambda h, e: _append_call(h, "scale", 1, scale=9.0)),
     ("commands", "an ignored pause", lambda h, e: _append_call(h, "pause", 1)),

@@ -29,6 +29,7 @@ RETRY_DELAY_S = 0.1
 RESUBMISSION_WINDOW = 64
 LOG_DIRECTORY = "log"
 FINAL_SNAPSHOT_FILE = "final.safetensors"
+OLD_FILE_CONTENTS = b"an older snapshot"
 
 
 class Recorder:
@@ -200,8 +201,10 @@ class Recorder:
     def _export_snapshot(self, client: Client, name: str, is_full_state: bool) -> None:
         path = self._output_directory / name
         call = partial(client.export_snapshot, path, full_state=is_full_state)
-        if self.record_call("export", call, file=name).error is not None and path.exists():
-            self.history.failures.append(f"the export of {name} failed, but the file exists")
+        path.write_bytes(OLD_FILE_CONTENTS)
+        has_failed = self.record_call("export", call, file=name).error is not None
+        if has_failed and path.read_bytes() != OLD_FILE_CONTENTS:
+            self.history.failures.append(f"the export of {name} failed, but changed the older file")
 
     def _repeat_call(self, kind: str, function: Callable[[], Any], **request: Any) -> None:
         while self.record_call(kind, function, **request).error == "UnavailableError":

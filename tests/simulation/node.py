@@ -6,7 +6,7 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 from livestage.protocol.environment import Lane
-from livestage.protocol.messages import Message
+from livestage.protocol.messages import Message, PinRequest
 from tests.simulation.disk import VirtualDisk
 from tests.simulation.network import LinkQueue, Network
 from tests.simulation.scheduler import ProcessKilled, Scheduler
@@ -42,6 +42,7 @@ class Node:
         self.compute_slowdown = 1.0
         self.has_faulty_processor = False
         self.unix_offset_s = 1.8e9
+        self.last_pin_request_s = 0.0
         self.process: Process | None = None
         network.nodes[name] = self
 
@@ -65,6 +66,8 @@ class Node:
             process.deferred.append((self.receive, (sender, message, is_bulk)))
             return
         process.reachable_peers.add(sender)
+        if isinstance(message, PinRequest):
+            self.last_pin_request_s = self.scheduler.now
         if not is_bulk:
             process.receive_times[sender] = self.scheduler.now + process.clock_offset_s
         process.machine.handle_message(sender, message)

@@ -15,7 +15,6 @@ from tests.simulation.resources import check_resources
 from tests.simulation.scheduler import Violation
 from tests.simulation.settings import draw_settings
 from tests.simulation.simulation import (
-    CONVERGENCE_LIMIT_S,
     RESUME_LIMIT_S,
     STALL_LIMIT_S,
     Simulation,
@@ -226,10 +225,10 @@ def run_stage_loss(simulation: Simulation) -> None:
             simulation.scheduler.run_for(generator.uniform(0, 1))
             simulation.faults.inject_crash()
             simulation.heal()
-        # P4's 30 s start when the stage has a copy again.
+        # P4's 30 s start when the stage has a copy again. Two learners share the client's link.
         simulation.wait_until(
             lambda: simulation.faults.list_intact_holders(stage),
-            CONVERGENCE_LIMIT_S,
+            RESUME_LIMIT_S + 2 * simulation.settings.max_copy_wire_s,
             "P5",
             "a recovered holder",
         )

@@ -1,10 +1,7 @@
 """The client side of `livestage recover`: it offers the reference's state to a stage's learners."""
 
-from livestage.protocol.messages import Message, ReadRequest
-from livestage.transfer.pins import PinServer
+from livestage.transfer.offers import OFFER_INTERVAL_S, REQUIRED_HOLDER_COUNT, OfferServer
 from tests.simulation.simulation import Simulation
-
-OFFER_INTERVAL_S = 0.5
 
 
 class RecoverySource:
@@ -13,14 +10,8 @@ class RecoverySource:
         self._stage = stage
         self._version = simulation.history.head
         self._process = simulation.cluster.add_node("recovery").create_process()
-        self._process.machine = self
-        self._pins = PinServer(self._process, stage, lambda version, index: None)
-        self._pins.first_record_step = self._version + 1
-        self._pins.set_current(self._version, simulation.cluster.reference.executors[stage].capture())
-
-    def handle_message(self, sender: str, message: Message) -> None:
-        if isinstance(message, ReadRequest):
-            self._pins.handle_message(sender, message)
+        image = simulation.cluster.reference.executors[stage].capture()
+        self._server = self._process.machine = OfferServer(self._process, self._version, {stage: image})
 
     def send_offers(self) -> None:
         simulation = self._simulation
@@ -29,9 +20,10 @@ class RecoverySource:
             return
         if status := simulation.cluster.get_status():
             stage = status.stages[self._stage]
-            for name in stage.learners[: max(0, 2 - len(stage.holders))]:
+            for name in stage.learners:
                 self._process.set_address(name, f"{name}:1")
-                self._pins.send_offer(name, self._version)
+            if len(stage.holders) < REQUIRED_HOLDER_COUNT:
+                self._server.send_offers(status, [self._stage])
             if status.halt is not None and not stage.holders:
                 simulation.api.call(
                     lambda machine, respond: machine.recover_stages([self._stage], respond),

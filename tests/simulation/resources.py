@@ -13,7 +13,8 @@ from tests.simulation.cluster import Cluster
 from tests.simulation.node import Node
 from tests.simulation.scheduler import Violation
 
-SETTLE_S = PIN_LEASE_S + 30
+SETTLE_S = PIN_LEASE_S + 5
+MAX_REQUEST_DELAY_S = 25.0
 """A `PinRequest` that overlapping faults delayed can start a lease well after they have ended."""
 MAX_IMAGE_COUNT = 1
 MAX_CHECKPOINT_COUNT = 2
@@ -24,7 +25,7 @@ _CONTAINERS = (dict, list, tuple, set, deque, functools.partial, types.MethodTyp
 
 
 def find_leak(cluster: Cluster) -> str | None:
-    """Call this `SETTLE_S` after the last fault and the last commit."""
+    """Call this `SETTLE_S` after the last fault, the last commit and the last `PinRequest`."""
     nodes = cluster.coordinators + cluster.workers
     if cluster.scheduler.get_pending_count() > MAX_TIMERS_PER_NODE * len(cluster.network.nodes):
         return f"{cluster.scheduler.get_pending_count()} timers and messages are pending"
@@ -37,7 +38,10 @@ def find_leak(cluster: Cluster) -> str | None:
 
 
 def check_resources(cluster: Cluster) -> None:
-    cluster.scheduler.run_for(SETTLE_S)
+    scheduler, start_s = cluster.scheduler, cluster.scheduler.now
+    scheduler.run_for(MAX_REQUEST_DELAY_S)
+    request_s = max(start_s, *(node.last_pin_request_s for node in cluster.workers))
+    scheduler.run_for(request_s + SETTLE_S - scheduler.now)
     if leak := find_leak(cluster):
         raise Violation("F3", leak)
 

@@ -37,6 +37,10 @@ class Settings:
     steps_per_segment: int = 8
 
     @property
+    def max_copy_wire_s(self) -> float:
+        return self.shape.state_bytes / min(self.link_bytes_per_s)
+
+    @property
     def trim_margin_steps(self) -> int:
         return 3 * self.checkpoint_interval_steps // 2 + 20
 

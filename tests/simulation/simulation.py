@@ -163,8 +163,8 @@ class Simulation:
 
     def _get_transfer_limit(self) -> float:
         """Exports share the links of their sources with each other, and with copies that are not urgent."""
-        wire_s = self.settings.shape.state_bytes / min(self.settings.link_bytes_per_s)
-        return CONVERGENCE_LIMIT_S + len(self.exports) * wire_s
+        running_count = sum(client.node.process is not None for client in self.exports)
+        return CONVERGENCE_LIMIT_S + running_count * self.settings.max_copy_wire_s
 
     def _record_service_time(self, record: CommitRecord) -> None:
         due_s = self.batches.submit_times[record.batch.producer, record.batch.sequence]

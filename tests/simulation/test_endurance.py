@@ -90,6 +90,7 @@ def test_copy_that_outlasts_the_record_retention_fails_clearly() -> None:
             lambda: simulation.scheduler.coverage["migration_failed"], 420, "F1", "a failure"
         )
         status = simulation.cluster.get_status()
-        assert "migration" in next(w.problem for w in status.workers if w.name == node.name)
+        problem = next(worker.problem for worker in status.workers if worker.name == node.name)
+        assert "the migration of stage 0 made no progress" in problem
         assert simulation.scheduler.coverage["copy_round_started"] <= MAX_FUTILE_COPY_COUNT
         assert max(simulation.service_times_s[3:]) < 1
