@@ -4,7 +4,7 @@
 
 The target is twice the steps per second of `torch.distributed.pipelining` when compute-bound, and at most 1.15
 times the bound when link-bound. `benchmarks/peers/steps.py` measures both, and
-[the manual](../docs/performance-steps.md) has the results. Both targets are missed in part. None of the changes
+[the manual](../docs/performance-steps.md) has the results. The first is missed in most cases, and the second unless the bound includes compute. None of the changes
 below gained enough to keep. The gains that exist are in `matrix-multiply.md` and `stage-step.md`.
 
 ## Wrong guess: the peer is GPipe
