@@ -101,7 +101,7 @@ sole holder cut from a spare. The cuts were one-way or two-way.
 
 ## Second audit
 
-Another model, which also wrote none of livestage, reviewed the changed fault tests and repeated the audit. It compared
+Another model, which also wrote none of livestage, reviewed the changed fault tests. It compared
 the list above with README.md and docs/guarantees.md, and added two checks: skipped updates, and the older export file.
 
 ### Changed fault tests
@@ -133,3 +133,9 @@ The stricter checks passed 400 `stage_loss` seeds from 700,000 and 500 mixed see
   The choice counted bytes and not compute. The [rule for slow replays](redundancy.md) fixes it: in the simulator, at a
   utilization of 0.7 and after 60 s away, promotion takes 8.2 s instead of 144 s. A rule that decided after three
   replayed steps took 1.2 s, but covered only restarts, so it was not added as a second one.
+
+### The repeat on the last commit
+
+The first auditor's recorder and checker, with those two checks, ran on four new seeds at `9db1a7b`, and found no violation.
+The runs on separate machines used the testbed's checker. An author of the worker started all of these, so the checks
+are independent but their operator was not. `docs/testing.md` has the results.

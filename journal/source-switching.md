@@ -18,10 +18,14 @@ varied by 0.1 to 0.3 s, so only the larger differences mean anything.
 | Copies avoid the first two replicas; an export uses only the last | An export adds 12 ms of queue on all 46 hops of every replica | See the `sources` table in `docs/performance-migration.md`: median stall 0.02 s against 0.12 s with a fast learner |
 | A shared source sends to the first two replicas first, and to others once the stream is complete. A promoted holder joins as the last replica | Planned changes: 0.24 and 0.33 s | 0.13 to 0.57 s over 8 seeds: no better. The logs showed why, in the next row |
 | A trailing replica waits three times as long before it leaves a live source. A subscriber returns to its own replica after at most 8 steps, not 64 | One slow step started 20 switches, and the shared sources then kept each other late for four steps | Measured together with the next row |
-| The sender holds bulk writes while its tensors are unacknowledged | Five learners on five sources added 0.3 s to every step: each had its own minimum share | The planned-change figures in `docs/performance.md` |
+| The sender holds bulk writes while its tensors are unacknowledged | Five learners on five sources added 0.3 s to every step: each had its own minimum share | 0.16 to 0.33 s on the same 8 seeds |
+| A subscriber follows a shift of replicas as soon as the view arrives. A leaver goes only once two other holders are at the head | Planned changes: 0.16 to 0.33 s over 8 seeds, nearly always in the step after a release, when both leading replicas shared a source | 0.09 to 0.26 s on the same seeds |
+| The sender holds bulk writes only while it has several readers | With one reader, the saturated drains took 49 to 92 s, against 38 to 51 s before the hold existed | The saturated figures in `docs/performance.md` |
 
 ## Wrong guesses
 
+- That holding bulk writes had slowed the 1.5 GB copy from 15.6 to 21 s. Without the hold it took 21.6 s. The
+  learner's three threads that fault in memory were sharing about 260 MB/s of page faults.
 - That a delay-based window alone makes a copy invisible. It bounds the queue, but a FIFO link still divides
   its rate by the bytes in that queue. Only the sender knows that a burst has started.
 - That more microbatches are free when links are the limit. Each one reads all weights, and 120 holders on one
