@@ -4,8 +4,8 @@ import random
 import time
 from collections.abc import Callable
 
-from livestage.coordinator.planner import plan_assignments
-from livestage.coordinator.roster import Roster, Server
+from livestage.coordinator.placement.planner import plan_assignments
+from livestage.coordinator.placement.roster import Roster, Server
 from livestage.coordinator.schema import DrainKind, Member
 from livestage.protocol.messages import Role
 

@@ -2,7 +2,7 @@
 
 from typing import Any
 
-from livestage.coordinator.roster import Roster, Server
+from livestage.coordinator.placement.roster import Roster, Server
 from livestage.coordinator.schema import Member
 from livestage.protocol.messages import Role
 

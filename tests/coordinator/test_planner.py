@@ -2,8 +2,8 @@ from collections import Counter
 
 import pytest
 
-from livestage.coordinator.drains import start_recovery
-from livestage.coordinator.planner import plan_assignments
+from livestage.coordinator.leader.drains import start_recovery
+from livestage.coordinator.placement.planner import plan_assignments
 from livestage.coordinator.schema import DrainKind
 from livestage.protocol.messages import Role
 from tests.coordinator.rosters import (

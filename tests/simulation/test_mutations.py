@@ -5,10 +5,11 @@ from dataclasses import dataclass, field
 
 import pytest
 
-from livestage.coordinator import promotion, votes
-from livestage.coordinator.committer import Committer
-from livestage.coordinator.fleet import Fleet
-from livestage.coordinator.sequencer import Sequencer
+from livestage.coordinator import votes
+from livestage.coordinator.leader.committer import Committer
+from livestage.coordinator.leader.fleet import Fleet
+from livestage.coordinator.leader.sequencer import Sequencer
+from livestage.coordinator.placement import promotion
 from livestage.coordinator.transactions import TransactionWriter
 from livestage.storage import files
 from livestage.transfer.export import Exporter

@@ -4,15 +4,15 @@ import math
 from collections.abc import Callable, Sequence
 from typing import TypeVar
 
-from livestage.coordinator import drains
 from livestage.coordinator.context import TICK_INTERVAL_S, Context
 from livestage.coordinator.election import STORE_TIMEOUT_S
 from livestage.coordinator.errors import BackpressureError, NotLeaderError, ResultCallback, UnavailableError
-from livestage.coordinator.leader import Leader
+from livestage.coordinator.leader import drains
+from livestage.coordinator.leader.status import create_status
+from livestage.coordinator.leader.term import Leader
 from livestage.coordinator.node import DiskContents, Node, open_disk
-from livestage.coordinator.roster import Roster
+from livestage.coordinator.placement.roster import Roster
 from livestage.coordinator.schema import DrainKind
-from livestage.coordinator.status import create_status
 from livestage.protocol.digests import Buffer
 from livestage.protocol.environment import Environment, FileSystem, Lane
 from livestage.protocol.errors import InvalidInputError, LivestageError

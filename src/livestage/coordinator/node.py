@@ -3,14 +3,14 @@
 from collections.abc import Callable
 from typing import NamedTuple
 
-from livestage.coordinator.base_snapshot import BaseSnapshotCopy
 from livestage.coordinator.context import Context
 from livestage.coordinator.election import Election
-from livestage.coordinator.leader import Leader
-from livestage.coordinator.log_access import LogAccess, read_recent_records
-from livestage.coordinator.log_replica import LogReplica
+from livestage.coordinator.leader.term import Leader
+from livestage.coordinator.log.access import LogAccess, read_recent_records
+from livestage.coordinator.log.base_snapshot import BaseSnapshotCopy
+from livestage.coordinator.log.pending_batches import PendingBatches
+from livestage.coordinator.log.replica import LogReplica
 from livestage.coordinator.peers import Peers
-from livestage.coordinator.pending_batches import PendingBatches
 from livestage.coordinator.schema import StoredState
 from livestage.protocol import messages, replication
 from livestage.protocol.environment import FileSystem

@@ -5,10 +5,10 @@ from collections.abc import Callable
 
 from livestage.coordinator import schema, votes
 from livestage.coordinator.context import Context
-from livestage.coordinator.controls import PIPELINE_DEPTH, create_step_spec, get_step_controls
-from livestage.coordinator.fleet import Fleet, WorkerState
-from livestage.coordinator.head_history import HeadHistory
-from livestage.coordinator.log_access import LogAccess
+from livestage.coordinator.leader.controls import PIPELINE_DEPTH, create_step_spec, get_step_controls
+from livestage.coordinator.leader.fleet import Fleet, WorkerState
+from livestage.coordinator.leader.head_history import HeadHistory
+from livestage.coordinator.log.access import LogAccess
 from livestage.coordinator.schema import Progress, StoredState, encode_value, get_step_key
 from livestage.coordinator.transactions import Draft
 from livestage.protocol.messages import VERIFIED_GENERATION, Vote

@@ -3,7 +3,7 @@
 import math
 from dataclasses import dataclass
 
-from livestage.coordinator.roster import Roster, Server, StageServers
+from livestage.coordinator.placement.roster import Roster, Server, StageServers
 from livestage.coordinator.votes import REQUIRED_VOTE_COUNT
 from livestage.protocol.messages import Role
 

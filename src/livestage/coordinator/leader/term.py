@@ -3,23 +3,23 @@
 import math
 from collections.abc import Callable
 
-from livestage.coordinator.committer import Committer
 from livestage.coordinator.context import Context
-from livestage.coordinator.controls import Controls, get_last_runnable_step
-from livestage.coordinator.fleet import Fleet
-from livestage.coordinator.head_history import HeadHistory
-from livestage.coordinator.health import Health
-from livestage.coordinator.log_access import LogAccess
-from livestage.coordinator.log_replica import LogReplica
-from livestage.coordinator.membership import Membership
-from livestage.coordinator.migrations import Migrations
+from livestage.coordinator.leader.committer import Committer
+from livestage.coordinator.leader.controls import Controls, get_last_runnable_step
+from livestage.coordinator.leader.fleet import Fleet
+from livestage.coordinator.leader.head_history import HeadHistory
+from livestage.coordinator.leader.health import Health
+from livestage.coordinator.leader.membership import Membership
+from livestage.coordinator.leader.migrations import Migrations
+from livestage.coordinator.leader.sequencer import Sequencer
+from livestage.coordinator.leader.throttle import Throttle
+from livestage.coordinator.leader.views import Views
+from livestage.coordinator.log.access import LogAccess
+from livestage.coordinator.log.pending_batches import PendingBatches
+from livestage.coordinator.log.replica import LogReplica
 from livestage.coordinator.peers import Peers
-from livestage.coordinator.pending_batches import PendingBatches
 from livestage.coordinator.schema import StoredState
-from livestage.coordinator.sequencer import Sequencer
-from livestage.coordinator.throttle import Throttle
 from livestage.coordinator.transactions import Draft, TransactionWriter
-from livestage.coordinator.views import Views
 from livestage.protocol.messages import Heartbeat, Role, Vote
 from livestage.protocol.metadata import MetadataStore
 from livestage.protocol.records import CommitRecord

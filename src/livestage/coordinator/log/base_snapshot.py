@@ -1,7 +1,7 @@
 """Copies the base snapshot from a peer that has trimmed the steps which this coordinator's log lacks."""
 
 from livestage.coordinator.context import Context
-from livestage.coordinator.log_access import LogAccess
+from livestage.coordinator.log.access import LogAccess
 from livestage.protocol.environment import FileSystem
 from livestage.protocol.errors import LivestageError
 from livestage.protocol.replication import BaseSnapshotChunk, BaseSnapshotRequest

@@ -3,9 +3,9 @@
 import math
 from collections.abc import Mapping, Sequence
 
-from livestage.coordinator.migrations import Migration
-from livestage.coordinator.planner import plan_assignments
-from livestage.coordinator.roster import Roster, Server
+from livestage.coordinator.leader.migrations import Migration
+from livestage.coordinator.placement.planner import plan_assignments
+from livestage.coordinator.placement.roster import Roster, Server
 from livestage.coordinator.schema import DrainKind, Member
 from livestage.coordinator.votes import REQUIRED_VOTE_COUNT
 from livestage.protocol.job import JobManifest

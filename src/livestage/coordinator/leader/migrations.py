@@ -5,7 +5,7 @@ from collections import deque
 from dataclasses import dataclass, field
 
 from livestage.coordinator.context import Context
-from livestage.coordinator.fleet import Fleet, WorkerState
+from livestage.coordinator.leader.fleet import Fleet, WorkerState
 from livestage.coordinator.schema import Member, StoredState
 from livestage.protocol.messages import NO_VERSION, CopyProgress, Role
 from livestage.protocol.status import MigrationStatus

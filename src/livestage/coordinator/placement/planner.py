@@ -4,7 +4,7 @@ import heapq
 import math
 from collections import Counter
 
-from livestage.coordinator.roster import Roster, Server
+from livestage.coordinator.placement.roster import Roster, Server
 from livestage.coordinator.schema import DrainKind
 from livestage.coordinator.votes import REQUIRED_VOTE_COUNT
 from livestage.protocol.messages import Role

@@ -2,11 +2,11 @@
 
 from collections.abc import Iterable
 
-from livestage.coordinator.base_snapshot import BaseSnapshotCopy
 from livestage.coordinator.context import Context
-from livestage.coordinator.log_access import LogAccess, read_entry_range
+from livestage.coordinator.log.access import LogAccess, read_entry_range
+from livestage.coordinator.log.base_snapshot import BaseSnapshotCopy
+from livestage.coordinator.log.pending_batches import PendingBatches
 from livestage.coordinator.peers import Peers
-from livestage.coordinator.pending_batches import PendingBatches
 from livestage.protocol.digests import compute_secure_digest
 from livestage.protocol.errors import LivestageError
 from livestage.protocol.messages import MAX_COMMITS_PER_MESSAGE, BatchRequest, BatchResponse

@@ -3,9 +3,9 @@
 from typing import NamedTuple
 
 from livestage.coordinator.context import Context
-from livestage.coordinator.controls import create_step_spec
-from livestage.coordinator.fleet import Fleet, WorkerState
-from livestage.coordinator.pending_batches import PendingBatches
+from livestage.coordinator.leader.controls import create_step_spec
+from livestage.coordinator.leader.fleet import Fleet, WorkerState
+from livestage.coordinator.log.pending_batches import PendingBatches
 from livestage.coordinator.schema import StoredState
 from livestage.coordinator.votes import REQUIRED_VOTE_COUNT
 from livestage.protocol.messages import NO_VERSION, BatchResponse, Heartbeat, Peer, Role, View

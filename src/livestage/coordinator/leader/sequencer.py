@@ -7,10 +7,10 @@ from dataclasses import dataclass, field
 from livestage.coordinator import schema
 from livestage.coordinator.context import Context
 from livestage.coordinator.errors import BackpressureError, ResultCallback, SequenceConflictError
-from livestage.coordinator.log_access import LogAccess
-from livestage.coordinator.log_replica import LogReplica
+from livestage.coordinator.log.access import LogAccess
+from livestage.coordinator.log.pending_batches import PendingBatches
+from livestage.coordinator.log.replica import LogReplica
 from livestage.coordinator.peers import Peers
-from livestage.coordinator.pending_batches import PendingBatches
 from livestage.coordinator.schema import StoredState, encode_value, get_step_key
 from livestage.coordinator.transactions import Draft, TransactionWriter
 from livestage.protocol.digests import compute_secure_digest

@@ -5,15 +5,16 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from livestage.coordinator import promotion, retirement, schema
-from livestage.coordinator.committer import Committer
+from livestage.coordinator import schema
 from livestage.coordinator.context import Context
-from livestage.coordinator.drains import DrainForecast, start_drain
-from livestage.coordinator.fleet import MEMBER_TIMEOUT_S, Fleet, WorkerState
-from livestage.coordinator.head_history import HeadHistory
-from livestage.coordinator.migrations import Migrations
-from livestage.coordinator.planner import plan_assignments
-from livestage.coordinator.roster import Roster, Server
+from livestage.coordinator.leader.committer import Committer
+from livestage.coordinator.leader.drains import DrainForecast, start_drain
+from livestage.coordinator.leader.fleet import MEMBER_TIMEOUT_S, Fleet, WorkerState
+from livestage.coordinator.leader.head_history import HeadHistory
+from livestage.coordinator.leader.migrations import Migrations
+from livestage.coordinator.placement import promotion, retirement
+from livestage.coordinator.placement.planner import plan_assignments
+from livestage.coordinator.placement.roster import Roster, Server
 from livestage.coordinator.schema import DrainKind, Member, StoredState, encode_value
 from livestage.coordinator.transactions import Draft
 from livestage.protocol.messages import NO_VERSION, Heartbeat, Role

@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from livestage.coordinator.roster import Roster, Server, StageServers
+from livestage.coordinator.placement.roster import Roster, Server, StageServers
 from livestage.coordinator.schema import DrainKind
 from livestage.coordinator.votes import REQUIRED_VOTE_COUNT
 from livestage.protocol.messages import NO_VERSION, Role

@@ -1,8 +1,8 @@
 """Delays each step when a learner would miss a drain's deadline, or never catch up."""
 
 from livestage.coordinator.context import Context
-from livestage.coordinator.fleet import Fleet, StageWorkers, WorkerState
-from livestage.coordinator.migrations import Migration, Migrations
+from livestage.coordinator.leader.fleet import Fleet, StageWorkers, WorkerState
+from livestage.coordinator.leader.migrations import Migration, Migrations
 from livestage.coordinator.votes import REQUIRED_VOTE_COUNT
 from livestage.protocol.messages import NO_VERSION
 

@@ -2,10 +2,10 @@
 
 import math
 
-from livestage.coordinator.committer import MAX_UNARCHIVED_STEPS
-from livestage.coordinator.controls import get_learning_rate_scale
-from livestage.coordinator.fleet import WorkerState
-from livestage.coordinator.leader import Leader
+from livestage.coordinator.leader.committer import MAX_UNARCHIVED_STEPS
+from livestage.coordinator.leader.controls import get_learning_rate_scale
+from livestage.coordinator.leader.fleet import WorkerState
+from livestage.coordinator.leader.term import Leader
 from livestage.coordinator.schema import DrainKind
 from livestage.coordinator.votes import REQUIRED_VOTE_COUNT
 from livestage.protocol.messages import Role, WorkerCounters

@@ -1,11 +1,11 @@
 """Decides whether the job is halted or stuck, and gives a stuck stage another learner."""
 
-from livestage.coordinator.committer import Committer
 from livestage.coordinator.context import Context
-from livestage.coordinator.fleet import Fleet, WorkerState
-from livestage.coordinator.head_history import HeadHistory
-from livestage.coordinator.membership import Membership
-from livestage.coordinator.pending_batches import PendingBatches
+from livestage.coordinator.leader.committer import Committer
+from livestage.coordinator.leader.fleet import Fleet, WorkerState
+from livestage.coordinator.leader.head_history import HeadHistory
+from livestage.coordinator.leader.membership import Membership
+from livestage.coordinator.log.pending_batches import PendingBatches
 from livestage.coordinator.schema import StoredState
 from livestage.coordinator.votes import REQUIRED_VOTE_COUNT
 from livestage.protocol.messages import NO_VERSION, StepFailure

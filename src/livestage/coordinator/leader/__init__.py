@@ -1,0 +1,1 @@
+"""What only the leader runs. `term.Leader` connects these parts for one term."""

@@ -1,0 +1,1 @@
+"""Pure rules over a roster: which servers become learners, holders and spares."""
