@@ -23,7 +23,7 @@ from livestage.client import UnavailableError
 from livestage.client.fleet import ETCD_CONFIG_NAME, WorkerSettings
 from livestage.forecasting.jobs import create_sized_job, iterate_batches
 from livestage.storage.files import TEMPORARY_SUFFIX
-from livestage.testbed.checker import RECOVERY_LIMIT_S
+from livestage.testbed.checking.checker import RECOVERY_LIMIT_S
 from livestage.testbed.cluster import LocalCluster
 
 TIMEOUT_S = 300.0

@@ -21,11 +21,17 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from livestage.testbed.namespaces import isolate_process
-from livestage.testbed.scenario import Scenario, ScenarioEvent, ScenarioFleet, ScenarioJob, validate_scenario
+from livestage.testbed.scenarios.schema import (
+    Scenario,
+    ScenarioEvent,
+    ScenarioFleet,
+    ScenarioJob,
+    validate_scenario,
+)
 
 if TYPE_CHECKING:
+    from livestage.testbed.checking.recorder import Recorder
     from livestage.testbed.cluster import LocalCluster
-    from livestage.testbed.recorder import Recorder
 
 PERMANENT_NODES = ("coordinator-0", "server-0", "server-1", "server-2", "server-3")
 SAMPLES_FILE = "samples.jsonl"
@@ -205,8 +211,8 @@ def compare_windows(path: Path) -> list[str]:
 
 def run_soak(options: argparse.Namespace) -> list[str]:
     isolate_process()  # Before NumPy starts threads.
-    from livestage.testbed.progress import format_summary
-    from livestage.testbed.runner import RunOptions, ScenarioRunner
+    from livestage.testbed.scenarios.progress import format_summary
+    from livestage.testbed.scenarios.runner import RunOptions, ScenarioRunner
 
     options.output.mkdir(parents=True, exist_ok=True)
     sampler = Sampler(options.output / SAMPLES_FILE)

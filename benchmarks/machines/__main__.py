@@ -39,9 +39,9 @@ from livestage.client.fleet import (
 )
 from livestage.protocol.config_files import load_config, load_manifest
 from livestage.protocol.errors import LivestageError
-from livestage.testbed.disk_inspection import inspect_coordinator_log, inspect_worker_disk
-from livestage.testbed.history import Export, load_history, save_history
-from livestage.testbed.scenario import Scenario, load_scenario
+from livestage.testbed.checking.disk_inspection import inspect_coordinator_log, inspect_worker_disk
+from livestage.testbed.checking.history import Export, load_history, save_history
+from livestage.testbed.scenarios.schema import Scenario, load_scenario
 
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
 WARMUP_TIMEOUT_S = 420.0
@@ -58,7 +58,7 @@ def prepare_fleet(
     core_count: int = 1,
 ) -> None:
     from livestage.compute.manifest import build_manifest
-    from livestage.testbed.runner import create_scenario_job
+    from livestage.testbed.scenarios.runner import create_scenario_job
 
     scenario = load_scenario(scenario_path)
     count = scenario.fleet.coordinator_count
@@ -133,7 +133,7 @@ class PlannedEvents:
         self._leavers: set[str] = set()
 
     def run_events(self) -> None:
-        from livestage.testbed.selectors import select_targets
+        from livestage.testbed.scenarios.selectors import select_targets
 
         recorder = self._recorder
         for index, event in self._scenario.sort_events():
@@ -179,9 +179,9 @@ class PlannedEvents:
 @app.command("run")
 def run_load(scenario_path: Path, directory: Path, output: Path, export: bool = True) -> None:
     from livestage.forecasting.jobs import iterate_batches
-    from livestage.testbed import figures
-    from livestage.testbed.recorder import Recorder
-    from livestage.testbed.timeline import Timeline
+    from livestage.testbed.checking.recorder import Recorder
+    from livestage.testbed.checking.timeline import Timeline
+    from livestage.testbed.scenarios import figures
 
     scenario, manifest = load_scenario(scenario_path), load_manifest(directory / "manifest.json")
     fleet = load_config(directory / FLEET_NAME, FleetConfig)
@@ -232,10 +232,10 @@ def run_load(scenario_path: Path, directory: Path, output: Path, export: bool = 
 
 @app.command("judge")
 def judge_run(scenario_path: Path, output: Path, replay: bool = True) -> None:
-    from livestage.testbed import figures
-    from livestage.testbed.checker import check_history
-    from livestage.testbed.evidence import collect_evidence
-    from livestage.testbed.timeline import Timeline
+    from livestage.testbed.checking.checker import check_history
+    from livestage.testbed.checking.evidence import collect_evidence
+    from livestage.testbed.checking.timeline import Timeline
+    from livestage.testbed.scenarios import figures
 
     history, results = load_history(output), json.loads((output / RUN_FILE).read_text())
     observation.add_observations(history, output, results["time_zero_unix_s"])

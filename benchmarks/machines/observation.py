@@ -16,7 +16,7 @@ from pathlib import Path
 
 import msgspec
 
-from livestage.testbed.history import Fault, History, WorkerDisk
+from livestage.testbed.checking.history import Fault, History, WorkerDisk
 
 PORT = 7600
 BEACON_INTERVAL_S = 0.1

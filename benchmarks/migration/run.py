@@ -20,8 +20,8 @@ from benchmarks.migration.cases import Case
 from benchmarks.migration.forms import PATCHES_VARIABLE
 from livestage.forecasting.jobs import create_sized_job, iterate_batches
 from livestage.testbed import network
-from livestage.testbed.runner import RunOptions, ScenarioRunner
-from livestage.testbed.scenario import Scenario, ScenarioEvent, ScenarioFleet, ScenarioJob
+from livestage.testbed.scenarios.runner import RunOptions, ScenarioRunner
+from livestage.testbed.scenarios.schema import Scenario, ScenarioEvent, ScenarioFleet, ScenarioJob
 
 STAGE_COUNT = 3
 MIGRATING_STAGE = 1

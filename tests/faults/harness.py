@@ -17,12 +17,12 @@ from livestage.protocol.batches import encode_batch
 from livestage.protocol.job import JobConfig
 from livestage.storage.worker_disk import RECORD_DIRECTORY
 from livestage.testbed import linux
-from livestage.testbed.checker import PLANNED_STALL_LIMIT_S, RECOVERY_LIMIT_S
-from livestage.testbed.disk_inspection import inspect_coordinator_log
-from livestage.testbed.history import Export, Fault
+from livestage.testbed.checking.checker import PLANNED_STALL_LIMIT_S, RECOVERY_LIMIT_S
+from livestage.testbed.checking.disk_inspection import inspect_coordinator_log
+from livestage.testbed.checking.history import Export, Fault
 from livestage.testbed.namespaces import run_isolated
-from livestage.testbed.runner import RunOptions, ScenarioRunner
-from livestage.testbed.scenario import Scenario, ScenarioEvent, ScenarioFleet, ScenarioJob
+from livestage.testbed.scenarios.runner import RunOptions, ScenarioRunner
+from livestage.testbed.scenarios.schema import Scenario, ScenarioEvent, ScenarioFleet, ScenarioJob
 from tests.faults import model
 
 MAX_DURATION_S = 400.0

@@ -7,7 +7,7 @@ import pytest
 from livestage.protocol.config_files import load_config
 from livestage.protocol.nodes import WorkerConfig
 from livestage.testbed import disks
-from livestage.testbed.checker import PLANNED_STALL_LIMIT_S
+from livestage.testbed.checking.checker import PLANNED_STALL_LIMIT_S
 from tests.faults.harness import read_blocked_step, run_fault_test
 
 pytestmark = pytest.mark.cluster

@@ -10,8 +10,8 @@ import pytest
 
 from livestage.protocol.batches import encode_batch
 from livestage.storage.log_pending import PENDING_DIRECTORY
+from livestage.testbed.checking.recorder import PRODUCER
 from livestage.testbed.network import CLIENT_HOST
-from livestage.testbed.recorder import PRODUCER
 from tests.faults.harness import DRAIN_DEADLINE_S, prepare_empty_spare, run_fault_test, wait_for_partial_copy
 from tests.faults.model import create_batch
 

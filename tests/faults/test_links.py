@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from livestage.storage.worker_disk import get_record_path
-from livestage.testbed.checker import PLANNED_STALL_LIMIT_S
+from livestage.testbed.checking.checker import PLANNED_STALL_LIMIT_S
 from livestage.transfer.pins import PIN_LEASE_S
 from tests.faults.harness import DRAIN_DEADLINE_S, run_fault_test, wait_for_partial_copy
 

@@ -6,7 +6,7 @@ import random
 import pytest
 
 from livestage.protocol.status import HaltReason, JobState
-from livestage.testbed.history import Recovery
+from livestage.testbed.checking.history import Recovery
 from tests.faults.harness import read_blocked_step, run_fault_test
 
 pytestmark = pytest.mark.cluster

@@ -8,9 +8,9 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from livestage.forecasting.csv_options import CsvOptions, DateOrder, DecimalMark
+from livestage.forecasting.csv_reader.options import CsvOptions, DateOrder, DecimalMark
+from livestage.forecasting.csv_reader.tables import TableReader, infer_columns
 from livestage.forecasting.dataset import load_series
-from livestage.forecasting.tables import TableReader, infer_columns
 from livestage.protocol.errors import InvalidInputError
 
 TIMES = [datetime(2024, 1, 11) + timedelta(hours=hour) for hour in range(72)]

@@ -9,13 +9,18 @@ import pytest
 
 from livestage.client.errors import BackpressureError, ConflictError, UnavailableError
 from livestage.compute.model import PipelineModel
-from livestage.forecasting import sources
-from livestage.forecasting.batchers import RowBatcher, create_batcher
-from livestage.forecasting.csv_options import CsvOptions
-from livestage.forecasting.feed import StreamFeed, Submitter, feed_steps
+from livestage.forecasting.csv_reader import sources
+from livestage.forecasting.csv_reader.options import CsvOptions
+from livestage.forecasting.csv_reader.sources import (
+    FileSource,
+    SourceChangedError,
+    StreamSource,
+    read_all_extents,
+)
+from livestage.forecasting.feed.batchers import RowBatcher, create_batcher
+from livestage.forecasting.feed.read_log import ReadLog
+from livestage.forecasting.feed.submission import StreamFeed, Submitter, feed_steps
 from livestage.forecasting.jobs import create_forecaster_job
-from livestage.forecasting.read_log import ReadLog
-from livestage.forecasting.sources import FileSource, SourceChangedError, StreamSource, read_all_extents
 from livestage.protocol.batches import decode_batch
 from livestage.protocol.errors import InvalidInputError
 

@@ -34,7 +34,11 @@ def read_package_order() -> list[str]:
 
 @pytest.mark.parametrize("package", PROTOCOL_PACKAGES)
 def test_protocol_logic_imports_no_clock_socket_thread_or_torch(package: str) -> None:
-    paths = [path for path in (SOURCE / package).glob("*.py") if path.stem not in PROCESS_SHELLS]
+    paths = [
+        path
+        for path in (SOURCE / package).rglob("*.py")
+        if path.relative_to(SOURCE / package).with_suffix("").parts[0] not in PROCESS_SHELLS
+    ]
     assert len(paths) > 1
     imports = [(path.name, module) for path in paths for module in list_imports(path)]
     assert [item for item in imports if item[1].partition(".")[0] in IMPURE_MODULES] == []

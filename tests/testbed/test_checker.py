@@ -8,10 +8,9 @@ from msgspec.structs import replace
 from livestage.protocol.job import JobConfig, JobManifest, StageManifest
 from livestage.protocol.records import BatchRecord, CommitRecord, Reduction, StageResult, StepSpec
 from livestage.protocol.status import CommitSummary, Halt, HaltReason, JobState, StageStatus
-from livestage.testbed import figures
-from livestage.testbed.checker import check_history
-from livestage.testbed.evidence import Evidence
-from livestage.testbed.history import (
+from livestage.testbed.checking.checker import check_history
+from livestage.testbed.checking.evidence import Evidence
+from livestage.testbed.checking.history import (
     Export,
     Fault,
     History,
@@ -24,8 +23,9 @@ from livestage.testbed.history import (
     load_history,
     save_history,
 )
-from livestage.testbed.scenario import Scenario, ScenarioFleet, ScenarioJob
-from livestage.testbed.timeline import Timeline
+from livestage.testbed.checking.timeline import Timeline
+from livestage.testbed.scenarios import figures
+from livestage.testbed.scenarios.schema import Scenario, ScenarioFleet, ScenarioJob
 
 STEP_COUNT = 20
 WARMUP_STEP_COUNT = 10

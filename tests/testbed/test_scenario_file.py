@@ -8,9 +8,9 @@ from msgspec.structs import replace
 from livestage.cli.main import main
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.status import StageStatus
-from livestage.testbed.demo import DEMO_SCENARIO
-from livestage.testbed.scenario import ScenarioEvent, load_scenario, validate_scenario
-from livestage.testbed.selectors import select_targets
+from livestage.testbed.scenarios.demo import DEMO_SCENARIO
+from livestage.testbed.scenarios.schema import ScenarioEvent, load_scenario, validate_scenario
+from livestage.testbed.scenarios.selectors import select_targets
 
 EXAMPLES = Path(__file__).parents[2] / "examples" / "scenarios"
 QUICK = EXAMPLES / "quick.toml"
@@ -54,7 +54,7 @@ def test_malformed_scenario_names_field_and_value(tmp_path, capsys, old, new, ex
 
 
 def test_output_directory_with_other_files_is_left_alone(tmp_path):
-    from livestage.testbed.runner import RunOptions, ScenarioRunner
+    from livestage.testbed.scenarios.runner import RunOptions, ScenarioRunner
 
     validate_scenario(DEMO_SCENARIO)
     (tmp_path / "final.safetensors").write_text("a user's weights")

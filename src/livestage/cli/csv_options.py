@@ -4,7 +4,7 @@ from typing import Annotated
 
 import typer
 
-from livestage.forecasting.csv_options import NO_ID_COLUMN, CsvOptions, DateOrder, DecimalMark
+from livestage.forecasting.csv_reader.options import NO_ID_COLUMN, CsvOptions, DateOrder, DecimalMark
 
 DEFAULT_ENCODING = CsvOptions().encoding
 

@@ -21,9 +21,9 @@ def run_demo(
     ] = None,
 ) -> None:
     """Train the forecaster through a reclaim, a crash and a return, then replay the log and compare."""
-    from livestage.testbed.demo import DEMO_SCENARIO, INTRODUCTION
     from livestage.testbed.namespaces import isolate_process
     from livestage.testbed.network import find_network_problem
+    from livestage.testbed.scenarios.demo import DEMO_SCENARIO, INTRODUCTION
 
     print(INTRODUCTION)
     if (problem := find_network_problem()) is None:
@@ -32,8 +32,8 @@ def run_demo(
     else:
         print(f"Running on loopback under the workers' own 10 Mbit/s bandwidth cap ({problem}).\n")
 
-    from livestage.testbed.progress import ProgressDisplay, format_summary
-    from livestage.testbed.runner import RunOptions, ScenarioRunner
+    from livestage.testbed.scenarios.progress import ProgressDisplay, format_summary
+    from livestage.testbed.scenarios.runner import RunOptions, ScenarioRunner
 
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with contextlib.ExitStack() as stack:

@@ -40,7 +40,7 @@ def evaluate_snapshot(
     The result is out of sample only if the model was not trained on the scored part: feed it with
     --steps and the same --train-fraction.
     """
-    from livestage.forecasting.csv_options import CsvOptions
+    from livestage.forecasting.csv_reader.options import CsvOptions
     from livestage.forecasting.dataset import load_series
     from livestage.forecasting.evaluation import evaluate_forecaster, load_forecaster
     from livestage.forecasting.synthetic import generate_traffic

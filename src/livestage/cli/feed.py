@@ -17,7 +17,7 @@ from livestage.cli.output import print_json
 from livestage.protocol.errors import InvalidInputError
 
 if TYPE_CHECKING:
-    from livestage.forecasting.feed import FeedProgress
+    from livestage.forecasting.feed.submission import FeedProgress
 
 PROGRESS_INTERVAL_S = 2.0
 PRODUCER_PATTERN = r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}"
@@ -114,11 +114,11 @@ def feed_batches(
     as_json: JsonOption = False,
 ) -> None:
     """Submit batches made from CSV rows. Run it again to resume, with no batch repeated or skipped."""
-    from livestage.forecasting.batchers import create_batcher
-    from livestage.forecasting.csv_options import CsvOptions
-    from livestage.forecasting.feed import BatchReceiver, StreamFeed, Submitter, feed_steps
-    from livestage.forecasting.read_log import ReadLog
-    from livestage.forecasting.sources import open_source
+    from livestage.forecasting.csv_reader.options import CsvOptions
+    from livestage.forecasting.csv_reader.sources import open_source
+    from livestage.forecasting.feed.batchers import create_batcher
+    from livestage.forecasting.feed.read_log import ReadLog
+    from livestage.forecasting.feed.submission import BatchReceiver, StreamFeed, Submitter, feed_steps
     from livestage.protocol.config_files import load_config
     from livestage.protocol.job import JobConfig
 

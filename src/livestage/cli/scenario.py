@@ -42,7 +42,7 @@ def run_scenario(
     import msgspec
 
     from livestage.testbed.namespaces import NamespaceError, isolate_process
-    from livestage.testbed.scenario import load_scenario
+    from livestage.testbed.scenarios.schema import load_scenario
 
     scenario = load_scenario(file)
     if seed is not None:
@@ -53,8 +53,8 @@ def run_scenario(
         except NamespaceError as error:
             raise NamespaceError(f"{error}. --loopback runs without namespaces") from error
 
-    from livestage.testbed.progress import ProgressDisplay, format_summary
-    from livestage.testbed.runner import RunOptions, ScenarioRunner
+    from livestage.testbed.scenarios.progress import ProgressDisplay, format_summary
+    from livestage.testbed.scenarios.runner import RunOptions, ScenarioRunner
 
     options = RunOptions(
         output_directory=output,
@@ -78,9 +78,9 @@ def check_recorded_history(
     as_json: JsonOption = False,
 ) -> None:
     """Check promises P1 to P6 on a recorded history. Exits 0 only if all held."""
-    from livestage.testbed.checker import check_history
-    from livestage.testbed.evidence import collect_evidence
-    from livestage.testbed.history import load_history
+    from livestage.testbed.checking.checker import check_history
+    from livestage.testbed.checking.evidence import collect_evidence
+    from livestage.testbed.checking.history import load_history
 
     history = load_history(directory)
     violations = check_history(history, collect_evidence(directory, history))

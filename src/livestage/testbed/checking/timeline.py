@@ -9,7 +9,7 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from livestage.protocol.status import JobState
-from livestage.testbed.history import Fault, History, StatusSample
+from livestage.testbed.checking.history import Fault, History, StatusSample
 
 
 class Interval(NamedTuple):

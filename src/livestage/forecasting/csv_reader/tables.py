@@ -9,9 +9,9 @@ from typing import Any
 import numpy as np
 import pandas as pd
 
-from livestage.forecasting import cells
-from livestage.forecasting.csv_options import CsvOptions, normalize_name
-from livestage.forecasting.records import Header, Record, RecordReader
+from livestage.forecasting.csv_reader import cells
+from livestage.forecasting.csv_reader.options import CsvOptions, normalize_name
+from livestage.forecasting.csv_reader.records import Header, Record, RecordReader
 from livestage.forecasting.series import FloatArray
 from livestage.protocol.errors import InvalidInputError
 

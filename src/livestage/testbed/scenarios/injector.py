@@ -21,13 +21,13 @@ from msgspec import Struct
 from livestage.client import UnavailableError
 from livestage.protocol.errors import LivestageError
 from livestage.protocol.status import ClusterStatus
+from livestage.testbed.checking.disk_inspection import inspect_worker_disk
+from livestage.testbed.checking.history import Export, Fault
+from livestage.testbed.checking.recorder import Recorder
 from livestage.testbed.cluster import LocalCluster
-from livestage.testbed.disk_inspection import inspect_worker_disk
-from livestage.testbed.history import Export, Fault
 from livestage.testbed.processes import NodeProcess
-from livestage.testbed.recorder import Recorder
-from livestage.testbed.scenario import Scenario, ScenarioEvent
-from livestage.testbed.selectors import MIGRATION_SELECTORS, describe_role, select_targets
+from livestage.testbed.scenarios.schema import Scenario, ScenarioEvent
+from livestage.testbed.scenarios.selectors import MIGRATION_SELECTORS, describe_role, select_targets
 
 MIGRATION_WAIT_S = 10.0
 _POLL_INTERVAL_S = 0.05

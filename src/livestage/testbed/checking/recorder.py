@@ -14,7 +14,7 @@ import blake3
 
 from livestage.client import BackpressureError, Client, UnavailableError
 from livestage.protocol.status import ClusterStatus, Incident, MigrationStatus
-from livestage.testbed.history import History, ObservedCommit, StatusSample, Submission
+from livestage.testbed.checking.history import History, ObservedCommit, StatusSample, Submission
 
 PRODUCER = "scenario"
 WARMUP_STEP_COUNT = 10

@@ -1,6 +1,6 @@
 """The scenario of `livestage demo`: small enough for two cores, with migrations slow enough to watch."""
 
-from livestage.testbed.scenario import Scenario, ScenarioEvent, ScenarioFleet, ScenarioJob
+from livestage.testbed.scenarios.schema import Scenario, ScenarioEvent, ScenarioFleet, ScenarioJob
 
 DEMO_SCENARIO = Scenario(
     name="demo",

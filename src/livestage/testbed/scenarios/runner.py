@@ -21,17 +21,18 @@ from livestage.protocol.job import JobConfig
 from livestage.protocol.status import JobState
 from livestage.storage.files import lock_directory
 from livestage.storage.log_format import LOG_DIRECTORY
-from livestage.testbed import disks, figures
-from livestage.testbed.checker import Violation, check_history
+from livestage.testbed import disks
+from livestage.testbed.checking.checker import Violation, check_history
+from livestage.testbed.checking.disk_inspection import inspect_coordinator_log, inspect_worker_disk
+from livestage.testbed.checking.evidence import collect_evidence
+from livestage.testbed.checking.history import HISTORY_FILE, Export, save_history
+from livestage.testbed.checking.recorder import WARMUP_STEP_COUNT, Recorder
+from livestage.testbed.checking.timeline import Timeline
 from livestage.testbed.cluster import LocalCluster, StoreKind
-from livestage.testbed.disk_inspection import inspect_coordinator_log, inspect_worker_disk
-from livestage.testbed.evidence import collect_evidence
-from livestage.testbed.figures import Meters
-from livestage.testbed.history import HISTORY_FILE, Export, save_history
-from livestage.testbed.injector import Injector
-from livestage.testbed.recorder import WARMUP_STEP_COUNT, Recorder
-from livestage.testbed.scenario import NETWORK_ACTIONS, Scenario
-from livestage.testbed.timeline import Timeline
+from livestage.testbed.scenarios import figures
+from livestage.testbed.scenarios.figures import Meters
+from livestage.testbed.scenarios.injector import Injector
+from livestage.testbed.scenarios.schema import NETWORK_ACTIONS, Scenario
 
 BACKLOG_TIMEOUT_S = 30.0
 STARTUP_TIMEOUT_S = 300.0
@@ -316,7 +317,7 @@ class ScenarioRunner:
     def _write_report(
         self, measured: dict[str, Any], recorder: Recorder, injector: Injector
     ) -> dict[str, Any]:
-        from livestage.testbed.report_page import render_report  # Matplotlib takes 0.5 s to import.
+        from livestage.testbed.scenarios.report_page import render_report  # Matplotlib takes 0.5 s to import.
 
         history, timeline = recorder.history, Timeline(recorder.history)
         events = sorted(injector.events, key=lambda event: event.at_s)

@@ -11,7 +11,7 @@ from livestage.storage import checkpoints, step_records, worker_disk
 from livestage.storage.files import LocalFileSystem
 from livestage.storage.log_format import LOG_DIRECTORY
 from livestage.storage.log_reader import LogReader
-from livestage.testbed.history import StoredCheckpoint, StoredRecord, WorkerDisk
+from livestage.testbed.checking.history import StoredCheckpoint, StoredRecord, WorkerDisk
 
 
 def inspect_worker_disk(node: str, data_directory: Path, time_s: float) -> WorkerDisk:

@@ -16,7 +16,7 @@ from livestage.protocol.job import JobManifest
 from livestage.protocol.records import CommitRecord
 from livestage.storage.log_reader import LogReader
 from livestage.testbed import linux
-from livestage.testbed.history import History
+from livestage.testbed.checking.history import History
 
 LOG_DIRECTORY = "log"
 _MAX_REPEATED_STEP_COUNT = 400

@@ -4,7 +4,7 @@ import random
 from collections.abc import Collection, Mapping
 
 from livestage.protocol.status import ClusterStatus
-from livestage.testbed.scenario import ScenarioEvent
+from livestage.testbed.scenarios.schema import ScenarioEvent
 
 MIGRATION_SELECTORS = ("migration_source", "migration_target")
 

@@ -10,12 +10,12 @@ from typing import Any, Self
 
 from livestage.protocol.messages import Role
 from livestage.protocol.status import ClusterStatus
+from livestage.testbed.checking.recorder import Recorder
+from livestage.testbed.checking.timeline import Interval, Timeline, measure_union
 from livestage.testbed.cluster import LocalCluster
-from livestage.testbed.injector import Drain, InjectedEvent
 from livestage.testbed.linux import ResourceUsage
-from livestage.testbed.recorder import Recorder
-from livestage.testbed.scenario import Scenario
-from livestage.testbed.timeline import Interval, Timeline, measure_union
+from livestage.testbed.scenarios.injector import Drain, InjectedEvent
+from livestage.testbed.scenarios.schema import Scenario
 
 SLOWEST_STEP_COUNT = 10
 _NEARBY_S = 3.0

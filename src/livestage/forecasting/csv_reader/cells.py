@@ -12,7 +12,7 @@ from typing import Generic, TypeVar
 import numpy as np
 import pandas as pd
 
-from livestage.forecasting.csv_options import DateOrder, DecimalMark
+from livestage.forecasting.csv_reader.options import DateOrder, DecimalMark
 from livestage.forecasting.series import FloatArray
 
 Notation = TypeVar("Notation")

@@ -3,10 +3,10 @@
 import re
 from dataclasses import dataclass, field, replace
 
-from livestage.forecasting.cells import CLOCK_TIME
-from livestage.forecasting.csv_options import NO_ID_COLUMN, CsvOptions
-from livestage.forecasting.records import Header
-from livestage.forecasting.tables import (
+from livestage.forecasting.csv_reader.cells import CLOCK_TIME
+from livestage.forecasting.csv_reader.options import NO_ID_COLUMN, CsvOptions
+from livestage.forecasting.csv_reader.records import Header
+from livestage.forecasting.csv_reader.tables import (
     COMMENT_NAME,
     TIME_NAME,
     Column,

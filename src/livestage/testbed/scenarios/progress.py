@@ -8,7 +8,7 @@ from rich.live import Live
 from rich.progress_bar import ProgressBar
 from rich.text import Text
 
-from livestage.testbed.recorder import Recorder
+from livestage.testbed.checking.recorder import Recorder
 
 _MAX_STAGE_LINES = 8
 _REFRESH_INTERVAL_S = 0.25

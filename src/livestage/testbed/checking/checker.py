@@ -9,9 +9,9 @@ import msgspec
 from msgspec import Struct
 
 from livestage.protocol.records import CommitRecord
-from livestage.testbed.evidence import Evidence
-from livestage.testbed.history import History, WorkerDisk
-from livestage.testbed.timeline import Interval, Timeline, subtract_intervals
+from livestage.testbed.checking.evidence import Evidence
+from livestage.testbed.checking.history import History, WorkerDisk
+from livestage.testbed.checking.timeline import Interval, Timeline, subtract_intervals
 
 PLANNED_STALL_LIMIT_S = 5.0
 RECOVERY_LIMIT_S = 30.0

@@ -10,8 +10,8 @@ import matplotlib
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 
-from livestage.testbed.injector import InjectedEvent
-from livestage.testbed.timeline import Timeline
+from livestage.testbed.checking.timeline import Timeline
+from livestage.testbed.scenarios.injector import InjectedEvent
 
 _STYLE = """
 body { font: 15px/1.45 system-ui, sans-serif; max-width: 1080px; margin: 2em auto; padding: 0 1em }

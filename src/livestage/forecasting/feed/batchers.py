@@ -14,13 +14,19 @@ from typing import TYPE_CHECKING
 
 import pandas as pd
 
-from livestage.forecasting.csv_options import CsvOptions, normalize_name
+from livestage.forecasting.csv_reader.options import CsvOptions, normalize_name
+from livestage.forecasting.csv_reader.records import Header
+from livestage.forecasting.csv_reader.sources import Extent
+from livestage.forecasting.csv_reader.tables import (
+    Column,
+    ColumnKind,
+    TableReader,
+    find_column,
+    infer_columns,
+)
 from livestage.forecasting.dataset import SeriesStore
 from livestage.forecasting.options import FORECASTER_MODEL, ForecasterOptions, get_forecaster_options
-from livestage.forecasting.records import Header
 from livestage.forecasting.series import Series
-from livestage.forecasting.sources import Extent
-from livestage.forecasting.tables import Column, ColumnKind, TableReader, find_column, infer_columns
 from livestage.forecasting.windows import sample_batch, select_training_series
 from livestage.protocol.batches import encode_batch
 from livestage.protocol.errors import InvalidInputError

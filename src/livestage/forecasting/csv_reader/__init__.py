@@ -1,0 +1,1 @@
+"""Reads CSV input: sources of bytes, then records, then typed tables."""

@@ -1,0 +1,1 @@
+"""Turns CSV rows into batches, and submits each exactly once."""

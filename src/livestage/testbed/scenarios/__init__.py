@@ -1,0 +1,1 @@
+"""Runs scenario files on a local cluster: event injection, figures and reports."""
