@@ -67,6 +67,5 @@ All were `P4` in `one_survivor`, at commit 10bbc0a. No disk had lost data, but t
 | 369309, degraded | A learner was promoted with base version 25 during a copy. The copy then replaced that checkpoint with version 26, so an adjacent holder at 25 could not get the inputs of step 26 | A learner behind the head is not promoted during a copy, and a holder that has a state cancels its copy |
 | 1081 with 240 servers | All 24 survivors were one step behind, and subscribed to learners with empty disks. Each switched only once its source was late: 0.8 s per stage and direction, in sequence | A learner that has announced no outputs is replaced as soon as another member announces some. With 12 stages, commits resumed after 13.8 s, and now within 8 s |
 
-One case of the third kind remains: a learner that starts and finishes a whole copy between the heartbeat on
-which it is promoted and the view that says so. Closing it needs the leader's acknowledgement before a copy
-replaces a checkpoint.
+One case of the third kind remained: a learner that starts and finishes a whole copy between the heartbeat on
+which it is promoted and the view that says so. [The review of caveats](caveat-review.md) closed it.

@@ -92,5 +92,6 @@ def test_copy_that_outlasts_the_record_retention_fails_clearly() -> None:
         status = simulation.cluster.get_status()
         problem = next(worker.problem for worker in status.workers if worker.name == node.name)
         assert "the migration of stage 0 made no progress" in problem
+        assert "longer than the holders keep step records" in problem
         assert simulation.scheduler.coverage["copy_round_started"] <= MAX_FUTILE_COPY_COUNT
         assert max(simulation.service_times_s[3:]) < 1

@@ -2,7 +2,10 @@
 
 from dataclasses import replace
 
-from livestage.protocol.messages import Message, ReadResponse, StreamPayload, Vote
+import pytest
+
+from livestage.protocol.messages import Heartbeat, Message, ReadResponse, Role, StreamPayload, View, Vote
+from livestage.transfer.pins import PinServer
 from tests.simulation.executor import ModelShape
 from tests.simulation.network import LinkFault
 from tests.simulation.node import Node
@@ -115,3 +118,55 @@ def test_restarted_survivors_of_a_long_pipeline_choose_their_sources_concurrentl
         resume_feed(simulation)
         heal_and_require_progress(simulation, "one_survivor")
         assert simulation.durations["resume_after_one_survivor_s"] < 8
+
+
+@pytest.mark.parametrize("delayed_type", [View, Heartbeat])
+def test_copy_does_not_replace_the_base_version_of_a_promotion_in_flight(delayed_type: type[Message]) -> None:
+    """The learner downloads a whole copy between a promotable heartbeat and the view that answers it."""
+    with create_simulation(settings=Settings(server_count=6, retained_record_bytes=8 << 20)) as simulation:
+        cluster, network = simulation.cluster, simulation.cluster.network
+        simulation.warm_up()
+        stop_feed(simulation)
+        learner, lagging = cluster.get_holders(1)[-1], cluster.get_holders(0)[-1]
+        cluster.kill_node(learner)
+        network.add_fault(
+            LinkFault(
+                frozenset(node.name for node in cluster.workers),
+                frozenset([learner.name, lagging.name]),
+                loss_probability=1.0,
+            )
+        )
+        commit_one_step(simulation)
+        head = simulation.history.head
+        cluster.start_node(learner)
+        worker = learner.process.machine
+
+        def is_delayed(message: Message) -> bool:
+            if not isinstance(message, delayed_type) or message.incarnation != worker.incarnation:
+                return False
+            if isinstance(message, View):
+                return message.role is Role.HOLDER
+            return message.durable_version == head - 1 and not worker.session._supplier.copy
+
+        def is_report_of_head(message: Message) -> bool:
+            return isinstance(message, Heartbeat) and message.durable_version == head
+
+        delay_fault = network.add_fault(LinkFault(matches=is_delayed, is_holding=True))
+        network.add_fault(LinkFault(frozenset([learner.name]), None, is_report_of_head, 1.0))
+        wait_for_setup(simulation, lambda: worker.session and get_version(learner) == head - 1, "a replay")
+        simulation.scheduler.run_for(0.05)
+        source = cluster.add_node("recovery").create_process()
+        source.machine = PinServer(source, 1, lambda version, index: None)
+        source.machine.set_current(head, cluster.reference.executors[1].capture())
+        source.set_address(learner.name, "")
+        source.machine.send_offer(learner.name, head)
+        simulation.scheduler.run_for(0.6)
+        assert worker.view.role is Role.LEARNER and worker.session.get_progress().chunk_bytes > 0
+        network.remove_fault(delay_fault)
+        simulation.scheduler.run_for(0.1)
+        assert lagging in cluster.get_holders(0) and get_version(lagging) == head - 1
+        survivor = learner if learner in cluster.get_holders(1) else cluster.get_holders(1)[0]
+        destroy_all_but(simulation, [lagging, survivor], has_power_loss=False)
+        network.remove_all_faults()
+        resume_feed(simulation)
+        heal_and_require_progress(simulation, "one_survivor")

@@ -41,6 +41,8 @@ class CopyProgress(Struct, frozen=True, array_like=True):
     needed_version: int
     """The learner needs the step records after this version, or `NO_VERSION`."""
     sources: tuple[str, ...]
+    is_abandoned: bool = False
+    """The learner has stopped copying, since its copies did not get it to the head."""
 
 
 class StepFailure(Struct, frozen=True, array_like=True):
@@ -83,7 +85,7 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     disk_stage: int | None
     """The stage of which this disk has a checkpoint."""
     base_version: int
-    """The oldest checkpoint. The worker has or can recompute its outputs of all later durable steps."""
+    """The oldest checkpoint, or the copy that will replace it. All later outputs can be recomputed."""
     durable_version: int
     """The newest verified version that the worker holds and can rebuild from disk, or `NO_VERSION`."""
     durable_digest: bytes
@@ -174,6 +176,8 @@ class View(Message, frozen=True, kw_only=True):
     """Names whose certificates are no longer accepted."""
     is_copy_deferred: bool = False
     """Commits wait for another learner, which gets the whole link of the stage's only holder."""
+    acknowledged_base_version: int = NO_VERSION
+    """No promotion relies on an older `base_version`, so a copy up to this one may replace the state."""
 
 
 class CommitResponse(Message, frozen=True):

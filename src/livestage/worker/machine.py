@@ -242,7 +242,7 @@ class Worker:
             view_sequence=0 if view is None else view.sequence,
             epoch=0 if view is None else view.epoch,
             disk_stage=self._disk_stage,
-            base_version=NO_VERSION if session is None else session.checkpointer.base_version,
+            base_version=NO_VERSION if session is None else session.get_base_version(),
             durable_version=self._get_durable_version(),
             durable_digest=b"" if session is None else session.stepper.digest,
             progress=None if session is None else session.get_progress(),

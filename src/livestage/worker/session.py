@@ -205,6 +205,10 @@ class StageSession:
         is_stuck = self.stepper.run is not None and self._progress_s + _STUCK_AFTER_S < since_s
         return is_stuck and any(item.is_cut_off(since_s) for item in self._subscriptions.values())
 
+    def get_base_version(self) -> int:
+        copy, version = self._supplier.copy, self.checkpointer.base_version
+        return version if copy is None or version == NO_VERSION else max(version, copy.version)
+
     def get_progress(self) -> CopyProgress | None:
         if self.context.is_holder:
             return None
@@ -219,6 +223,7 @@ class StageSession:
             remaining_bytes,
             version,
             self._fetcher.sources if copy is None else copy.sources,
+            self._supplier.has_abandoned_copy,
         )
 
     def _get_input_wait_time(self) -> float:

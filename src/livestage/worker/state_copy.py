@@ -120,8 +120,8 @@ class StateCopy:
         delete_file = partial(self._context.file_system.delete, self._path)
         self._context.environment.submit(Lane.BULK_DISK, delete_file, ignore_result, ignore_result)
 
-    def advance(self, own_version: int) -> None:
-        """`own_version` is the version that the worker has without this copy."""
+    def advance(self, own_version: int, has_checkpoint: bool) -> None:
+        """`own_version` and `has_checkpoint` describe what the worker has without this copy."""
         if self.phase not in (CopyPhase.REQUESTING, CopyPhase.DOWNLOADING):
             return
         if self._context.view.is_copy_deferred and self.remaining_bytes:
@@ -145,7 +145,7 @@ class StateCopy:
             self.cancel()
             self.phase = CopyPhase.EXPIRED
         else:
-            self._publish(own_version)
+            self._publish(own_version, has_checkpoint)
 
     def _read_chunks(self, old_image: StateImage | None) -> None:
         """Fill the buffer from the partial file of an earlier process, or else from `old_image`."""
@@ -282,11 +282,13 @@ class StateCopy:
             self._publish_s += _NEXT_ROUND_TIMEOUT_S
             self._request_times_s = dict.fromkeys(self._request_times_s, -math.inf)
 
-    def _publish(self, own_version: int) -> None:
+    def _publish(self, own_version: int, has_checkpoint: bool) -> None:
         if self.version <= own_version:
             self.cancel()
             self.phase = CopyPhase.FAILED
             return
+        if has_checkpoint and self.version > self._context.view.acknowledged_base_version:
+            return  # A promotion in flight may rely on the checkpoint that this one replaces.
         context, descriptor = self._context, self._descriptor
         path = get_checkpoint_path(context.stage, self.version)
 

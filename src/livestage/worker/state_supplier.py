@@ -80,6 +80,10 @@ class StateSupplier:
         """Whether a copy is making progress, so that catching up by other means would be wasted."""
         return self.copy is not None and (bool(self.copy.sources) or self.copy.phase is CopyPhase.PUBLISHING)
 
+    @property
+    def has_abandoned_copy(self) -> bool:
+        return self._abandoned_until_s is not None
+
     def handle_offer(self, sender: str, offer: PinResponse) -> None:
         is_newer = offer.stage == self._context.stage and offer.version > self._stepper.version
         is_from_recovery = all(peer.name != sender for peer in self._context.view.members)
@@ -294,7 +298,7 @@ class StateSupplier:
             copy.cancel()
         else:
             self._checkpointer.cancel_write()
-            copy.advance(stepper.version)
+            copy.advance(stepper.version, bool(self._checkpointer.versions))
             return
         self._finished_chunk_bytes += copy.chunk_bytes
         self.copy = None

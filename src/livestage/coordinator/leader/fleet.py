@@ -35,6 +35,8 @@ class WorkerState:
     voted_version: int = NO_VERSION
     """The last step for which a vote matched the commit record."""
     needed_version: int = NO_VERSION
+    acknowledged_base_version: int = NO_VERSION
+    """A lower bound of a learner's base version in this epoch, whatever a delayed heartbeat says."""
     view: View | None = None
     view_sent_s: float = -math.inf
     holder_view_sequence: int = 0
@@ -154,6 +156,14 @@ class Fleet:
             and report.view_sequence >= worker.holder_view_sequence > 0
         )
 
+    def acknowledge_base_versions(self) -> None:
+        """Let learners' copies replace their states. Call this only while no promotion is in flight."""
+        for worker in (learner for stage in self.stages for learner in stage.learners):
+            version = NO_VERSION if worker.report is None else worker.report.base_version
+            if max(worker.version, worker.acknowledged_base_version) < version <= self._state.head:
+                worker.acknowledged_base_version = version
+                self._mark_stage_changed(worker)
+
     def update_liveness(self) -> None:
         now_s = self._context.get_time()
         for worker in self.workers.values():
@@ -204,6 +214,7 @@ class Fleet:
             worker.acknowledged_s = now_s
         if member.epoch != old.epoch:
             worker.report, worker.voted_version = None, NO_VERSION
+            worker.acknowledged_base_version = NO_VERSION
         if member.stage != old.stage:
             worker.needed_version = NO_VERSION
             if worker.is_live:  # A spare's heartbeats are further apart than `MEMBER_TIMEOUT_S` allows.

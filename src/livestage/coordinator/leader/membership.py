@@ -99,6 +99,7 @@ class Membership:
             return False
         now_s = self._pass_s = self._context.get_time()
         self.is_pass_requested, self._forecast = False, None
+        self._fleet.acknowledge_base_versions()
         roster = self.create_roster()
         for name, heartbeat in self._fleet.registrations.items():
             self._register_worker(roster, name, heartbeat)
@@ -170,7 +171,8 @@ class Membership:
             server.has_state = worker.needed_version != NO_VERSION or heartbeat is None
             server.is_stalled = self._migrations.is_stalled(member.name)
             if report is not None and report.durable_version != NO_VERSION and member.role is Role.LEARNER:
-                server.version, server.base_version = report.durable_version, report.base_version
+                server.version = report.durable_version
+                server.base_version = max(report.base_version, worker.acknowledged_base_version)
                 committed_digest = self._committer.get_parent_digest(member.stage, report.durable_version + 1)
                 # A new leader presumes workers live, also one that can send but not receive.
                 is_reachable = report.term == self._state.term

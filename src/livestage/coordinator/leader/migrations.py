@@ -25,6 +25,7 @@ PACE_INTERVAL_S = 5.0
 PACE_STEP_COUNT = 10
 SATURATED_PACE = (0.85, 1.25)
 """Steps replayed per step committed. A slower learner is simply too slow to be a holder."""
+_ABANDONED_CAUSE = ", because its copies took longer than the holders keep step records: check its link rate"
 _NO_PROGRESS = CopyProgress(0, 0, 0, NO_VERSION, ())
 
 
@@ -189,7 +190,10 @@ class Migrations:
             return None
         now_s = self._context.get_time()
         if now_s - migration.active_s > idle_limit_s:
-            return f"the migration of stage {migration.stage} made no progress for {idle_limit_s:.0f} s"
+            cause = _ABANDONED_CAUSE if migration.progress.is_abandoned else ""
+            return (
+                f"the migration of stage {migration.stage} made no progress for {idle_limit_s:.0f} s{cause}"
+            )
         if now_s - migration.converging_s > diverging_limit_s:
             return f"the migration of stage {migration.stage} did not converge for {diverging_limit_s:.0f} s"
         return None

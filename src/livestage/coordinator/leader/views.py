@@ -119,6 +119,7 @@ class Views:
             downstream=stage_view.downstream,
             revoked=self._revoked,
             is_copy_deferred=worker.is_copy_deferred,
+            acknowledged_base_version=worker.acknowledged_base_version,
         )
         if member.role is Role.HOLDER and not worker.holder_view_sequence:
             worker.holder_view_sequence = self._sequence

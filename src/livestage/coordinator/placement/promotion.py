@@ -33,6 +33,8 @@ def is_ready(learner: Server, stage: StageServers, head: int, limits: VersionLim
     """Return whether the learner's own state allows its promotion."""
     if not learner.is_verified:
         return False
+    if learner.version < learner.base_version:
+        return False
     if learner.version < limits.retention_floor or (learner.is_copying and learner.version < head):
         return False
     # Without a live holder, only the head itself shows that the stage is not lost.
