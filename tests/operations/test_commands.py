@@ -114,6 +114,16 @@ def test_trimmed_log_verifies_replays_and_reaches_an_empty_coordinator(tmp_path)
         cluster.wait_until(
             lambda: all(LogReader.open_directory(path).last_step == head for path in log_directories)
         )
+        base_path = log_directories[0] / "base.safetensors"
+        intact = base_path.read_bytes()
+        step_field = b'"step":"%d"' % (TRIM_MARGIN_STEPS + 260)
+        other_steps = [intact.replace(step_field, b'"step":"%d"' % step) for step in (head, 9999)]
+        for contents in (damaged, *other_steps, b""):
+            assert contents != intact
+            cluster.kill_node("coordinator-0")
+            base_path.write_bytes(contents)
+            cluster.start_node("coordinator-0")
+            cluster.wait_until(lambda: base_path.read_bytes() == intact)
         results = read_json("log", "verify", cluster=cluster)
         assert [(r["first_step"], r["last_step"], r["problem"]) for r in results] == [(257, head, None)] * 3
         assert_replay_matches_export(cluster, tmp_path / "copy")

@@ -3,9 +3,14 @@
 import contextlib
 import random
 from collections.abc import Callable
+from functools import partial
+
+import msgspec
 
 from livestage.coordinator.errors import NotLeaderError, UnavailableError
 from livestage.coordinator.machine import Coordinator
+from livestage.protocol.digests import compute_digest
+from livestage.protocol.errors import CorruptDataError
 from livestage.protocol.job import JobConfig, JobManifest, StageManifest
 from livestage.protocol.nodes import (
     CoordinatorConfig,
@@ -16,6 +21,7 @@ from livestage.protocol.nodes import (
 )
 from livestage.protocol.state import StateImage
 from livestage.protocol.status import ClusterStatus
+from livestage.storage.snapshot_check import SnapshotSummary
 from livestage.worker.machine import Worker
 from tests.simulation.disk import VirtualDisk
 from tests.simulation.executor import HashExecutor, ReferenceExecution
@@ -98,7 +104,9 @@ class Cluster:
                 max_pending_batches=self.settings.max_pending_batches,
             )
             store = StoreClient(self.store, process)
-            process.machine = Coordinator(process, node.disk, store, self.manifest, config)
+            process.machine = Coordinator(
+                process, node.disk, store, self.manifest, config, partial(self._verify_snapshot, node.disk)
+            )
         else:
             zone = f"zone{int(node.name[1:]) % self.settings.zone_count}"
             config = WorkerConfig(**common, address=f"{node.name}:1", zone=zone)
@@ -151,6 +159,20 @@ class Cluster:
         executor = self.executors[process.node.name] = HashExecutor(self.settings.shape, stage, add_time)
         executor.on_capture = lambda image: self.on_capture(process.node, image)
         return executor
+
+    def _verify_snapshot(self, disk: VirtualDisk, path: str) -> SnapshotSummary:
+        """A simulated snapshot has a header with its step and, optionally, the digest of the other bytes."""
+        data = disk.read(path)
+        header_end = 8 + int.from_bytes(data[:8], "little")
+        try:
+            metadata = msgspec.json.decode(data[8:header_end])["__metadata__"]
+            step = int(metadata["step"])
+            summary = SnapshotSummary(step, list(self.reference.state_digests[step]))
+        except (msgspec.DecodeError, LookupError, ValueError) as error:
+            raise CorruptDataError(f"{path} has a malformed header: {error}") from error
+        if metadata.get("digest") not in (None, compute_digest(data[header_end:]).hex()):
+            raise CorruptDataError(f"{path} does not match its digest")
+        return summary
 
     def _poll_exit(self, process: Process) -> None:
         if process.machine.should_exit:

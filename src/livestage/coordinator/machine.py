@@ -10,6 +10,7 @@ from livestage.coordinator.errors import BackpressureError, NotLeaderError, Resu
 from livestage.coordinator.leader import drains
 from livestage.coordinator.leader.status import create_status
 from livestage.coordinator.leader.term import Leader
+from livestage.coordinator.log.base_snapshot import SnapshotVerifier
 from livestage.coordinator.node import DiskContents, Node, open_disk
 from livestage.coordinator.placement.roster import Roster
 from livestage.coordinator.schema import DrainKind
@@ -50,6 +51,7 @@ class Coordinator:
         store: MetadataStore,
         manifest: JobManifest,
         config: CoordinatorConfig,
+        verify_snapshot: SnapshotVerifier,
     ) -> None:
         self.manifest = manifest
         self.node: Node | None = None
@@ -58,6 +60,7 @@ class Coordinator:
         self._environment = environment
         self._file_system = file_system
         self._store = store
+        self._verify_snapshot = verify_snapshot
         self._listeners: list[Callable[[CommitRecord], None]] = []
         self._waiting_requests: dict[object, Callable[[LivestageError], None]] = {}
         self._has_resigned = False
@@ -288,6 +291,7 @@ class Coordinator:
                     self._context,
                     self._file_system,
                     self._store,
+                    self._verify_snapshot,
                     disk,
                     self._notify_listeners,
                     self._fail_requests,

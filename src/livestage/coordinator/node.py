@@ -7,7 +7,7 @@ from livestage.coordinator.context import Context
 from livestage.coordinator.election import Election
 from livestage.coordinator.leader.term import Leader
 from livestage.coordinator.log.access import LogAccess, read_recent_records
-from livestage.coordinator.log.base_snapshot import BaseSnapshotCopy
+from livestage.coordinator.log.base_snapshot import BaseSnapshot, SnapshotVerifier
 from livestage.coordinator.log.pending_batches import PendingBatches
 from livestage.coordinator.log.replica import LogReplica
 from livestage.coordinator.peers import Peers
@@ -47,6 +47,7 @@ class Node:
         context: Context,
         file_system: FileSystem,
         store: MetadataStore,
+        verify_snapshot: SnapshotVerifier,
         disk: DiskContents,
         on_commit: Callable[[CommitRecord], None],
         on_deposed: Callable[[], None],
@@ -59,8 +60,8 @@ class Node:
         self.log.add_records(disk.recent_records)
         self._pending = PendingBatches(context, file_system)
         self._pending.add_loaded(disk.pending_batches)
-        self._base_copy = BaseSnapshotCopy(context, file_system, self.log)
-        self._replica = LogReplica(context, self.peers, self.log, self._pending, self._base_copy)
+        self._base_snapshot = BaseSnapshot(context, file_system, self.log, verify_snapshot)
+        self._replica = LogReplica(context, self.peers, self.log, self._pending, self._base_snapshot)
         self.election = Election(
             context, store, self.peers, lambda: self.log.last_step, self._start_term, self._end_term
         )
@@ -82,6 +83,8 @@ class Node:
             self.leader.handle_tick()
             self._yield_if_isolated(self.leader)
         self._replica.handle_tick(known.head, known.archived_step)
+        if self.election.leader is not None:
+            self._base_snapshot.handle_tick(known.head, list(self.peers.get_live_peers()))
         self.send_heartbeats()
 
     def handle_message(self, sender: str, message: messages.Message) -> None:
@@ -135,9 +138,9 @@ class Node:
             case replication.LogEntries():
                 self._replica.handle_log_entries(message)
             case replication.BaseSnapshotRequest():
-                self._base_copy.handle_request(sender, message)
+                self._base_snapshot.handle_request(sender, message)
             case replication.BaseSnapshotChunk():
-                self._base_copy.handle_chunk(sender, message)
+                self._base_snapshot.handle_chunk(sender, message)
 
     def _handle_worker_message(self, sender: str, message: messages.Message) -> None:
         match message:

@@ -32,6 +32,7 @@ from livestage.storage.files import (
     write_file_atomically,
 )
 from livestage.storage.log import LOG_DIRECTORY
+from livestage.storage.snapshot_check import verify_snapshot
 from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE
 from livestage.transport.environment import AsyncioEnvironment, run_event_loop
 from livestage.transport.event_log import abort_process
@@ -149,7 +150,14 @@ async def _serve(
         loop.set_exception_handler(lambda _, context: _handle_loop_error(environment, context))
         logging.getLogger().addHandler(_EventLogHandler(environment))
         store.on_error_changed = lambda error: environment.log_event("store_error", error=error)
-        coordinator = Coordinator(environment, file_system, store, manifest, config)
+        coordinator = Coordinator(
+            environment,
+            file_system,
+            store,
+            manifest,
+            config,
+            lambda path: verify_snapshot(Path(config.data_directory, path)),
+        )
         environment.set_message_handler(coordinator.handle_message)
         environment.listen(endpoint.address, config.listen_host)
         await stack.enter_async_context(

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from livestage.coordinator.context import Context
 from livestage.coordinator.log.access import LogAccess, read_entry_range
-from livestage.coordinator.log.base_snapshot import BaseSnapshotCopy
+from livestage.coordinator.log.base_snapshot import BaseSnapshot
 from livestage.coordinator.log.pending_batches import PendingBatches
 from livestage.coordinator.peers import Peers
 from livestage.protocol.digests import compute_secure_digest
@@ -31,14 +31,14 @@ class LogReplica:
         peers: Peers,
         log: LogAccess,
         pending: PendingBatches,
-        base_copy: BaseSnapshotCopy,
+        base_snapshot: BaseSnapshot,
     ) -> None:
         self._context = context
         self._environment = context.environment
         self._peers = peers
         self._log = log
         self._pending = pending
-        self._base_copy = base_copy
+        self._base_snapshot = base_snapshot
         self._is_writing = self._is_scrubbing = False
         self._append_s = self._backfill_s = self._repair_s = self._scrub_s = 0.0
         self._scrub_step = 1
@@ -162,7 +162,7 @@ class LogReplica:
                 self.request_batch(record.step, record.batch.batch_digest)
             trimmed_peers = [name for name, peer in peers.items() if peer.first_log_step > step]
             if trimmed_peers:
-                self._base_copy.request_chunk(trimmed_peers)
+                self._base_snapshot.request_chunk(trimmed_peers)
             elif not records:
                 sources = [name for name, peer in peers.items() if peer.head >= step]
         if sources:

@@ -1,0 +1,67 @@
+"""The snapshot behind a trimmed log is scrubbed and repaired, and damage does not spread."""
+
+from collections.abc import Iterator
+
+import msgspec
+import pytest
+
+from livestage.protocol.digests import compute_digest
+from livestage.storage.files import write_file_atomically
+from livestage.storage.log import LogReader
+from tests.simulation.node import Node
+from tests.simulation.scenarios import stop_feed, wait_for_setup
+from tests.simulation.settings import Settings
+from tests.simulation.simulation import Simulation, create_simulation
+
+PATH = "log/base.safetensors"
+BASE_STEP = 12 + Settings().trim_margin_steps
+TENSORS = bytes(3 << 20)
+HEADER = msgspec.json.encode(
+    {"__metadata__": {"step": str(BASE_STEP), "digest": compute_digest(TENSORS).hex()}}
+)
+SNAPSHOT = len(HEADER).to_bytes(8, "little") + HEADER + TENSORS
+
+
+@pytest.fixture
+def simulation() -> Iterator[Simulation]:
+    with create_simulation() as simulation:
+        simulation.warm_up()
+        wait_for_setup(simulation, lambda: simulation.history.head > BASE_STEP, "a log to trim")
+        stop_feed(simulation)
+        for node in simulation.cluster.coordinators:
+            write_file_atomically(node.disk, PATH, [SNAPSHOT])
+            node.process.machine.trim_log(lambda result: None)
+        simulation.scheduler.run_for(1)
+        yield simulation
+
+
+def damage_snapshot(node: Node) -> None:
+    node.disk.write(PATH, len(SNAPSHOT) - 1, [b"\1"])
+
+
+@pytest.mark.parametrize("intact_index", range(3))
+@pytest.mark.parametrize("fault", ["flipped_bit", "deleted_file", "empty_disk"])
+def test_one_intact_snapshot_repairs_the_others(
+    simulation: Simulation, fault: str, intact_index: int
+) -> None:
+    cluster = simulation.cluster
+    damaged, other = (node for index, node in enumerate(cluster.coordinators) if index != intact_index)
+    damage_snapshot(damaged)
+    if fault == "flipped_bit":
+        damage_snapshot(other)
+    elif fault == "deleted_file":
+        other.disk.delete(PATH)
+    else:
+        cluster.replace_disk(other)
+        cluster.start_node(other)
+    simulation.scheduler.run_for(45)
+    for node in cluster.coordinators:
+        assert compute_digest(node.disk.read(PATH)) == compute_digest(SNAPSHOT)
+        assert LogReader(node.disk).last_step == simulation.history.head
+        assert "base.safetensors.partial" not in node.disk.list_directory("log")
+    assert any(PATH in incident.message for incident in cluster.get_status().incidents)
+
+
+def test_intact_snapshots_cause_no_incident(simulation: Simulation) -> None:
+    simulation.scheduler.run_for(65)
+    assert "coordinator_disk_problem" not in simulation.scheduler.coverage
