@@ -9,6 +9,7 @@ import threading
 import msgspec
 import pytest
 
+from livestage.client import export
 from livestage.client.export import export_with_retention
 from livestage.forecasting.jobs import create_sized_job, iterate_batches
 from livestage.protocol.errors import InvalidInputError, LivestageError
@@ -78,7 +79,8 @@ def test_export_under_load_equals_the_replay_and_survives_a_source_and_the_leade
     assert (tmp_path / "replayed").read_bytes() == (tmp_path / "weights").read_bytes()
 
 
-def test_retention_then_recovery_then_a_successor_job(tmp_path):
+def test_retention_then_recovery_then_a_successor_job(tmp_path, monkeypatch):
+    monkeypatch.setattr(export, "choose_process_count", lambda stages: 2)
     exports = tmp_path / "exports"
     with LocalCluster(tmp_path / "first", JOB, 4) as cluster:
         client = cluster.client

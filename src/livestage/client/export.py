@@ -9,6 +9,7 @@ from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+from livestage.client.download_pool import DownloadPool, choose_process_count
 from livestage.client.errors import UnavailableError
 from livestage.client.peer import Peer
 from livestage.client.snapshot_sink import SnapshotSink
@@ -49,8 +50,10 @@ def export_snapshot(
         with (
             contextlib.closing(SnapshotSink(output, full_state)) as sink,
             Peer(client.config.tls, manifest.job_id) as peer,
+            contextlib.closing(DownloadPool(peer, sink)) as pool,
         ):
-            return _ExportDriver(client, peer, manifest, sink, timeout_s).run(status, on_progress)
+            pool.start_processes(choose_process_count(manifest.stages))
+            return _ExportDriver(client, peer, manifest, sink, pool, timeout_s).run(status, on_progress)
     except OSError as error:
         raise LivestageError(f"cannot write output = {str(output)!r}: {error}") from error
 
@@ -98,14 +101,27 @@ class _ExportDriver:
     """Gives the exporter what it needs from the coordinators. The download continues while none leads."""
 
     def __init__(
-        self, client: "Client", peer: Peer, manifest: JobManifest, sink: SnapshotSink, timeout_s: float
+        self,
+        client: "Client",
+        peer: Peer,
+        manifest: JobManifest,
+        sink: SnapshotSink,
+        pool: DownloadPool,
+        timeout_s: float,
     ) -> None:
         self._client = client
         self._peer = peer
         self._manifest = manifest
         self._changed = threading.Event()
         self._exporter = peer.call(
-            lambda: Exporter(peer.environment, len(manifest.stages), sink, self._changed.set, timeout_s)
+            lambda: Exporter(
+                peer.environment,
+                len(manifest.stages),
+                sink,
+                self._changed.set,
+                timeout_s,
+                pool.start_download,
+            )
         )
         peer.call(lambda: peer.environment.set_message_handler(self._exporter.handle_message))
 

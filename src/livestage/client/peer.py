@@ -23,8 +23,9 @@ class Peer:
     environment: AsyncioEnvironment
 
     def __init__(self, tls: TlsConfig, job_id: str) -> None:
-        self._tls = tls
-        self._job_id = job_id
+        self.tls = tls
+        self.job_id = job_id
+        self.addresses: dict[str, str] = {}
         self._started: Future[None] = Future()
         self._failure: Exception | None = None
         self._thread = threading.Thread(
@@ -54,6 +55,7 @@ class Peer:
     def update_addresses(self, status: ClusterStatus) -> None:
         def set_addresses() -> None:
             for worker in status.workers:
+                self.addresses[worker.name] = worker.address
                 self.environment.set_address(worker.name, worker.address)
 
         self.call(set_addresses)
@@ -73,7 +75,7 @@ class Peer:
         with open(os.devnull, "w") as log_stream:
             try:
                 self.environment = AsyncioEnvironment(
-                    "client", self._tls, self._job_id, log_stream=log_stream, on_failure=self._record_failure
+                    "client", self.tls, self.job_id, log_stream=log_stream, on_failure=self._record_failure
                 )
             except Exception as error:
                 self._started.set_exception(error)

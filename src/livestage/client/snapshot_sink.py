@@ -14,13 +14,41 @@ from livestage.storage.files import TEMPORARY_SUFFIX, LocalFileSystem, allocate_
 from livestage.storage.snapshots import plan_snapshot
 from livestage.storage.state_layout import StateTrailer, read_trailer
 
-WRITEBACK_INTERVAL_BYTES = 32 << 20
+WRITEBACK_INTERVAL_BYTES = 4 << 20
 
 
-class _Extent(NamedTuple):
+class Extent(NamedTuple):
     image_stop: int
     image_start: int
     file_offset: int
+
+
+class ExtentWriter:
+    """Writes the parts of an image's chunks that belong in a snapshot."""
+
+    def __init__(self, file_descriptor: int) -> None:
+        self.file_descriptor = file_descriptor
+        self.written_bytes = 0
+        self._next_writeback_bytes = WRITEBACK_INTERVAL_BYTES
+
+    def write_chunk(self, extents: Sequence[Extent], chunk: slice, data: Buffer) -> None:
+        """`data` is the range `chunk` of the image, and `extents` is sorted."""
+        for extent in extents[bisect.bisect_right(extents, chunk.start, key=lambda e: e.image_stop) :]:
+            start, stop = max(chunk.start, extent.image_start), min(chunk.stop, extent.image_stop)
+            if start >= stop:
+                break
+            part = memoryview(data)[start - chunk.start : stop - chunk.start]
+            self.write_bytes(part, extent.file_offset + start - extent.image_start)
+
+    def write_bytes(self, data: memoryview, offset: int) -> None:
+        while data:
+            size = os.pwrite(self.file_descriptor, data, offset)
+            data, offset = data[size:], offset + size
+            self.written_bytes += size
+        if self.written_bytes >= self._next_writeback_bytes:
+            # Starts the writeback, so that the disk works during the download and not after it.
+            os.posix_fadvise(self.file_descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+            self._next_writeback_bytes = self.written_bytes + WRITEBACK_INTERVAL_BYTES
 
 
 class _TrailerSearch:
@@ -55,18 +83,29 @@ class SnapshotSink:
     def __init__(self, path: Path, full_state: bool) -> None:
         self._path = path
         self._full_state = full_state
-        self._temporary_path = path.with_name(f".{path.name[:200]}.{secrets.token_hex(4)}{TEMPORARY_SUFFIX}")
-        self._file_descriptor = os.open(self._temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
+        self._create_file()
         self._step = 0
         self._searches: list[_TrailerSearch] = []
-        self._extents: list[list[_Extent]] = []
-        self._missing_bytes: int | None = None
-        self._dirty_bytes = 0
+        self._extents: list[list[Extent]] = []
+        self._file_size: int | None = None
+        self._external_bytes = 0
 
     def begin(self, step: int, descriptors: Sequence[StateDescriptor]) -> None:
-        self._step, self._extents, self._missing_bytes = step, [], None
+        self._step, self._extents, self._file_size, self._external_bytes = step, [], None, 0
         self._searches = [_TrailerSearch(descriptor) for descriptor in descriptors]
-        os.ftruncate(self._file_descriptor, 0)
+        # Another process may still be writing chunks of the previous step, so each step has its own file.
+        previous_descriptor = self._writer.file_descriptor
+        self._temporary_path.unlink()
+        self._create_file()
+        os.close(previous_descriptor)
+
+    def get_destination(self, stage: int) -> tuple[Path, Sequence[Extent]] | None:
+        """Return where another process can write the selected chunks, once the file's layout is known."""
+        return (self._temporary_path, self._extents[stage]) if self._extents else None
+
+    def record_external_bytes(self, byte_count: int) -> None:
+        """Count bytes that another process has written to the current destination."""
+        self._external_bytes += byte_count
 
     def select_chunks(self) -> Sequence[Sequence[int]]:
         if self._extents:
@@ -97,48 +136,40 @@ class SnapshotSink:
         if not self._extents:
             search.buffer[chunk] = data
             return
-        extents = self._extents[stage]
-        for extent in extents[bisect.bisect_right(extents, chunk.start, key=lambda e: e.image_stop) :]:
-            start, stop = max(chunk.start, extent.image_start), min(chunk.stop, extent.image_stop)
-            if start >= stop:
-                break
-            part = memoryview(data)[start - chunk.start : stop - chunk.start]
-            self._write_bytes(part, extent.file_offset + start - extent.image_start)
+        self._writer.write_chunk(self._extents[stage], chunk, data)
 
     def finish(self) -> None:
-        check_invariant(self._missing_bytes == 0, f"the snapshot lacks {self._missing_bytes} bytes")
+        written_bytes = self._writer.written_bytes + self._external_bytes
+        check_invariant(
+            written_bytes == self._file_size, f"wrote {written_bytes} of {self._file_size} snapshot bytes"
+        )
         # Only a descriptor that was open during a failed writeback is certain to report the failure.
-        os.fsync(self._file_descriptor)
+        os.fsync(self._writer.file_descriptor)
         publish_file(
             LocalFileSystem(self._path.absolute().parent), self._temporary_path.name, self._path.name
         )
 
     def close(self) -> None:
         self._searches = []
-        os.close(self._file_descriptor)
+        os.close(self._writer.file_descriptor)
         self._temporary_path.unlink(missing_ok=True)
+
+    def _create_file(self) -> None:
+        path = self._path.with_name(f".{self._path.name[:200]}.{secrets.token_hex(8)}{TEMPORARY_SUFFIX}")
+        self._writer = ExtentWriter(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600))
+        self._temporary_path = path.absolute()
 
     def _create_layout(self) -> None:
         trailers = [search.trailer for search in self._searches if search.trailer is not None]
         digests = [search.descriptor.compute_state_digest() for search in self._searches]
         header, ranges = plan_snapshot(self._step, trailers, digests, self._full_state)
-        extents: list[list[_Extent]] = [[] for _ in self._searches]
+        extents: list[list[Extent]] = [[] for _ in self._searches]
         file_size = len(header)
         for stage, byte_range in ranges:
             if byte_range.stop > byte_range.start:
-                extents[stage].append(_Extent(byte_range.stop, byte_range.start, file_size))
+                extents[stage].append(Extent(byte_range.stop, byte_range.start, file_size))
                 file_size += byte_range.stop - byte_range.start
-        self._extents, self._missing_bytes = [sorted(stage_extents) for stage_extents in extents], file_size
-        os.posix_fallocate(self._file_descriptor, 0, file_size)  # A full disk fails before the download.
-        self._write_bytes(memoryview(header), 0)
-
-    def _write_bytes(self, data: memoryview, offset: int) -> None:
-        self._dirty_bytes += len(data)
-        while data:
-            size = os.pwrite(self._file_descriptor, data, offset)
-            data, offset = data[size:], offset + size
-            self._missing_bytes = (self._missing_bytes or 0) - size
-        if self._dirty_bytes >= WRITEBACK_INTERVAL_BYTES:
-            # Starts the writeback, so that the disk works during the download and not after it.
-            os.posix_fadvise(self._file_descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
-            self._dirty_bytes = 0
+        self._extents, self._file_size = [sorted(stage_extents) for stage_extents in extents], file_size
+        # A full disk fails before the download.
+        os.posix_fallocate(self._writer.file_descriptor, 0, file_size)
+        self._writer.write_bytes(memoryview(header), 0)

@@ -56,6 +56,36 @@ class ExportSink(Protocol):
     def finish(self) -> None: ...
 
 
+class Download(Protocol):
+    """The part of `StateDownload` that the exporter uses."""
+
+    remaining_bytes: int
+
+    @property
+    def is_complete(self) -> bool: ...
+
+    @property
+    def sources(self) -> tuple[str, ...]: ...
+
+    def add_source(self, source: str) -> None: ...
+
+    def cancel(self) -> None: ...
+
+
+@dataclass(frozen=True)
+class DownloadRequest:
+    """Chunks to download, check against `descriptor`, and store. No callback runs after `cancel`."""
+
+    stage: int
+    version: int
+    descriptor: StateDescriptor
+    chunk_indexes: Sequence[int]
+    get_reserved_sources: Callable[[], Sequence[str]]
+    on_progress: Callable[[int], None]
+    """Receives each decrease of the download's `remaining_bytes`."""
+    on_error: Callable[[Exception], None]
+
+
 class ExportPhase(enum.Enum):
     PINNING = "pinning"
     DOWNLOADING = "downloading"
@@ -74,11 +104,15 @@ class _Stage:
     """The members that pin the chosen step."""
     passed_since_s: float = math.inf
     """Since when members offer only newer versions."""
-    download: StateDownload | None = None
+    download: Download | None = None
 
     @property
     def is_complete(self) -> bool:
         return self.download is not None and self.download.is_complete
+
+    def get_reserved_sources(self) -> Sequence[str]:
+        """An export loads every stage at once, so it keeps to one pipeline replica."""
+        return self.members[:-1]
 
     def has_source(self, member: str) -> bool:
         if self.download is None or self.download.is_complete:
@@ -90,7 +124,8 @@ class Exporter:
     """The owner passes messages to `handle_message`, and repeats `update_cluster` until the export ends.
 
     While `unverified_step` is set, the owner fetches that step's commit record for `set_state_digests`.
-    `on_change` is called when either that property or `phase` changes.
+    `on_change` is called when either that property or `phase` changes. `delegate_download` may run a
+    download elsewhere, in which case its chunks bypass `sink.write_chunk`.
     """
 
     def __init__(
@@ -100,6 +135,7 @@ class Exporter:
         sink: ExportSink,
         on_change: Callable[[], None],
         progress_timeout_s: float = DEFAULT_PROGRESS_TIMEOUT_S,
+        delegate_download: Callable[[DownloadRequest], Download | None] = lambda _: None,
     ) -> None:
         self.phase = ExportPhase.PINNING
         self.step = NO_VERSION
@@ -108,6 +144,7 @@ class Exporter:
         self._environment = environment
         self._sink = sink
         self._on_change = on_change
+        self._delegate_download = delegate_download
         self._progress_timeout_s = progress_timeout_s
         self._stages = [_Stage(index, RangeReader(environment, index)) for index in range(stage_count)]
         self._source_stages: dict[str, _Stage] = {}
@@ -139,8 +176,7 @@ class Exporter:
         now_s = self._environment.get_time()
         for stage, names in zip(self._stages, members, strict=True):
             stage.members = names
-            # An export loads every stage at once, so it keeps to one pipeline replica.
-            stage.reader.reserved_sources = names[:-1]
+            stage.reader.reserved_sources = stage.get_reserved_sources()
         if head > self._head:
             self._head, self._head_time_s = head, now_s
         is_unreachable = self.step > self._head and now_s - self._head_time_s >= IDLE_HEAD_S
@@ -277,9 +313,18 @@ class Exporter:
             self._submit(self._sink.finish, lambda _: self._set_phase(ExportPhase.DONE))
             return
         for stage, descriptor, indexes in zip(self._stages, self._descriptors, chunk_indexes, strict=True):
-            stage.download = StateDownload(
-                stage.reader,
+            request = DownloadRequest(
+                stage.index,
                 self.step,
+                descriptor,
+                indexes,
+                stage.get_reserved_sources,
+                partial(self._record_progress, stage),
+                self.fail,
+            )
+            stage.download = self._delegate_download(request) or StateDownload(
+                stage.reader,
+                request.version,
                 descriptor,
                 indexes,
                 partial(self._write_chunk, stage),
@@ -302,9 +347,13 @@ class Exporter:
             self._progress_time_s = self._environment.get_time()
             self._process_responses()
 
-        self.received_bytes += size
         self._unwritten_bytes += size
         self._submit(partial(self._sink.write_chunk, stage.index, index, data), finish_write)
+        self._record_progress(stage, size)
+
+    def _record_progress(self, stage: _Stage, size: int) -> None:
+        self.received_bytes += size
+        self._progress_time_s = self._environment.get_time()
         if stage.is_complete and all(other.is_complete for other in self._stages):
             self._select_chunks()
 
