@@ -20,7 +20,8 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from livestage.client import UnavailableError
-from livestage.client.fleet import ETCD_CONFIG_NAME, WorkerSettings
+from livestage.client.etcd_config import ETCD_CONFIG_NAME
+from livestage.client.fleet import WorkerSettings
 from livestage.forecasting.jobs import create_sized_job, iterate_batches
 from livestage.storage.files import TEMPORARY_SUFFIX
 from livestage.testbed.checking.checker import RECOVERY_LIMIT_S

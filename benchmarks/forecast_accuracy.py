@@ -32,7 +32,7 @@ REQUIRED_IMPROVEMENT = 0.1
 
 
 def run_command(*arguments):
-    command = [sys.executable, "-m", "livestage.cli.main", *map(str, arguments)]
+    command = [sys.executable, "-m", "livestage", *map(str, arguments)]
     return subprocess.run(command, stdout=subprocess.PIPE, check=True, text=True).stdout
 
 

@@ -16,7 +16,7 @@ from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.status import JobState
 from livestage.storage.snapshots import SnapshotReader
 from livestage.testbed.cluster import LocalCluster
-from tests.operations.helpers import read_json, run_command
+from tests.commands import read_json, run_command
 
 pytestmark = pytest.mark.cluster
 JOB = create_sized_job(2, 3_000_000, 16_000, 0.2, holders_per_stage=2)

@@ -5,8 +5,6 @@ import itertools
 import json
 import os
 import signal
-import subprocess
-import sys
 import time
 from collections import deque
 from dataclasses import dataclass
@@ -23,6 +21,7 @@ from livestage.testbed.checking.history import Export, Fault
 from livestage.testbed.namespaces import run_isolated
 from livestage.testbed.scenarios.runner import RunOptions, ScenarioRunner
 from livestage.testbed.scenarios.schema import Scenario, ScenarioEvent, ScenarioFleet, ScenarioJob
+from tests.commands import ROOT, build_command, run_command
 from tests.faults import model
 
 MAX_DURATION_S = 400.0
@@ -342,15 +341,7 @@ class FaultRun(ScenarioRunner):
         return self.output_directory / export.path
 
     def create_command(self, *arguments):
-        config_path = str(self.cluster.client_config_path)
-        return {
-            "args": [sys.executable, "-m", "livestage", *map(str, arguments), "--config", config_path],
-            "env": os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)},
-        }
+        return {"args": build_command(*arguments, cluster=self.cluster), "cwd": ROOT}
 
     def run_command(self, *arguments):
-        result = subprocess.run(
-            **self.create_command(*arguments), capture_output=True, text=True, timeout=120
-        )
-        assert result.returncode == 0, result.stderr
-        return result.stdout
+        return run_command(*arguments, cluster=self.cluster).stdout

@@ -1,7 +1,6 @@
 """`livestage feed` and `livestage evaluate` against a running cluster."""
 
 import itertools
-import json
 import os
 import re
 import signal
@@ -19,29 +18,16 @@ from livestage.protocol.config_files import load_config
 from livestage.protocol.digests import compute_secure_digest
 from livestage.protocol.job import JobConfig
 from livestage.testbed.cluster import LocalCluster
+from tests.commands import ROOT, build_command, read_json, run_command
 
 pytestmark = pytest.mark.cluster
 
-LIVESTAGE = [sys.executable, "-m", "livestage.cli.main"]
-ROOT = Path(__file__).parents[2]
 ALARM_EXAMPLE = ROOT / "examples" / "alarm_model"
 
 
 @pytest.fixture(autouse=True)
 def isolate_state_directory(tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
-
-
-def run_command(*arguments, **options):
-    return subprocess.run(
-        [*LIVESTAGE, *map(str, arguments)], capture_output=True, text=True, timeout=120, **options
-    )
-
-
-def run_json_command(*arguments, **options):
-    result = run_command(*arguments, "--json", **options)
-    assert result.returncode == 0, result.stderr
-    return json.loads(result.stdout)
 
 
 def test_killed_feed_of_an_own_model_resumes_with_every_row_once(tmp_path, monkeypatch):
@@ -57,19 +43,18 @@ def test_killed_feed_of_an_own_model_resumes_with_every_row_once(tmp_path, monke
 
     with LocalCluster(tmp_path / "cluster", job, 2 * job.stage_count) as cluster:
         arguments = ["feed", str(path), f"--config={cluster.client_config_path}"]
-        with subprocess.Popen([*LIVESTAGE, *arguments, "--follow", "--period=0.2"]) as feed:
+        with subprocess.Popen(build_command(*arguments, "--follow", "--period=0.2")) as feed:
             try:
                 cluster.client.wait_for_commit(2, timeout_s=120)
             finally:
                 feed.kill()
         path.write_text(text)
-        result = run_json_command(*arguments, "--wait")
+        result = read_json(*arguments, "--wait")
         assert 2 <= result["resumed_sequence"] < result["last_sequence"] == result["last_step"] == 10
-        assert run_json_command(*arguments)["resumed_sequence"] == 10
+        assert read_json(*arguments)["resumed_sequence"] == 10
 
         path.write_text(text.replace("\n", "\n0;0;0;0\n", 1))
-        refused = run_command(*arguments)
-        assert (refused.returncode, "differ from those fed earlier" in refused.stderr) == (1, True)
+        assert "differ from those fed earlier" in run_command(*arguments, exit_code=1).stderr
         digests = [commit.batch_digest for commit in cluster.client.get_commits(1)]
 
     batches = [
@@ -88,12 +73,10 @@ def test_forecaster_trains_from_standard_input_and_its_export_is_evaluated(tmp_p
 
     with LocalCluster(tmp_path / "cluster", job, 4) as cluster:
         arguments = ["feed", "-", f"--config={cluster.client_config_path}", "--rows-per-batch=16", "--wait"]
-        assert run_json_command(*arguments, input=table[:1280].to_csv(index=False))["last_step"] == 79
+        assert read_json(*arguments, input=table[:1280].to_csv(index=False))["last_step"] == 79
         assert cluster.client.export_snapshot(tmp_path / "model.safetensors") == 79
 
-    evaluation = run_json_command(
-        "evaluate", tmp_path / "model.safetensors", "--data", tmp_path / "traffic.csv"
-    )
+    evaluation = read_json("evaluate", tmp_path / "model.safetensors", "--data", tmp_path / "traffic.csv")
     assert evaluation["improvement"] > 0.1
 
 

@@ -1,13 +1,9 @@
-"""A small job, a background producer, and ways to call the commands and the raw API."""
+"""A small job, a background producer, and raw API requests."""
 
 import http.client
-import json
 import socket
-import subprocess
-import sys
 import threading
 import time
-from pathlib import Path
 
 import numpy
 
@@ -15,9 +11,6 @@ from livestage.protocol.batches import encode_batch
 from livestage.protocol.job import JobConfig
 from livestage.protocol.nodes import split_address
 from livestage.transport.identity import create_client_context, get_server_hostname
-
-ROOT = Path(__file__).parents[2]
-COMMAND = [sys.executable, "-m", "livestage"]
 
 
 def create_job(stage_count=1, holders_per_stage=2, name="operations"):
@@ -40,20 +33,6 @@ def commit_batches(client, count, producer="test"):
     first = client.get_last_sequence(producer) + 1
     steps = [client.submit_batch(create_batch(n), producer, n) for n in range(first, first + count)]
     return client.wait_for_commit(steps[-1], 60).step
-
-
-def run_command(*arguments, cluster=None, exit_code=0, cwd=ROOT):
-    config = [] if cluster is None else ["--config", cluster.client_config_path]
-    result = subprocess.run(
-        [*COMMAND, *map(str, [*arguments, *config])], capture_output=True, text=True, timeout=120, cwd=cwd
-    )
-    assert result.returncode == exit_code, result.stdout + result.stderr
-    assert "Traceback" not in result.stderr
-    return result
-
-
-def read_json(*arguments, **options):
-    return json.loads(run_command(*arguments, "--json", **options).stdout)
 
 
 def open_connection(tls, endpoint):

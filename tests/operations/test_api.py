@@ -15,15 +15,8 @@ from livestage.protocol.config_files import load_config
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.nodes import CoordinatorConfig, WorkerConfig
 from livestage.testbed.cluster import LocalCluster
-from tests.operations.helpers import (
-    commit_batches,
-    create_batch,
-    create_job,
-    open_connection,
-    read_json,
-    run_command,
-    send_request,
-)
+from tests.commands import read_json, run_command
+from tests.operations.helpers import commit_batches, create_batch, create_job, open_connection, send_request
 
 pytestmark = pytest.mark.cluster
 

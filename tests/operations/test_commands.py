@@ -17,15 +17,8 @@ from livestage.replay import replay_log
 from livestage.storage.log import LogReader
 from livestage.storage.log_format import TRIM_MARGIN_STEPS
 from livestage.testbed.cluster import LocalCluster
-from tests.operations.helpers import (
-    Producer,
-    commit_batches,
-    create_batch,
-    create_job,
-    read_json,
-    run_command,
-    send_request,
-)
+from tests.commands import read_json, run_command
+from tests.operations.helpers import Producer, commit_batches, create_batch, create_job, send_request
 from tests.operations.model import Regressor
 
 pytestmark = pytest.mark.cluster

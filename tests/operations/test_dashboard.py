@@ -11,7 +11,8 @@ from selenium import webdriver
 from selenium.webdriver.support.ui import WebDriverWait
 
 from livestage.testbed.cluster import LocalCluster
-from tests.operations.helpers import COMMAND, commit_batches, create_batch, create_job
+from tests.commands import COMMAND
+from tests.operations.helpers import commit_batches, create_batch, create_job
 from tests.operations.model import POISON_MESSAGE
 
 pytestmark = pytest.mark.cluster

@@ -9,7 +9,7 @@ import typer.main
 
 from livestage.cli.main import COMMANDS
 from livestage.compute.numerics.profile import NUMERICS_PROFILE
-from tests.operations.helpers import ROOT
+from tests.commands import ROOT
 
 PAGES = sorted(str(path.relative_to(ROOT)) for path in (*ROOT.glob("*.md"), *ROOT.glob("docs/*.md")))
 CODE_BLOCK = re.compile(r"^```\w*\n(.*?)^```", re.MULTILINE | re.DOTALL)

@@ -36,7 +36,8 @@ from livestage.protocol.job import JobManifest, StageManifest
 from livestage.protocol.nodes import CoordinatorConfig, WorkerConfig
 from livestage.protocol.status import HaltReason
 from livestage.transport.identity import create_server_context
-from tests.operations.helpers import ROOT, create_job
+from tests.commands import ROOT
+from tests.operations.helpers import create_job
 
 MANIFEST = JobManifest(
     job_id="first",

@@ -15,7 +15,8 @@ import pytest
 
 from livestage.client import Client
 from livestage.protocol.config_files import save_config
-from tests.operations.helpers import ROOT, Producer, create_job, send_request
+from tests.commands import ROOT
+from tests.operations.helpers import Producer, create_job, send_request
 
 pytestmark = [
     pytest.mark.cluster,

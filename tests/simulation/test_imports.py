@@ -1,6 +1,7 @@
 """The import rules that let the simulator run production code."""
 
 import ast
+import pkgutil
 import re
 import subprocess
 import sys
@@ -64,3 +65,30 @@ def test_imports_point_up_the_package_table() -> None:
                 if root == "livestage" and target in order and target not in allowed:
                     forbidden.append((str(path.relative_to(SOURCE)), module))
     assert forbidden == []
+
+
+@pytest.mark.parametrize(
+    ("pattern", "forbidden"),
+    [
+        ("coordinator/placement/*.py", r"coordinator\.(?!placement\.|schema\.|votes\.)"),
+        ("coordinator/log/*.py", r"coordinator\.(placement|leader|node|machine|api)\b"),
+        ("coordinator/leader/*.py", r"coordinator\.(node|machine|api|stores)\b"),
+        ("forecasting/csv_reader/*.py", r"forecasting\.(?!csv_reader\.|series\.)"),
+        ("forecasting/*.py", r"forecasting\.feed\b"),
+        ("testbed/*.py", r"testbed\.(checking|scenarios)\b"),
+        ("testbed/checking/*.py", r"(testbed\.scenarios|testbed\.cluster|coordinator|worker)\b"),
+    ],
+)
+def test_imports_between_subpackages_point_one_way(pattern: str, forbidden: str) -> None:
+    modules = [module for path in SOURCE.glob(pattern) for module in list_imports(path)]
+    assert modules
+    assert [module for module in modules if re.match(rf"livestage\.{forbidden}", module)] == []
+
+
+def test_benchmarks_import_only_names_that_exist() -> None:
+    """No test runs the benchmarks, so a renamed module or function would otherwise break them unnoticed."""
+    names = {name for path in (REPOSITORY / "benchmarks").rglob("*.py") for name in list_imports(path)}
+    names = {name for name in names if name.startswith(("livestage.", "tests."))}
+    assert names
+    for name in sorted(names):
+        pkgutil.resolve_name(name)

@@ -6,7 +6,6 @@ import os
 import shutil
 import signal
 import subprocess
-import sys
 import time
 from pathlib import Path
 
@@ -18,17 +17,18 @@ from livestage.forecasting.jobs import create_forecaster_job, iterate_batches
 from livestage.protocol.config_files import save_config
 from livestage.testbed.cluster import LocalCluster
 from livestage.testbed.processes import ClusterError
+from tests.commands import build_command, read_json, run_command
 
 pytestmark = pytest.mark.cluster
 
 QUICK = Path(__file__).parents[2] / "examples" / "scenarios" / "quick.toml"
-COMMAND = [sys.executable, "-m", "livestage"]
+SCENARIO_TIMEOUT_S = 300
 JOB = create_forecaster_job(stage_count=1, holders_per_stage=2)
 
 
 @contextlib.contextmanager
 def start_command(*arguments, cwd=None):
-    command = [*COMMAND, *map(str, arguments)]
+    command = build_command(*arguments)
     options = {
         "stdout": subprocess.PIPE,
         "stderr": subprocess.STDOUT,
@@ -49,10 +49,6 @@ def wait_for_line(process, text):
             return
         lines.append(line)
     pytest.fail(f"the output has no {text!r}: {''.join(lines)}")
-
-
-def run_command(*arguments):
-    return subprocess.run([*COMMAND, *map(str, arguments)], capture_output=True, text=True, timeout=300)
 
 
 def read_lines(path):
@@ -102,15 +98,14 @@ def test_churned_undisturbed_and_replayed_weights_are_identical(tmp_path):
     assert "<svg" in page and "src=" not in page and 'href="http' not in page
 
     replayed = tmp_path / "replayed.safetensors"
-    assert run_command("replay", churned / "log", "--output", replayed).returncode == 0
+    run_command("replay", churned / "log", "--output", replayed)
     final = churned / "final.safetensors"
     assert final.read_bytes() == (undisturbed / "final.safetensors").read_bytes() == replayed.read_bytes()
 
     (export,) = (churned / "exports").iterdir()
     shutil.copyfile(final, export)
-    result = run_command("scenario", "check", churned, "--json")
-    assert result.returncode == 1
-    assert [violation["promise"] for violation in json.loads(result.stdout)] == ["P3"]
+    violations = read_json("scenario", "check", churned, exit_code=1)
+    assert [violation["promise"] for violation in violations] == ["P3"]
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
@@ -145,9 +140,16 @@ def test_cluster_up_continues_the_job_in_its_directory(tmp_path):
 
     save_config(tmp_path / "job.toml", create_forecaster_job(stage_count=1, holders_per_stage=2, seed=5))
     result = run_command(
-        "cluster", "up", tmp_path / "job.toml", "--workers", 2, "--directory", tmp_path / "livestage-cluster"
+        "cluster",
+        "up",
+        tmp_path / "job.toml",
+        "--workers",
+        2,
+        "--directory",
+        tmp_path / "livestage-cluster",
+        exit_code=1,
     )
-    assert result.returncode == 1 and "seed = 5" in result.stderr
+    assert "seed = 5" in result.stderr
 
 
 def test_only_an_unexpected_exit_is_reported(tmp_path):
@@ -204,10 +206,16 @@ events = [
 
 def test_faults_are_injected_and_a_lost_stage_halts_the_job(tmp_path):
     (tmp_path / "faults.toml").write_text(FAULT_SCENARIO)
-    result = run_command(
-        "scenario", "run", tmp_path / "faults.toml", "--output", tmp_path, "--store", "sqlite"
+    run_command(
+        "scenario",
+        "run",
+        tmp_path / "faults.toml",
+        "--output",
+        tmp_path,
+        "--store",
+        "sqlite",
+        timeout_s=SCENARIO_TIMEOUT_S,
     )
-    assert result.returncode == 0, result.stdout + result.stderr
     report = json.loads((tmp_path / "report.json").read_text())
     assert [event["event_index"] for event in report["events_not_exercised"]] == [2]
     assert report["halts"][-1]["stages"] == [1]
@@ -218,7 +226,6 @@ def test_faults_are_injected_and_a_lost_stage_halts_the_job(tmp_path):
 
 
 def test_demo_migrates_survives_a_crash_and_matches_its_replay():
-    result = run_command("demo")
-    assert result.returncode == 0, result.stdout + result.stderr
+    result = run_command("demo", timeout_s=SCENARIO_TIMEOUT_S)
     for text in ("leave server-", "release server-", "kill server-", "start server-", "byte for byte"):
         assert text in result.stdout

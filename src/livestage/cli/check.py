@@ -7,7 +7,7 @@ import typer
 from msgspec import Struct
 
 from livestage.cli.options import JsonOption
-from livestage.cli.output import print_json
+from livestage.cli.output import create_progress_bar, print_json
 
 if TYPE_CHECKING:
     from livestage.compute.check import JobProfile
@@ -75,7 +75,7 @@ def check_job(
     link_mbps: Annotated[float, typer.Option(min=0.001, help="The link rate for the estimates.")] = 1000,
     step_period_s: Annotated[float, typer.Option(min=0, help="Time between batches; 0 is saturated.")] = 0,
     cores: Annotated[int, typer.Option(min=1, help="Cores per worker.")] = 1,
-    as_json: JsonOption = False,
+    is_json: JsonOption = False,
 ) -> None:
     """Try the model on its example batch, and estimate step time, migration time and disk writes."""
     from livestage.protocol.config_files import load_config
@@ -83,19 +83,15 @@ def check_job(
 
     config = load_config(job_file, JobConfig)
 
-    from rich.console import Console
-    from rich.progress import Progress
-
     from livestage.compute.check import profile_job
     from livestage.compute.numerics import activate_profile
 
     activate_profile(cores)
-    console = Console(stderr=True)
-    with Progress(console=console, transient=True, disable=not console.is_terminal) as progress:
+    with create_progress_bar() as progress:
         task = progress.add_task("Trying the stages", total=2 * config.stage_count)
         profile = profile_job(config, lambda: progress.advance(task))
     estimate = estimate_fleet(profile, link_mbps, step_period_s, config.max_lag_steps)
-    if as_json:
+    if is_json:
         print_json(
             {"batch_schema": profile.manifest.batch_schema, "stages": profile.stages, "estimate": estimate}
         )

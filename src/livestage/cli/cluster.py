@@ -10,8 +10,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from livestage.cli.options import CONFIG_VARIABLE
-from livestage.cli.scenario import Store
+from livestage.cli.options import CONFIG_VARIABLE, Store
 from livestage.protocol.errors import InvalidInputError
 
 if TYPE_CHECKING:

@@ -1,29 +1,69 @@
 """The options that `feed` and `evaluate` share for reading CSV files."""
 
-from typing import Annotated
+import functools
+import inspect
+from collections.abc import Callable
+from typing import Annotated, Any
 
 import typer
 
 from livestage.forecasting.csv_reader.options import NO_ID_COLUMN, CsvOptions, DateOrder, DecimalMark
 
-DEFAULT_ENCODING = CsvOptions().encoding
+DEFAULT_CSV_OPTIONS = CsvOptions()
 
-TimeColumn = Annotated[
-    str | None, typer.Option(help="Forecaster: the column of dates, Unix times or indices.")
-]
-IdColumns = Annotated[
-    list[str] | None,
-    typer.Option(help=f"Forecaster: a column that identifies the series, or {NO_ID_COLUMN!r}. Repeatable."),
-]
-ValueColumns = Annotated[
-    list[str] | None,
-    typer.Option(help="Forecaster: a column to forecast. Repeatable. Default: all numeric columns."),
-]
-MergeFiles = Annotated[
-    bool,
-    typer.Option("--merge-files", help="Forecaster: files without an id column are parts of one series."),
-]
-DateOrderOption = Annotated[DateOrder | None, typer.Option(help="How to read a date such as 01/02/2024.")]
-DecimalMarkOption = Annotated[DecimalMark | None, typer.Option(help="How to read a number such as 1,234.")]
-HeaderLine = Annotated[int | None, typer.Option(min=1, help="The line of the column names, counted from 1.")]
-Encoding = Annotated[str, typer.Option(help="The text encoding.")]
+
+def _create_csv_options(
+    time_column: Annotated[
+        str | None, typer.Option(help="Forecaster: the column of dates, Unix times or indices.")
+    ] = None,
+    id_column: Annotated[
+        list[str] | None,
+        typer.Option(
+            help=f"Forecaster: a column that identifies the series, or {NO_ID_COLUMN!r}. Repeatable."
+        ),
+    ] = None,
+    value_column: Annotated[
+        list[str] | None,
+        typer.Option(help="Forecaster: a column to forecast. Repeatable. Default: all numeric columns."),
+    ] = None,
+    merge_files: Annotated[
+        bool,
+        typer.Option("--merge-files", help="Forecaster: files without an id column are parts of one series."),
+    ] = False,
+    date_order: Annotated[
+        DateOrder | None, typer.Option(help="How to read a date such as 01/02/2024.")
+    ] = None,
+    decimal_mark: Annotated[
+        DecimalMark | None, typer.Option(help="How to read a number such as 1,234.")
+    ] = None,
+    header_line: Annotated[
+        int | None, typer.Option(min=1, help="The line of the column names, counted from 1.")
+    ] = None,
+    encoding: Annotated[str, typer.Option(help="The text encoding.")] = DEFAULT_CSV_OPTIONS.encoding,
+) -> CsvOptions:
+    return CsvOptions(
+        encoding=encoding,
+        header_line=header_line,
+        decimal_mark=decimal_mark,
+        date_order=date_order,
+        time_column=time_column,
+        id_columns=tuple(id_column or ()),
+        value_columns=tuple(value_column or ()),
+        merge_files=merge_files,
+    )
+
+
+def add_csv_options(command: Callable[..., None]) -> Callable[..., None]:
+    """Expand the `csv_options` parameter into one option per field. Typer has no option groups."""
+    csv_parameters = inspect.signature(_create_csv_options).parameters
+
+    @functools.wraps(command)
+    def run_command(**arguments: Any) -> None:
+        csv_options = _create_csv_options(**{name: arguments.pop(name) for name in csv_parameters})
+        command(csv_options=csv_options, **arguments)
+
+    parameters: list[inspect.Parameter] = []
+    for name, parameter in inspect.signature(command).parameters.items():
+        parameters += csv_parameters.values() if name == "csv_options" else [parameter]
+    vars(run_command)["__signature__"] = inspect.Signature(parameters)
+    return run_command

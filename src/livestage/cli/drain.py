@@ -44,7 +44,10 @@ def drain_workers(
     with create_client(config) as client:
         if is_cancel:
             client.cancel_drain(workers)
-            print_json({"cancelled": workers}) if is_json else print(f"Cancelled: {format_names(workers)}")
+            if is_json:
+                print_json({"cancelled": workers})
+            else:
+                print(f"Cancelled: {format_names(workers)}")
             return
         deadline = time.monotonic() + deadline_s
         statuses = client.drain_workers(workers, deadline_s, is_dry_run)
@@ -53,7 +56,10 @@ def drain_workers(
                 if status.risk:
                     print(escape_text(f"warning: {status.worker}: {status.risk}"), file=sys.stderr)
             statuses = _wait_for_release(client, workers, deadline)
-    print_json(statuses) if is_json else print(_format_statuses(statuses))
+    if is_json:
+        print_json(statuses)
+    else:
+        print(_format_statuses(statuses))
     if is_dry_run:
         raise typer.Exit(EXIT_AT_RISK if any(status.risk for status in statuses) else 0)
     if should_wait and (remaining := [status.worker for status in statuses if not status.is_released]):

@@ -5,9 +5,10 @@ from typing import Annotated
 
 import typer
 
-from livestage.cli import csv_options as csv
+from livestage.cli.csv_options import DEFAULT_CSV_OPTIONS, add_csv_options
 from livestage.cli.options import JsonOption
 from livestage.cli.output import print_json
+from livestage.forecasting.csv_reader.options import CsvOptions
 
 MAX_LISTED_SERIES = 40
 
@@ -15,6 +16,7 @@ app = typer.Typer()
 
 
 @app.command()
+@add_csv_options
 def evaluate_snapshot(
     snapshot: Annotated[Path, typer.Argument(help="An export of the built-in forecaster.")],
     data: Annotated[
@@ -25,40 +27,22 @@ def evaluate_snapshot(
         float, typer.Option(help="The share of each series before the scored part.")
     ] = 0.8,
     seed: Annotated[int, typer.Option(min=0, help="Seed of the synthetic traffic.")] = 0,
-    time_column: csv.TimeColumn = None,
-    id_column: csv.IdColumns = None,
-    value_column: csv.ValueColumns = None,
-    merge_files: csv.MergeFiles = False,
-    date_order: csv.DateOrderOption = None,
-    decimal_mark: csv.DecimalMarkOption = None,
-    header_line: csv.HeaderLine = None,
-    encoding: csv.Encoding = csv.DEFAULT_ENCODING,
-    as_json: JsonOption = False,
+    csv_options: CsvOptions = DEFAULT_CSV_OPTIONS,
+    is_json: JsonOption = False,
 ) -> None:
     """Compare a snapshot's mean absolute error with that of the naive forecasts.
 
     The result is out of sample only if the model was not trained on the scored part: feed it with
     --steps and the same --train-fraction.
     """
-    from livestage.forecasting.csv_reader.options import CsvOptions
     from livestage.forecasting.dataset import load_series
     from livestage.forecasting.evaluation import evaluate_forecaster, load_forecaster
     from livestage.forecasting.synthetic import generate_traffic
 
-    options = CsvOptions(
-        encoding=encoding,
-        header_line=header_line,
-        decimal_mark=decimal_mark,
-        date_order=date_order,
-        time_column=time_column,
-        id_columns=tuple(id_column or ()),
-        value_columns=tuple(value_column or ()),
-        merge_files=merge_files,
-    )
     forecaster = load_forecaster(snapshot)
-    all_series = generate_traffic(seed) if data is None else load_series(data, options)
+    all_series = generate_traffic(seed) if data is None else load_series(data, csv_options)
     evaluation = evaluate_forecaster(forecaster, all_series, train_fraction)
-    if as_json:
+    if is_json:
         print_json(evaluation)
         return
 

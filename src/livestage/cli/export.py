@@ -9,7 +9,7 @@ from typing import Annotated
 import typer
 
 from livestage.cli.options import ConfigOption, JsonOption, create_client
-from livestage.cli.output import print_json
+from livestage.cli.output import create_progress_bar, print_json
 from livestage.protocol.errors import InvalidInputError, LivestageError
 
 DEFAULT_KEEP_COUNT = 3
@@ -43,15 +43,12 @@ def export_snapshot(
     is_json: JsonOption = False,
 ) -> None:
     """Write a snapshot of one committed step, while training continues."""
-    from rich.console import Console
-    from rich.progress import DownloadColumn, Progress, TransferSpeedColumn
+    from rich.progress import DownloadColumn, TransferSpeedColumn
 
     from livestage.client import AccessDeniedError, export
 
     def export_once() -> None:
-        columns = (*Progress.get_default_columns(), DownloadColumn(), TransferSpeedColumn())
-        console = Console(stderr=True)
-        with Progress(*columns, console=console, transient=True, disable=not console.is_terminal) as progress:
+        with create_progress_bar(DownloadColumn(), TransferSpeedColumn()) as progress:
             task = progress.add_task("Exporting", total=None)
 
             def show_progress(received_bytes: int, total_bytes: int) -> None:

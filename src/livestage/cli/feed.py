@@ -9,11 +9,13 @@ import time
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
+import msgspec
 import typer
 
-from livestage.cli import csv_options as csv
+from livestage.cli.csv_options import DEFAULT_CSV_OPTIONS, add_csv_options
 from livestage.cli.options import ConfigOption, JsonOption, create_client
 from livestage.cli.output import print_json
+from livestage.forecasting.csv_reader.options import CsvOptions
 from livestage.protocol.errors import InvalidInputError
 
 if TYPE_CHECKING:
@@ -26,7 +28,7 @@ app = typer.Typer()
 
 
 class DigestReceiver:
-    """Takes a cluster's place in a dry run."""
+    """The `BatchReceiver` of a dry run."""
 
     def __init__(self) -> None:
         import blake3
@@ -66,6 +68,7 @@ def get_default_state_directory() -> Path:
 
 
 @app.command()
+@add_csv_options
 def feed_batches(
     source: Annotated[
         Path | None, typer.Argument(help="A CSV file, a directory of them, or - for standard input.")
@@ -100,21 +103,13 @@ def feed_batches(
             metavar="JOB.toml", help="Use no cluster: print the count and digest of this job's batches."
         ),
     ] = None,
-    time_column: csv.TimeColumn = None,
-    id_column: csv.IdColumns = None,
-    value_column: csv.ValueColumns = None,
-    merge_files: csv.MergeFiles = False,
+    csv_options: CsvOptions = DEFAULT_CSV_OPTIONS,
     text_column: Annotated[
         list[str] | None, typer.Option(help="Own model: a column to pass as text. Repeatable.")
     ] = None,
-    date_order: csv.DateOrderOption = None,
-    decimal_mark: csv.DecimalMarkOption = None,
-    header_line: csv.HeaderLine = None,
-    encoding: csv.Encoding = csv.DEFAULT_ENCODING,
-    as_json: JsonOption = False,
+    is_json: JsonOption = False,
 ) -> None:
     """Submit batches made from CSV rows. Run it again to resume, with no batch repeated or skipped."""
-    from livestage.forecasting.csv_reader.options import CsvOptions
     from livestage.forecasting.csv_reader.sources import open_source
     from livestage.forecasting.feed.batchers import create_batcher
     from livestage.forecasting.feed.read_log import ReadLog
@@ -134,17 +129,7 @@ def feed_batches(
     producer = get_default_producer(path, bool(steps)) if producer is None else producer
     if not re.fullmatch(PRODUCER_PATTERN, producer):
         raise InvalidInputError(f"--producer is {producer!r}, expected a match of {PRODUCER_PATTERN}")
-    csv_options = CsvOptions(
-        encoding=encoding,
-        header_line=header_line,
-        decimal_mark=decimal_mark,
-        date_order=date_order,
-        time_column=time_column,
-        id_columns=tuple(id_column or ()),
-        value_columns=tuple(value_column or ()),
-        merge_files=merge_files,
-        text_columns=tuple(text_column or ()),
-    )
+    csv_options = msgspec.structs.replace(csv_options, text_columns=tuple(text_column or ()))
     opened_source = open_source(path)
 
     with contextlib.ExitStack() as resources:
@@ -182,11 +167,11 @@ def feed_batches(
 
     if client is None:
         count, digest = progress.last_sequence, digests.hasher.hexdigest(16)
-        if as_json:
+        if is_json:
             print_json({"batch_count": count, "digest": digest})
         else:
             print(f"{count} batches, digest {digest}")
-    elif as_json:
+    elif is_json:
         print_json(dataclasses.asdict(progress))
     else:
         count = progress.last_sequence - progress.resumed_sequence

@@ -21,6 +21,7 @@ def scale_learning_rate(
     """Multiply the learning rate of the model's schedule. The change is logged, and replays."""
     with create_client(config) as client:
         step = client.scale_learning_rate(scale)
-    print_json({"step": step}) if is_json else print(
-        f"The learning rate is {scale:g} times the scheduled one from step {step}."
-    )
+    if is_json:
+        print_json({"step": step})
+    else:
+        print(f"The learning rate is {scale:g} times the scheduled one from step {step}.")

@@ -1,5 +1,6 @@
 """Options that several commands share, and the client that they configure."""
 
+import enum
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -26,6 +27,11 @@ ConfigOption = Annotated[
 ]
 """Use as `config: ConfigOption = None`, and pass the value to `create_client`."""
 JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
+
+
+class Store(enum.StrEnum):
+    ETCD = "etcd"
+    SQLITE = "sqlite"
 
 
 def load_client_config(path: Path | None) -> "ClientConfig":

@@ -4,6 +4,10 @@ import contextlib
 import sys
 import time
 from collections.abc import Callable, Iterator, Sequence
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from rich.progress import Progress, ProgressColumn
 
 MAX_LISTED_NAMES = 8
 _PLAIN_PROGRESS_INTERVAL_S = 5.0
@@ -33,15 +37,32 @@ def format_table(header: Sequence[str], rows: Sequence[Sequence[object]]) -> str
     return "\n".join("  ".join(map(str.ljust, line, widths)).rstrip() for line in lines)
 
 
+def create_progress_bar(*extra_columns: "ProgressColumn", auto_refresh: bool = True) -> "Progress":
+    """Return a bar that is visible only if standard error is a terminal.
+
+    A caller that forks passes `auto_refresh=False`, so that no thread holds the console's lock.
+    """
+    from rich.console import Console
+    from rich.progress import Progress
+
+    console = Console(stderr=True)
+    return Progress(
+        *Progress.get_default_columns(),
+        *extra_columns,
+        console=console,
+        auto_refresh=auto_refresh,
+        transient=True,
+        disable=not console.is_terminal,
+    )
+
+
 @contextlib.contextmanager
 def show_progress(description: str) -> Iterator[Callable[[int, int], None]]:
     """Yield `update(completed, total)`: a bar on a terminal, and otherwise a line every few seconds."""
     if sys.stderr.isatty():
-        from rich.console import Console
-        from rich.progress import MofNCompleteColumn, Progress
+        from rich.progress import MofNCompleteColumn
 
-        columns = (*Progress.get_default_columns(), MofNCompleteColumn())
-        with Progress(*columns, console=Console(stderr=True), transient=True) as progress:
+        with create_progress_bar(MofNCompleteColumn()) as progress:
             task = progress.add_task(description, total=None)
             yield lambda completed, total: progress.update(task, completed=completed, total=total)
         return

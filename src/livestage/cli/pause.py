@@ -13,4 +13,7 @@ def pause_training(config: ConfigOption = None, is_json: JsonOption = False) -> 
     """Stop after the steps in progress. Batches queue meanwhile, and drains and exports still work."""
     with create_client(config) as client:
         step = client.pause_training()
-    print_json({"step": step}) if is_json else print(f"Paused: step {step} will not start.")
+    if is_json:
+        print_json({"step": step})
+    else:
+        print(f"Paused: step {step} will not start.")

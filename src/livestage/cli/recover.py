@@ -7,7 +7,7 @@ from typing import Annotated
 import typer
 
 from livestage.cli.options import ConfigOption, JsonOption, create_client
-from livestage.cli.output import print_json
+from livestage.cli.output import create_progress_bar, print_json
 
 app = typer.Typer()
 
@@ -30,20 +30,15 @@ def recover_cluster(
 
     It also starts a job that has an initial_snapshot, from the coordinators' copy of that file.
     """
-    from rich.console import Console
-    from rich.progress import Progress
 
     from livestage.client.log_transfer import download_initial_snapshot
     from livestage.replay.recovery import recover_stages
     from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE
 
-    console = Console(stderr=True)
-    # The replay forks, so no refresh thread may hold the console's lock.
-    progress = Progress(console=console, transient=True, auto_refresh=False, disable=not console.is_terminal)
     with (
         create_client(config) as client,
         tempfile.TemporaryDirectory(prefix="livestage-recover-", dir=work_directory) as directory,
-        progress,
+        create_progress_bar(auto_refresh=False) as progress,
     ):
         task = progress.add_task("Connecting", total=None)
 

@@ -7,7 +7,7 @@ from typing import Annotated
 import typer
 
 from livestage.cli.options import JsonOption
-from livestage.cli.output import print_json
+from livestage.cli.output import create_progress_bar, print_json
 
 app = typer.Typer()
 
@@ -20,25 +20,15 @@ def run_replay(
     from_snapshot: Annotated[Path | None, typer.Option(help="Start from this full-state export.")] = None,
     full_state: Annotated[bool, typer.Option("--full-state", help="Include the optimizer state.")] = False,
     cores: Annotated[int | None, typer.Option(min=1, help="Default: all cores.")] = None,
-    as_json: JsonOption = False,
+    is_json: JsonOption = False,
 ) -> None:
     """Recompute the weights from a log and check every digest. Names the first step and stage that differ."""
-    from rich.console import Console
-    from rich.progress import MofNCompleteColumn, Progress
+    from rich.progress import MofNCompleteColumn
 
     from livestage.replay import replay_log
 
     started = time.monotonic()
-    console = Console(stderr=True)
-    # No refresh thread: replay forks.
-    with Progress(
-        *Progress.get_default_columns(),
-        MofNCompleteColumn(),
-        console=console,
-        auto_refresh=False,
-        transient=True,
-        disable=not console.is_terminal,
-    ) as progress:
+    with create_progress_bar(MofNCompleteColumn(), auto_refresh=False) as progress:
         task = progress.add_task("Replaying", total=None)
         result = replay_log(
             log_directory,
@@ -50,7 +40,7 @@ def run_replay(
             on_progress=lambda step, last: progress.update(task, completed=step, total=last, refresh=True),
         )
     duration_s = time.monotonic() - started
-    if as_json:
+    if is_json:
         print_json(
             {
                 "origin_step": result.origin_step,

@@ -13,4 +13,7 @@ def resume_training(config: ConfigOption = None, is_json: JsonOption = False) ->
     """Continue after `livestage pause`."""
     with create_client(config) as client:
         step = client.resume_training()
-    print_json({"step": step}) if is_json else print(f"Resumed from step {step}.")
+    if is_json:
+        print_json({"step": step})
+    else:
+        print(f"Resumed from step {step}.")

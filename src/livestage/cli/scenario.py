@@ -1,21 +1,15 @@
 """`livestage scenario`: run a fault scenario, or check a recorded history."""
 
-import enum
 import signal
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
-from livestage.cli.options import JsonOption
+from livestage.cli.options import JsonOption, Store
 from livestage.cli.output import print_json
 
 app = typer.Typer(help="Run a fault scenario on real processes and check the promises.", no_args_is_help=True)
-
-
-class Store(enum.StrEnum):
-    ETCD = "etcd"
-    SQLITE = "sqlite"
 
 
 @app.command("run")
@@ -75,7 +69,7 @@ def run_scenario(
 @app.command("check")
 def check_recorded_history(
     directory: Annotated[Path, typer.Argument(help="A directory with history.json, log/ and the snapshots.")],
-    as_json: JsonOption = False,
+    is_json: JsonOption = False,
 ) -> None:
     """Check promises P1 to P6 on a recorded history. Exits 0 only if all held."""
     from livestage.testbed.checking.checker import check_history
@@ -84,7 +78,7 @@ def check_recorded_history(
 
     history = load_history(directory)
     violations = check_history(history, collect_evidence(directory, history))
-    if as_json:
+    if is_json:
         print_json(violations)
     else:
         for violation in violations:

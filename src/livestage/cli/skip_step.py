@@ -30,4 +30,7 @@ def skip_step(
                 )
             step = status.head + 1
         client.skip_step(step)
-    print_json({"step": step}) if is_json else print(f"Step {step} commits without an update.")
+    if is_json:
+        print_json({"step": step})
+    else:
+        print(f"Step {step} commits without an update.")

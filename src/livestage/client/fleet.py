@@ -6,18 +6,18 @@ operator/client.toml          for the `livestage` commands and `Client`
 nodes/<name>/                 all that one node needs, with relative paths
 """
 
-import ipaddress
-import json
 import shutil
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+from livestage.client.etcd_config import ETCD_CONFIG_NAME, write_etcd_member
 from livestage.client.fleet_config import (
     FleetConfig,
     FleetCoordinator,
     FleetWorker,
     WorkerSettings,
+    get_relative_tls,
     join_address,
     validate_fleet,
 )
@@ -43,7 +43,6 @@ __all__ = [
 
 MANIFEST_NAME = "manifest.json"
 FLEET_NAME = "fleet.toml"
-ETCD_CONFIG_NAME = "etcd.yaml"
 _AUTHORITY_DIRECTORY = "authority"
 _ETCD_AUTHORITY_DIRECTORY = "etcd-authority"
 
@@ -163,14 +162,6 @@ def _get_paths(directory: Path, fleet: FleetConfig) -> Fleet:
     )
 
 
-def _get_relative_tls(file_prefix: str = "") -> TlsConfig:
-    return TlsConfig(
-        authority=f"{file_prefix}authority.crt",
-        certificate=f"{file_prefix}node.crt",
-        key=f"{file_prefix}node.key",
-    )
-
-
 class _NodeWriter:
     def __init__(
         self, directory: Path, manifest: JobManifest, fleet: FleetConfig, authority: CertificateAuthority
@@ -214,7 +205,15 @@ class _NodeWriter:
         if (initial_snapshot := self._manifest.config.initial_snapshot) is not None:
             shutil.copyfile(initial_snapshot, directory / INITIAL_SNAPSHOT_FILE)  # Replay needs it.
         if etcd_authority is not None:
-            store = self._write_etcd_member(coordinator, etcd_authority, directory)
+            data_directory = f"{self._get_data_directory(name)}-etcd"
+            store = write_etcd_member(
+                directory,
+                coordinator,
+                self._fleet.coordinators,
+                etcd_authority,
+                self._manifest.job_id,
+                data_directory,
+            )
         else:
             store = self._fleet.external_store or self._get_sqlite_store()
         config = CoordinatorConfig(
@@ -235,21 +234,6 @@ class _NodeWriter:
             kind="sqlite", path=str(Path(self._fleet.data_root or self._directory) / "metadata.sqlite")
         )
 
-    def _write_etcd_member(
-        self, member: FleetCoordinator, authority: CertificateAuthority, directory: Path
-    ) -> StoreConfig:
-        # etcd checks a peer's source address against its certificate, and all of 127/8 sends from 127.0.0.1.
-        hosts = [member.host, *(["127.0.0.1"] if member.host.startswith("127.") else [])]
-        authority.issue_certificate(member.name, CertificateRole.STORE_SERVER, directory, hosts, "etcd-")
-        authority.issue_certificate(member.name, CertificateRole.STORE_CLIENT, directory, (), "etcd-client-")
-        settings = _create_etcd_settings(member, self._fleet, self._manifest.job_id)
-        settings["data-dir"] = f"{self._get_data_directory(member.name)}-etcd"
-        # JSON is a subset of YAML.
-        (directory / ETCD_CONFIG_NAME).write_text(json.dumps(settings, indent=2) + "\n")
-        nearest_first = sorted(self._fleet.coordinators, key=lambda other: other is not member)
-        endpoints = tuple(_format_url(other.host, other.etcd_client_port) for other in nearest_first)
-        return StoreConfig(kind="etcd", endpoints=endpoints, tls=_get_relative_tls("etcd-client-"))
-
     def _create_node_directory(self, name: str) -> Path:
         directory = self._directory / "nodes" / name
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -262,53 +246,7 @@ class _NodeWriter:
     def _issue_certificate(
         self, name: str, role: CertificateRole, directory: Path, hosts: Sequence[str] = ()
     ) -> TlsConfig:
-        tls = _get_relative_tls()
+        tls = get_relative_tls()
         if name in self.reissued_names or not (directory / tls.key).exists():
             self._authority.issue_certificate(name, role, directory, hosts)
         return tls
-
-
-def _format_url(host: str, port: int) -> str:
-    return f"https://{join_address(host, port)}"
-
-
-def _create_etcd_settings(member: FleetCoordinator, fleet: FleetConfig, job_id: str) -> dict[str, object]:
-    listen_host = member.listen_host or member.host
-    try:
-        ipaddress.ip_address(listen_host)
-    except ValueError:
-        listen_host = (
-            "127.0.0.1" if listen_host == "localhost" else "0.0.0.0"
-        )  # etcd binds only IP addresses.
-    tls = _get_relative_tls("etcd-")
-    security = {
-        "cert-file": tls.certificate,
-        "key-file": tls.key,
-        "trusted-ca-file": tls.authority,
-        "client-cert-auth": True,
-    }
-    return {
-        "name": member.name,
-        "listen-client-urls": _format_url(listen_host, member.etcd_client_port),
-        "advertise-client-urls": _format_url(member.host, member.etcd_client_port),
-        "listen-peer-urls": _format_url(listen_host, member.etcd_peer_port),
-        "initial-advertise-peer-urls": _format_url(member.host, member.etcd_peer_port),
-        "initial-cluster": ",".join(
-            f"{other.name}={_format_url(other.host, other.etcd_peer_port)}" for other in fleet.coordinators
-        ),
-        "initial-cluster-token": job_id,
-        "initial-cluster-state": "new",
-        "client-transport-security": security,
-        "peer-transport-security": security,
-        "enable-grpc-gateway": True,
-        "pre-vote": True,
-        "heartbeat-interval": 50,
-        "election-timeout": 500,
-        # etcd keeps the entries since its last snapshot in memory, by default 100,000.
-        "snapshot-count": 5000,
-        "auto-compaction-mode": "periodic",
-        "auto-compaction-retention": "5m",
-        "logger": "zap",
-        "log-outputs": ["stderr"],
-        "log-level": "error",
-    }

@@ -98,7 +98,7 @@ class SeriesStore:
                 is_present = ~np.isnan(column_values)
                 if is_present.any():
                     key = (*identifier, column.name)
-                    self._append(
+                    self._append_observations(
                         key, columns.time.name, times[indices][is_present], column_values[is_present]
                     )
 
@@ -152,7 +152,9 @@ class SeriesStore:
             groups.setdefault(tuple(cells[index] for cells in identifiers), []).append(index)
         return groups
 
-    def _append(self, key: SeriesKey, time_column: str, times: FloatArray, values: FloatArray) -> None:
+    def _append_observations(
+        self, key: SeriesKey, time_column: str, times: FloatArray, values: FloatArray
+    ) -> None:
         if key not in self._observations:
             if len(self._observations) >= MAX_SERIES_COUNT:
                 raise InvalidInputError(

@@ -21,6 +21,7 @@ import msgspec
 
 from livestage.client import Client, UnavailableError
 from livestage.client import fleet as fleet_files
+from livestage.client.etcd_config import ETCD_CONFIG_NAME
 from livestage.client.fleet import FleetConfig, FleetCoordinator, FleetWorker, WorkerSettings
 from livestage.protocol.config_files import load_config, load_manifest, save_config
 from livestage.protocol.errors import InvalidInputError
@@ -261,7 +262,7 @@ class LocalCluster:
             disks.copy_disk(image, data_directory)
         config_path = self.get_config_path(name)
         if self.store == "etcd" and name in self.coordinator_names and not self.is_running(f"{name}-etcd"):
-            self._spawn_process(name, "etcd", config_path.with_name(fleet_files.ETCD_CONFIG_NAME))
+            self._spawn_process(name, "etcd", config_path.with_name(ETCD_CONFIG_NAME))
         self._spawn_process(name, self._get_kind(name), config_path)
 
     def _spawn_process(self, host: str, kind: ProcessKind, config_path: Path) -> None:

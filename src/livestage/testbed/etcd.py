@@ -1,8 +1,4 @@
-"""Real etcd members with mutual TLS, for local clusters and tests.
-
-`plan_members` writes the certificates and returns the command lines, which the caller can run anywhere, in
-network namespaces too. `LocalEtcd` runs them on loopback.
-"""
+"""Real etcd members on loopback, with the configuration that `livestage init` writes."""
 
 import contextlib
 import json
@@ -16,40 +12,22 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Self
 
+from livestage.client.etcd_config import ETCD_CONFIG_NAME, write_etcd_member
+from livestage.client.fleet_config import FleetCoordinator
 from livestage.protocol.errors import LivestageError
 from livestage.protocol.nodes import StoreConfig, TlsConfig
 from livestage.transport.certificates import CertificateAuthority
 from livestage.transport.identity import CertificateRole, create_client_context
 
-HEARTBEAT_INTERVAL_MS = 50
-ELECTION_TIMEOUT_MS = 500
 START_TIMEOUT_S = 30.0
 _REQUEST_TIMEOUT_S = 1.0
 _POLL_INTERVAL_S = 0.05
 
 
 @dataclass(frozen=True)
-class EtcdAddress:
-    host: str
-    client_port: int = 2379
-    peer_port: int = 2380
-
-    @property
-    def client_url(self) -> str:
-        return f"https://{self.host}:{self.client_port}"
-
-    @property
-    def peer_url(self) -> str:
-        return f"https://{self.host}:{self.peer_port}"
-
-
-@dataclass(frozen=True)
 class EtcdMember:
-    name: str
     client_url: str
-    data_directory: Path
-    command: tuple[str, ...]
-    """Starts the member, and restarts it from `data_directory`."""
+    directory: Path
 
 
 def find_etcd() -> str:
@@ -57,46 +35,6 @@ def find_etcd() -> str:
     if (program := shutil.which("etcd")) is None:
         raise LivestageError("etcd is not on PATH: install it (Debian: etcd-server), or use the sqlite store")
     return program
-
-
-def plan_members(
-    directory: Path, addresses: Sequence[EtcdAddress], authority: CertificateAuthority
-) -> list[EtcdMember]:
-    """Issue a server certificate for each member, under `directory`, and return the members."""
-    names = [f"etcd-{index}" for index in range(len(addresses))]
-    initial_cluster = ",".join(f"{n}={address.peer_url}" for n, address in zip(names, addresses, strict=True))
-    members = []
-    for name, address in zip(names, addresses, strict=True):
-        tls = authority.issue_certificate(
-            name, CertificateRole.STORE_SERVER, directory / name, [address.host]
-        )
-        data_directory = directory / name / "data"
-        options = {
-            "name": name,
-            "data-dir": data_directory,
-            "listen-client-urls": address.client_url,
-            "advertise-client-urls": address.client_url,
-            "listen-peer-urls": address.peer_url,
-            "initial-advertise-peer-urls": address.peer_url,
-            "initial-cluster": initial_cluster,
-            "pre-vote": "true",
-            "heartbeat-interval": HEARTBEAT_INTERVAL_MS,
-            "election-timeout": ELECTION_TIMEOUT_MS,
-            "snapshot-count": 10_000,
-            "logger": "zap",
-            # etcd warns about every gateway request, whatever the certificates (journal/metadata-stores.md).
-            "log-level": "error",
-        }
-        for prefix in ("", "peer-"):
-            options |= {
-                f"{prefix}client-cert-auth": "true",
-                f"{prefix}trusted-ca-file": tls.authority,
-                f"{prefix}cert-file": tls.certificate,
-                f"{prefix}key-file": tls.key,
-            }
-        command = (find_etcd(), *(f"--{option}={value}" for option, value in options.items()))
-        members.append(EtcdMember(name, address.client_url, data_directory, command))
-    return members
 
 
 def query_member(client_url: str, tls: TlsConfig, path: str, request: object) -> Any:
@@ -135,8 +73,19 @@ class LocalEtcd:
                 stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(2 * member_count)
             ]
             ports = [listener.getsockname()[1] for listener in listeners]
-        addresses = [EtcdAddress("127.0.0.1", *ports[2 * i : 2 * i + 2]) for i in range(member_count)]
-        self.members = plan_members(directory, addresses, self.authority)
+        hosts = [
+            FleetCoordinator(
+                name=f"etcd-{index}",
+                host="127.0.0.1",
+                etcd_client_port=ports[2 * index],
+                etcd_peer_port=ports[2 * index + 1],
+            )
+            for index in range(member_count)
+        ]
+        self.members: list[EtcdMember] = []
+        for host in hosts:
+            store = write_etcd_member(directory / host.name, host, hosts, self.authority, "local", "data")
+            self.members.append(EtcdMember(store.endpoints[0], directory / host.name))
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.store_config = StoreConfig(
             kind="etcd", endpoints=tuple(member.client_url for member in self.members), tls=self.client_tls
@@ -158,9 +107,13 @@ class LocalEtcd:
 
     def start_member(self, index: int) -> None:
         member = self.members[index]
-        with member.data_directory.with_name("etcd.log").open("ab") as log_file:
+        with (member.directory / "etcd.log").open("ab") as log_file:
             self.processes[index] = subprocess.Popen(
-                member.command, stdin=subprocess.DEVNULL, stdout=log_file, stderr=log_file
+                [find_etcd(), "--config-file", ETCD_CONFIG_NAME],
+                cwd=member.directory,
+                stdin=subprocess.DEVNULL,
+                stdout=log_file,
+                stderr=log_file,
             )
 
     def kill_member(self, index: int) -> None:

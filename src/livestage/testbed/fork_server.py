@@ -42,7 +42,7 @@ class Exited(Struct, frozen=True, tag=True):
     usage: linux.ResourceUsage
 
 
-def _preload(model: str) -> None:
+def _preload_modules(model: str) -> None:
     from livestage.compute import numerics
 
     numerics.activate_profile()
@@ -103,7 +103,7 @@ def _run_child(request: SpawnRequest, parent_pid: int, parent_descriptors: tuple
         os._exit(exit_code)
 
 
-def _serve(connection: Connection, children: set[int]) -> None:
+def _serve_requests(connection: Connection, children: set[int]) -> None:
     wakeup_reader, wakeup_writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
     signal.signal(signal.SIGCHLD, lambda *_: None)
     signal.set_wakeup_fd(wakeup_writer, warn_on_full_buffer=False)
@@ -126,10 +126,10 @@ def _serve(connection: Connection, children: set[int]) -> None:
 
 
 def main() -> NoReturn:
-    _preload(sys.argv[1])
+    _preload_modules(sys.argv[1])
     children: set[int] = set()
     with contextlib.suppress(EOFError, ConnectionError):
-        _serve(Connection(0), children)
+        _serve_requests(Connection(0), children)
     for pid in children:
         os.kill(pid, signal.SIGKILL)
     for pid in children:

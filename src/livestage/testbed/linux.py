@@ -16,7 +16,7 @@ _BLOCK_SIZE = 512
 _LIBC = ctypes.CDLL(None, use_errno=True)
 
 
-def _call(name: str, *arguments: int) -> None:
+def _call_libc(name: str, *arguments: int) -> None:
     if getattr(_LIBC, name)(*arguments) != 0:
         error_number = ctypes.get_errno()
         raise OSError(error_number, f"{name}: {os.strerror(error_number)}")
@@ -24,21 +24,21 @@ def _call(name: str, *arguments: int) -> None:
 
 def unshare(flags: int) -> None:
     """Move the calling thread into new namespaces. `CLONE_NEWUSER` requires a single-threaded process."""
-    _call("unshare", flags)
+    _call_libc("unshare", flags)
 
 
 def enter_network_namespace(path: str) -> None:
     """Move the calling thread into the network namespace that `path` refers to."""
     descriptor = os.open(path, os.O_RDONLY)
     try:
-        _call("setns", descriptor, CLONE_NEWNET)
+        _call_libc("setns", descriptor, CLONE_NEWNET)
     finally:
         os.close(descriptor)
 
 
 def exit_with_parent(parent_pid: int) -> None:
     """Have the kernel send SIGKILL to this process when the thread that forked it exits."""
-    _call("prctl", _PR_SET_PDEATHSIG, signal.SIGKILL)
+    _call_libc("prctl", _PR_SET_PDEATHSIG, signal.SIGKILL)
     if os.getppid() != parent_pid:
         os._exit(1)
 

@@ -8,7 +8,6 @@ import socket
 import subprocess
 import sys
 import threading
-import time
 from collections import deque
 from dataclasses import dataclass, field
 from multiprocessing.connection import Connection
@@ -41,8 +40,6 @@ class NodeProcess:
     log_path: Path
     pid: int = 0
     exit_code: int | None = None
-    exit_time: float | None = None
-    """On the clock of `time.monotonic`."""
     expected_exit_codes: set[int] = field(default_factory=set)
     exited: threading.Event = field(default_factory=threading.Event)
     usage: linux.ResourceUsage = field(default_factory=linux.ResourceUsage)
@@ -131,7 +128,7 @@ class ProcessLauncher:
 
     def _record_exit(self, message: Exited) -> None:
         process = self._running.pop(message.pid)
-        process.usage, process.exit_time = message.usage, time.monotonic()
+        process.usage = message.usage
         process.exit_code = message.exit_code
         process.exited.set()
 

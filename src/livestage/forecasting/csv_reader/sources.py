@@ -125,7 +125,7 @@ class FileSource:
         status = self._get_path(name).stat()
         signature = (status.st_ino, status.st_size, status.st_mtime_ns)
         while signature != cursor.signature:
-            data = self._read(name)
+            data = self._read_from_cursor(name)
             size = _find_end_of_lines(data)
             if not size or cursor.offset + len(data) >= status.st_size:
                 cursor.signature = signature
@@ -134,17 +134,17 @@ class FileSource:
                 yield Extent(name, data[:size])
 
     def _read_last_line(self, name: str) -> Iterator[Extent]:
-        data = self._read(name)
+        data = self._read_from_cursor(name)
         if data:
             age_s = time.time() - self._get_path(name).stat().st_mtime
             time.sleep(min(SETTLE_TIME_S, max(0.0, SETTLE_TIME_S - age_s)))
-            if self._read(name) != data or b"\n" in data:
+            if self._read_from_cursor(name) != data or b"\n" in data:
                 yield from self._read_lines(name)  # A writer is active, so its last line may be incomplete.
                 return
         self._cursors[name].advance(data)
         yield Extent(name, data, is_end=True)
 
-    def _read(self, name: str) -> bytes:
+    def _read_from_cursor(self, name: str) -> bytes:
         cursor = self._cursors.setdefault(name, _Cursor())
         path = self._get_path(name)
         try:

@@ -19,6 +19,7 @@ import pandas as pd
 from msgspec import Struct
 
 from livestage.protocol.errors import CorruptDataError, InvalidInputError
+from livestage.storage.files import sync_paths
 
 READ_LOG_FORMAT_VERSION = 1
 DIGEST_BYTES = 12
@@ -67,11 +68,7 @@ class ReadLog:
             raise InvalidInputError(
                 f"another feed with the same --producer is running and holds {path}"
             ) from error
-        descriptor = os.open(path.parent, os.O_RDONLY)
-        try:
-            os.fsync(descriptor)
-        finally:
-            os.close(descriptor)
+        sync_paths([path.parent])
 
     def __enter__(self) -> Self:
         return self

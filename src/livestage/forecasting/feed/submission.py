@@ -74,7 +74,7 @@ class Submitter:
                 time.sleep(max(0.0, self._next_due_s - time.monotonic()))
                 self._next_due_s = time.monotonic() + self._period_s
                 before_new_batch()
-            progress.last_step = self._submit(payload, sequence)
+            progress.last_step = self._submit_batch(payload, sequence)
         progress.last_sequence = sequence
         if sequence > progress.resumed_sequence:
             self._on_progress(progress)
@@ -88,7 +88,7 @@ class Submitter:
                 f"has already submitted {progress.resumed_sequence}"
             )
 
-    def _submit(self, payload: bytes, sequence: int) -> int:
+    def _submit_batch(self, payload: bytes, sequence: int) -> int:
         producer = self.progress.producer
         deadline_s = time.monotonic() + (float("inf") if self._timeout_s is None else self._timeout_s)
         reported_error = None

@@ -1,4 +1,4 @@
-"""Judges promises P1 to P6 from a history and its log. `docs/scenarios.md` lists the checks."""
+"""Checks promises P1 to P6 on a history and its log. `docs/scenarios.md` lists the checks."""
 
 from collections import Counter
 from collections.abc import Iterator

@@ -1,4 +1,4 @@
-"""Reads a run's log, and replays it to judge the run's snapshots."""
+"""Reads a run's log, and replays it to verify the run's snapshots."""
 
 import filecmp
 import os
@@ -14,11 +14,11 @@ import blake3
 from livestage.protocol.errors import LivestageError
 from livestage.protocol.job import JobManifest
 from livestage.protocol.records import CommitRecord
+from livestage.storage.log_format import LOG_DIRECTORY
 from livestage.storage.log_reader import LogReader
 from livestage.testbed import linux
 from livestage.testbed.checking.history import History
 
-LOG_DIRECTORY = "log"
 _MAX_REPEATED_STEP_COUNT = 400
 """In a long log, an export's replay continues an earlier replay. The last step's always starts at step 0."""
 

@@ -12,6 +12,7 @@ from msgspec import Struct
 
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.status import CommitSummary, Halt, JobState, StageStatus
+from livestage.testbed.disks import DiskMode
 
 HISTORY_FORMAT_VERSION = 1
 HISTORY_FILE = "history.json"
@@ -51,7 +52,7 @@ class Fault(Struct, kw_only=True):
     start_s: float
     end_s: float | None = None
     """For a crash, the restart."""
-    disk: Literal["keep", "empty", "stale", "corrupt"] = "keep"
+    disk: DiskMode = "keep"
     """What a crashed node restarted with."""
 
     def get_end_s(self) -> float:

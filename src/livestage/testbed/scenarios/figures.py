@@ -23,7 +23,7 @@ _MAX_NEARBY_EVENTS = 20
 
 
 @dataclass(frozen=True)
-class Meters:
+class ResourceSample:
     """The cluster's resource counters at one time."""
 
     time_s: float
@@ -160,7 +160,9 @@ def list_migrations(
     return migrations
 
 
-def compute_resource_figures(timeline: Timeline, start: Meters, end: Meters) -> dict[str, Any]:
+def compute_resource_figures(
+    timeline: Timeline, start: ResourceSample, end: ResourceSample
+) -> dict[str, Any]:
     """Costs per holder and step count everything that holders and learners used after time 0."""
     history, elapsed_s = timeline.history, end.time_s - start.time_s
     members = {
@@ -203,7 +205,7 @@ def _compute_leader_share(timeline: Timeline, cpu_s: dict[str, float], elapsed_s
     return sum(cpu_s.get(name, 0.0) for name in leaders) / elapsed_s
 
 
-def _compute_utilization(start: Meters, end: Meters, step_interval_s: float) -> float:
+def _compute_utilization(start: ResourceSample, end: ResourceSample, step_interval_s: float) -> float:
     """Return the median holder's compute time per step, over the mean time between commits."""
     if start.status is None or end.status is None:
         return math.nan

@@ -111,7 +111,7 @@ class Injector:
         with self._lock:
             index = len(self._definitions)
             self._definitions.append(event)
-        self._act(index, list(names))
+        self._apply_event(index, list(names))
 
     def list_unexercised_events(self) -> list[dict[str, Any]]:
         exercised = {event.event_index for event in self.events}
@@ -191,15 +191,15 @@ class Injector:
         if event.spread_s:
             for name in names:
                 self._start_thread(
-                    now_s + generator.uniform(0, event.spread_s), partial(self._act, index, [name])
+                    now_s + generator.uniform(0, event.spread_s), partial(self._apply_event, index, [name])
                 )
         elif event.action == "kill":
-            self._act(index, names)  # Here, so that the next event's selection sees the result.
+            self._apply_event(index, names)  # Here, so that the next event's selection sees the result.
         elif names:
-            self._start_thread(now_s, partial(self._act, index, names))
+            self._start_thread(now_s, partial(self._apply_event, index, names))
         return bool(names)
 
-    def _act(self, index: int, names: list[str]) -> None:
+    def _apply_event(self, index: int, names: list[str]) -> None:
         event = self._definitions[index]
         names = [name for name in names if self._cluster.is_running(name) != (event.action == "start")]
         if not names:
@@ -211,7 +211,7 @@ class Injector:
         elif event.action == "leave":
             self._begin_drains(index, names)
         else:
-            self._hold_fault(index, names)
+            self._run_timed_fault(index, names)
 
     # Crashes and starts.
 
@@ -297,7 +297,7 @@ class Injector:
 
     # Faults with a duration.
 
-    def _hold_fault(self, index: int, names: list[str]) -> None:
+    def _run_timed_fault(self, index: int, names: list[str]) -> None:
         event = self._definitions[index]
         kind: Literal["slow", "unreachable"]
         kind = "slow" if event.action in ("throttle_cpu", "set_link") else "unreachable"

@@ -30,7 +30,7 @@ from livestage.testbed.checking.recorder import WARMUP_STEP_COUNT, Recorder
 from livestage.testbed.checking.timeline import Timeline
 from livestage.testbed.cluster import LocalCluster, StoreKind
 from livestage.testbed.scenarios import figures
-from livestage.testbed.scenarios.figures import Meters
+from livestage.testbed.scenarios.figures import ResourceSample
 from livestage.testbed.scenarios.injector import Injector
 from livestage.testbed.scenarios.schema import NETWORK_ACTIONS, Scenario
 
@@ -62,8 +62,12 @@ class RunOptions:
     work_directory: Path | None = None
     """Where the nodes' data directories go. By default, into `output_directory`."""
     should_keep_disks: bool = False
+    """Keep the nodes' data directories. Off because each holds a stage's state. Turn it on to debug a run."""
     is_loopback: bool = False
-    """Replace the kernel's shaping by the workers' own bandwidth cap."""
+    """Replace the kernel's shaping by the workers' own bandwidth cap, which needs no network namespaces.
+
+    Off because it allows no network faults. Turn it on where `unshare -Urn` fails.
+    """
     core_count: int = 1
     stopped_nodes: tuple[str, ...] = ()
 
@@ -209,7 +213,7 @@ class ScenarioRunner:
             stack.callback(injector.stop)
             self._warm_up(cluster, recorder)
             injector.start()
-            start = Meters.read(cluster, recorder)
+            start = ResourceSample.read(cluster, recorder)
             self._inject_faults(recorder, injector)
             duration_s = recorder.duration_s
             while (time_s := recorder.get_time()) < duration_s + BACKLOG_TIMEOUT_S and not recorder.errors:
@@ -218,7 +222,7 @@ class ScenarioRunner:
                 self._run_tick(cluster, recorder)
                 time.sleep(_TICK_S)
             recorder.history.end_s = recorder.get_time()
-            end = Meters.read(cluster, recorder)
+            end = ResourceSample.read(cluster, recorder)
             recorder.stop_feed()
             report = self._compute_figures(cluster, recorder, injector, start, end)
             injector.stop(EXPORT_TIMEOUT_S)
@@ -248,7 +252,12 @@ class ScenarioRunner:
                     self._imaged_roles[name] = stage
 
     def _compute_figures(
-        self, cluster: LocalCluster, recorder: Recorder, injector: Injector, start: Meters, end: Meters
+        self,
+        cluster: LocalCluster,
+        recorder: Recorder,
+        injector: Injector,
+        start: ResourceSample,
+        end: ResourceSample,
     ) -> dict[str, Any]:
         scenario = msgspec.structs.replace(self._scenario, duration_s=recorder.duration_s)
         timeline, stages = Timeline(recorder.history), cluster.manifest.stages

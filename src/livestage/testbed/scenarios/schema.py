@@ -118,7 +118,7 @@ def load_scenario(path: Path) -> Scenario:
     return scenario
 
 
-def _require(condition: bool, field: str, value: object, problem: str) -> None:
+def _check_field(condition: bool, field: str, value: object, problem: str) -> None:
     if not condition:
         value = list(value) if isinstance(value, tuple) else value
         raise InvalidInputError(f"{field} = {format_value(value)}: {problem}")
@@ -127,14 +127,14 @@ def _require(condition: bool, field: str, value: object, problem: str) -> None:
 def validate_scenario(scenario: Scenario) -> None:
     """Check the rules that span several keys."""
     fleet, min_server_count = scenario.fleet, 2 * scenario.job.stage_count
-    _require(
+    _check_field(
         fleet.server_count >= min_server_count,
         "fleet.server_count",
         fleet.server_count,
         f"job.stage_count = {scenario.job.stage_count} needs at least {min_server_count} servers",
     )
     if fleet.link_weights is not None:
-        _require(
+        _check_field(
             len(fleet.link_weights) == len(fleet.link_mbps) and sum(fleet.link_weights) > 0,
             "fleet.link_weights",
             fleet.link_weights,
@@ -148,7 +148,7 @@ def validate_scenario(scenario: Scenario) -> None:
 
 
 def _validate_event(scenario: Scenario, event: ScenarioEvent, prefix: str, labels: set[str]) -> None:
-    _require(
+    _check_field(
         event.at_s <= scenario.duration_s,
         f"{prefix}.at_s",
         event.at_s,
@@ -158,14 +158,16 @@ def _validate_event(scenario: Scenario, event: ScenarioEvent, prefix: str, label
     for field in event.__struct_fields__:
         value = getattr(event, field)
         if field in required:
-            _require(value is not None, f"{prefix}.action", event.action, f"the field `{field}` is required")
+            _check_field(
+                value is not None, f"{prefix}.action", event.action, f"the field `{field}` is required"
+            )
         elif field not in ("at_s", "action", *optional):
-            _require(value is None, f"{prefix}.{field}", value, f"not a field of action {event.action!r}")
+            _check_field(value is None, f"{prefix}.{field}", value, f"not a field of action {event.action!r}")
     counts = {"server": scenario.fleet.server_count, "coordinator": scenario.fleet.coordinator_count}
     for name in event.exclude or ():
         match = _NODE_NAME.fullmatch(name)
         is_node = match is not None and int(match[2]) < counts[match[1]]
-        _require(is_node, f"{prefix}.exclude", name, "expected the name of a server or coordinator")
+        _check_field(is_node, f"{prefix}.exclude", name, "expected the name of a server or coordinator")
     for selector in event.selectors:
         if selector.startswith("label:"):
             is_valid, problem = selector.removeprefix("label:") in labels, "no earlier event has this label"
@@ -181,4 +183,4 @@ def _validate_event(scenario: Scenario, event: ScenarioEvent, prefix: str, label
             problem = (
                 f"expected {', '.join(_PLAIN_SELECTORS)}, zone:N, holders:STAGE, owner:STAGE or label:NAME"
             )
-        _require(is_valid, f"{prefix}.select", selector, problem)
+        _check_field(is_valid, f"{prefix}.select", selector, problem)

@@ -1,0 +1,81 @@
+"""Writes the certificates and the configuration file of the etcd member on a coordinator's host."""
+
+import ipaddress
+import json
+from collections.abc import Sequence
+from pathlib import Path
+
+from livestage.client.fleet_config import FleetCoordinator, get_relative_tls, join_address
+from livestage.protocol.nodes import StoreConfig
+from livestage.transport.certificates import CertificateAuthority
+from livestage.transport.identity import CertificateRole
+
+ETCD_CONFIG_NAME = "etcd.yaml"
+
+
+def write_etcd_member(
+    directory: Path,
+    member: FleetCoordinator,
+    members: Sequence[FleetCoordinator],
+    authority: CertificateAuthority,
+    cluster_token: str,
+    data_directory: str,
+) -> StoreConfig:
+    """Return the store of the coordinator `member`, with paths that are relative to `directory`."""
+    # etcd checks a peer's source address against its certificate, and all of 127/8 sends from 127.0.0.1.
+    hosts = [member.host, *(["127.0.0.1"] if member.host.startswith("127.") else [])]
+    authority.issue_certificate(member.name, CertificateRole.STORE_SERVER, directory, hosts, "etcd-")
+    authority.issue_certificate(member.name, CertificateRole.STORE_CLIENT, directory, (), "etcd-client-")
+    settings = _create_etcd_settings(member, members, cluster_token) | {"data-dir": data_directory}
+    # JSON is a subset of YAML.
+    (directory / ETCD_CONFIG_NAME).write_text(json.dumps(settings, indent=2) + "\n")
+    nearest_first = sorted(members, key=lambda other: other is not member)
+    endpoints = tuple(_format_url(other.host, other.etcd_client_port) for other in nearest_first)
+    return StoreConfig(kind="etcd", endpoints=endpoints, tls=get_relative_tls("etcd-client-"))
+
+
+def _format_url(host: str, port: int) -> str:
+    return f"https://{join_address(host, port)}"
+
+
+def _create_etcd_settings(
+    member: FleetCoordinator, members: Sequence[FleetCoordinator], cluster_token: str
+) -> dict[str, object]:
+    listen_host = member.listen_host or member.host
+    try:
+        ipaddress.ip_address(listen_host)
+    except ValueError:
+        # etcd binds only IP addresses.
+        listen_host = "127.0.0.1" if listen_host == "localhost" else "0.0.0.0"
+    tls = get_relative_tls("etcd-")
+    security = {
+        "cert-file": tls.certificate,
+        "key-file": tls.key,
+        "trusted-ca-file": tls.authority,
+        "client-cert-auth": True,
+    }
+    return {
+        "name": member.name,
+        "listen-client-urls": _format_url(listen_host, member.etcd_client_port),
+        "advertise-client-urls": _format_url(member.host, member.etcd_client_port),
+        "listen-peer-urls": _format_url(listen_host, member.etcd_peer_port),
+        "initial-advertise-peer-urls": _format_url(member.host, member.etcd_peer_port),
+        "initial-cluster": ",".join(
+            f"{other.name}={_format_url(other.host, other.etcd_peer_port)}" for other in members
+        ),
+        "initial-cluster-token": cluster_token,
+        "initial-cluster-state": "new",
+        "client-transport-security": security,
+        "peer-transport-security": security,
+        "enable-grpc-gateway": True,
+        "pre-vote": True,
+        "heartbeat-interval": 50,
+        "election-timeout": 500,
+        # etcd keeps the entries since its last snapshot in memory, by default 100,000.
+        "snapshot-count": 5000,
+        "auto-compaction-mode": "periodic",
+        "auto-compaction-retention": "5m",
+        "logger": "zap",
+        "log-outputs": ["stderr"],
+        "log-level": "error",
+    }
