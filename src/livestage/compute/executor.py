@@ -102,7 +102,7 @@ class TorchStageExecutor:
     def prepare(self) -> None:
         if not self._is_built:
             self._build()
-            self._state.reserve_images()
+        self._state.reserve_images()
 
     def initialize(self) -> bytes:
         """Set the state to version 0. If the job has an `initial_snapshot`, that file must be readable."""

@@ -14,6 +14,7 @@ from livestage.compute.tensors import TORCH_DTYPES
 from livestage.protocol.digests import compute_digest
 from livestage.protocol.state import StateDescriptor, StateImage, choose_chunk_size
 from livestage.storage.files import allocate_buffer
+from livestage.storage.memory import DownloadBuffer, PrefaultedBuffer, take_donated_memory
 from livestage.storage.state_layout import TENSOR_ALIGNMENT, StateLayout, TensorEntry
 
 MAX_POOLED_IMAGE_COUNT = 3
@@ -32,13 +33,27 @@ class ImageBuffer:
         self._storage = torch.utils.dlpack.from_dlpack(self.bytes)
         self.floats = self._storage.view(torch.float32)
         self._tensors: dict[TensorEntry, torch.Tensor] = {}
-        self._export: weakref.ref[np.ndarray] | None = None
+        self._export: weakref.ref[object] | None = None
+        self._prefaulted: PrefaultedBuffer | None = None
 
     @classmethod
     def allocate(cls, layout: StateLayout, size: int, should_prefault: bool = False) -> "ImageBuffer":
-        memory = allocate_buffer(size + TENSOR_ALIGNMENT, should_prefault)
+        prefaulted = PrefaultedBuffer(size + TENSOR_ALIGNMENT) if should_prefault else None
+        memory = allocate_buffer(size + TENSOR_ALIGNMENT) if prefaulted is None else prefaulted.data
         start = -_get_address(memory) % TENSOR_ALIGNMENT
-        return cls(layout, memory[start : start + size])
+        buffer = cls(layout, memory[start : start + size])
+        buffer._prefaulted = prefaulted
+        return buffer
+
+    @classmethod
+    def take_over(cls, layout: StateLayout, data: memoryview) -> "ImageBuffer | None":
+        """Own the memory of an existing image, if it was donated. It is referenced while `data` is."""
+        memory = take_donated_memory(data)
+        if memory is None or _get_address(memory) % TENSOR_ALIGNMENT:
+            return None
+        buffer = cls(layout, memory)
+        buffer._export = weakref.ref(data.obj)
+        return buffer
 
     @classmethod
     def wrap(cls, layout: StateLayout, data: memoryview) -> "ImageBuffer":
@@ -52,6 +67,11 @@ class ImageBuffer:
     @property
     def is_referenced(self) -> bool:
         return self._export is not None and self._export() is not None
+
+    def stop_prefault(self) -> None:
+        if self._prefaulted is not None:
+            self._prefaulted.claim_prefix(len(self._prefaulted.data))
+            self._prefaulted = None
 
     def get_tensor(self, entry: TensorEntry) -> torch.Tensor:
         tensor = self._tensors.get(entry)
@@ -94,6 +114,7 @@ class ImagePool:
 
     def __init__(self) -> None:
         self._buffers: list[ImageBuffer] = []
+        self._foreign_images: weakref.WeakSet[StateImage] = weakref.WeakSet()
 
     def acquire(self, layout: StateLayout, size: int) -> ImageBuffer:
         """Return an unreferenced buffer. It counts as unreferenced until it is published."""
@@ -105,7 +126,18 @@ class ImagePool:
         if buffer is None:
             buffer = ImageBuffer.allocate(layout, size)
             self._buffers.append(buffer)
+        buffer.stop_prefault()
         return buffer
+
+    def adopt_image(self, layout: StateLayout, image: StateImage) -> ImageBuffer:
+        """Return the buffer of a loaded image. It joins the pool if it can, and else counts against it."""
+        if (buffer := ImageBuffer.take_over(layout, image.data)) is not None:
+            self._buffers.insert(0, buffer)  # The others may not be faulted in yet.
+            self.trim(MAX_POOLED_IMAGE_COUNT)
+            return buffer
+        self._foreign_images.add(image)
+        self.trim(MAX_POOLED_IMAGE_COUNT - 1)
+        return ImageBuffer.wrap(layout, image.data)
 
     def can_acquire(self, max_count: int) -> bool:
         """Return whether `acquire` would reuse a buffer, or leave the pool with at most `max_count`."""
@@ -115,6 +147,11 @@ class ImagePool:
         """Grow the pool to `count` buffers, and fault in the new ones in the background."""
         while len(self._buffers) < count:
             self._buffers.append(ImageBuffer.allocate(layout, size, should_prefault=True))
+
+    def reserve_all(self, layout: StateLayout, size: int) -> None:
+        """Grow the pool to its limit, unless an image outside it occupies that memory."""
+        if not self._foreign_images and not DownloadBuffer.instances:
+            self.reserve(layout, size, MAX_POOLED_IMAGE_COUNT)
 
     def trim(self, max_count: int) -> None:
         """Free unreferenced buffers, except one, while the pool has more than `max_count`."""

@@ -3,7 +3,6 @@
 So capturing a version and loading one copy no weights, and a failed update cannot damage its parent.
 """
 
-import weakref
 from typing import Any
 
 import torch
@@ -33,7 +32,6 @@ class StageState:
         self._entries = {parameter: entry for entry, parameter in self.module_state.parameters.items()}
         self._pool = ImagePool()
         self._fills_pool = fills_pool
-        self._loaded_images: weakref.WeakSet[StateImage] = weakref.WeakSet()
         self._create_optimizer()
         self._layout = StateLayout(self.module_state.entries)
         self._adam: BlockwiseAdam | None = None
@@ -69,6 +67,7 @@ class StageState:
         """Fault in the images that the first updates write, leaving room for a loaded one."""
         size = self._layout.trailer_offset + len(self._layout.encode_trailer(self._encode_values()))
         self._pool.reserve(self._layout, size, MAX_POOLED_IMAGE_COUNT - 1)
+        self._pool.trim(MAX_POOLED_IMAGE_COUNT - 1)
 
     def initialize(self, weights: SnapshotReader | None) -> None:
         """Make the newly built module the current version, with its `state_dict` read from `weights`."""
@@ -96,13 +95,10 @@ class StageState:
             )
         if trailer.layout.entries != self._layout.entries:
             self._layout = trailer.layout
-        buffer = ImageBuffer.wrap(self._layout, image.data)
+        buffer = self._pool.adopt_image(self._layout, image)
         self.module_state.bind_parameters(buffer)
         self._restore_optimizer(buffer, decode_values(trailer.values))
         self._set_version(buffer, image)
-        self._loaded_images.add(image)
-        # A rollback or a demotion may be followed by a download, which needs the memory.
-        self._pool.trim(MAX_POOLED_IMAGE_COUNT - 1)
 
     def restore_buffers(self) -> None:
         self.module_state.load_buffers(self._buffer)
@@ -127,9 +123,9 @@ class StageState:
             self._update_blockwise(self._adam, learning_rate_scale, gradient_divisor)
         else:
             self._update_with_optimizer(learning_rate_scale, gradient_divisor)
-        if self._fills_pool and not self._loaded_images:
+        if self._fills_pool:
             # Otherwise the first pin, at any later time, would make a step wait for a new image's pages.
-            self._pool.reserve(self._layout, len(self._buffer.memory), MAX_POOLED_IMAGE_COUNT)
+            self._pool.reserve_all(self._layout, len(self._buffer.memory))
 
     def _update_blockwise(self, adam: BlockwiseAdam, learning_rate_scale: float, divisor: float) -> None:
         groups = [{**group, "lr": group["lr"] * learning_rate_scale} for group in self._get_groups()]

@@ -81,7 +81,7 @@ class StageExecutor(Protocol):
     """
 
     def prepare(self) -> None:
-        """Build the module and optimizer, so that a later `load` is only a copy. Idempotent."""
+        """Build the module and optimizer, and leave memory for the image of a later `load`. Idempotent."""
 
     def initialize(self) -> bytes:
         """Set the state to version 0, from the job's seed, and return its state digest."""

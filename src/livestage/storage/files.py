@@ -1,7 +1,6 @@
 """The local implementation of `FileSystem`, and helpers that work on any implementation."""
 
 import contextlib
-import ctypes
 import errno
 import fcntl
 import mmap
@@ -23,35 +22,17 @@ _LARGE_SIZE = 1 << 20
 _DIRECT_WRITE_SIZE = 4 << 20
 _MAX_VECTOR_LENGTH = 1024
 _SYNC_THREAD_COUNT = 32
-_MADV_POPULATE_WRITE = 23
-_PREFAULT_SIZE = 16 << 20
 _thread_state = threading.local()
-_prefault_lock = threading.Lock()
-"""Page faults do not get faster in parallel, and the first buffer is the one needed first."""
 
 
-def allocate_buffer(size: int, should_prefault: bool = False) -> memoryview:
-    """Return `size` zero bytes. A large buffer is page-aligned, untouched, and backed by huge pages.
-
-    The first write to a page costs several times a copy of it. `should_prefault` moves that cost to a thread.
-    """
+def allocate_buffer(size: int) -> memoryview:
+    """Return `size` zero bytes. A large buffer is page-aligned, untouched, and backed by huge pages."""
     if size < _LARGE_SIZE:
         return memoryview(bytearray(size))
     region = mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS)
     with contextlib.suppress(OSError):  # The kernel has no transparent huge pages.
         region.madvise(mmap.MADV_HUGEPAGE)
-    if should_prefault:
-        threading.Thread(target=_prefault_region, args=(region,), daemon=True).start()
     return memoryview(region)
-
-
-def _prefault_region(region: mmap.mmap) -> None:
-    # Unlike `mmap.madvise`, ctypes releases the GIL. Before Linux 5.14 the call fails, and changes nothing.
-    madvise = ctypes.CDLL(None).madvise
-    with _prefault_lock:
-        for offset in range(0, len(region), _PREFAULT_SIZE):
-            length = ctypes.c_size_t(min(_PREFAULT_SIZE, len(region) - offset))
-            madvise(ctypes.byref(ctypes.c_char.from_buffer(region, offset)), length, _MADV_POPULATE_WRITE)
 
 
 def write_file_atomically(file_system: FileSystem, path: str, parts: Sequence[Buffer]) -> None:
@@ -178,6 +159,18 @@ def _discard_prefix(views: list[memoryview], size: int) -> None:
         views[0] = views[0][size:]
 
 
+def _write_without_copy(direct_descriptor: int, offset: int, views: list[memoryview]) -> int:
+    """Write and remove the whole blocks of the first view if its address is aligned. Return their size."""
+    try:
+        written = os.pwrite(direct_descriptor, views[0][: len(views[0]) // _BLOCK_SIZE * _BLOCK_SIZE], offset)
+    except OSError as error:
+        if error.errno != errno.EINVAL:
+            raise
+        return 0
+    _discard_prefix(views, written)
+    return written
+
+
 def _write_direct(path: Path, offset: int, views: list[memoryview]) -> int:
     """Write the whole blocks of `views` with O_DIRECT, remove them from `views`, and return the new offset.
 
@@ -191,6 +184,7 @@ def _write_direct(path: Path, offset: int, views: list[memoryview]) -> int:
             return offset
         raise
     try:
+        offset += _write_without_copy(descriptor, offset, views)
         if not hasattr(_thread_state, "aligned"):
             _thread_state.aligned = allocate_buffer(_DIRECT_WRITE_SIZE)
         aligned = _thread_state.aligned

@@ -8,6 +8,7 @@ from livestage.protocol.errors import CorruptDataError, InvalidInputError
 from livestage.protocol.messages import ObjectKind
 from livestage.protocol.records import StageCommit
 from livestage.storage.files import allocate_buffer
+from livestage.storage.memory import copy_bytes
 from livestage.storage.step_records import StepRecord, decode_step_record
 from livestage.transfer.reader import RangeReader, Read
 from livestage.transfer.window import MIN_REQUEST_SIZE
@@ -134,7 +135,7 @@ class RecordFetcher:
         try:
             if fetch.buffer is None or size != len(fetch.buffer):
                 raise CorruptDataError(f"step record {step} from {source}: unexpected size {size}")
-            fetch.buffer[offset : offset + len(payload)] = payload
+            copy_bytes(fetch.buffer[offset : offset + len(payload)], payload)
             fetch.received_bytes += len(payload)
             if fetch.received_bytes < size:
                 return

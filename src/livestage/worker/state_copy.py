@@ -23,7 +23,8 @@ from livestage.storage.checkpoints import (
     read_checkpoint_header,
     write_checkpoint_header,
 )
-from livestage.storage.files import allocate_buffer, publish_file
+from livestage.storage.files import publish_file
+from livestage.storage.memory import DownloadBuffer, PrefaultedBuffer, donate_memory
 from livestage.storage.worker_disk import get_checkpoint_path, get_partial_path
 from livestage.transfer.download import StateDownload, is_descriptor_valid
 from livestage.transfer.reader import RangeReader
@@ -77,7 +78,7 @@ class StateCopy:
         self._scope = Scope(context.environment)
         self._path = get_partial_path(context.stage)
         self._descriptor = StateDescriptor(0, b"")
-        self._buffer = memoryview(b"")
+        self._buffer = PrefaultedBuffer(0)
         self._buffer_digests: list[bytes] = []
         """The digest of each chunk that the buffer and the partial file have."""
         self._download: StateDownload | None = None
@@ -91,9 +92,15 @@ class StateCopy:
         self._publish_s = math.inf
         self._are_records_missing = False
         """Since the last round, sources have answered, and none has the step records that follow it."""
-        self._scope.submit(
-            Lane.BULK_DISK, partial(self._read_chunks, old_image), self._finish_read, self._fail
-        )
+
+        def start_read(_: None = None) -> None:
+            read_chunks = partial(self._read_chunks, old_image)
+            self._scope.submit(Lane.BULK_DISK, read_chunks, self._finish_read, self._fail)
+
+        if old_image is None:
+            start_read()
+        else:  # The executor's `prepare`, which the caller has submitted, frees the memory for the buffer.
+            self._scope.submit(Lane.COMPUTE, ignore_result, start_read, self._fail)
 
     @property
     def sources(self) -> tuple[str, ...]:
@@ -110,7 +117,7 @@ class StateCopy:
 
     def take_image(self) -> StateImage:
         """Return the finished copy, and keep no reference to its memory."""
-        image = StateImage(self._descriptor, self._buffer[: self._descriptor.size])
+        image = StateImage(self._descriptor, donate_memory(self._buffer.data[: self._descriptor.size]))
         self._stop()
         return image
 
@@ -169,7 +176,7 @@ class StateCopy:
             else:
                 data = old_image.data[chunk]
                 file_system.write(self._path, offset, [data])
-            self._buffer[chunk.start : chunk.start + len(data)] = data
+            self._buffer.write_bytes(chunk.start, data)
             self._buffer_digests[index] = compute_digest(data)
 
     def _finish_read(self, _: None) -> None:
@@ -182,9 +189,7 @@ class StateCopy:
         """Keep the buffer if `descriptor` has the same chunk layout."""
         old = self._descriptor
         if (descriptor.chunk_size, descriptor.chunk_count) != (old.chunk_size, old.chunk_count):
-            self._buffer = allocate_buffer(
-                descriptor.chunk_count * descriptor.chunk_size, should_prefault=True
-            )
+            self._buffer = DownloadBuffer(descriptor.chunk_count * descriptor.chunk_size)
             self._buffer_digests = [b""] * descriptor.chunk_count
         self._descriptor = descriptor
 
@@ -265,11 +270,11 @@ class StateCopy:
 
     def _store_chunk(self, index: int, data: Buffer) -> None:
         chunk = self._descriptor.get_chunk_range(index)
-        self._buffer[chunk] = data
+        self._buffer.write_bytes(chunk.start, data)
         self._buffer_digests[index] = self._descriptor.get_chunk_digest(index)
         self.chunk_bytes += len(data)
         offset = get_image_offset(self._descriptor) + chunk.start
-        write_chunk = partial(self._context.file_system.write, self._path, offset, [self._buffer[chunk]])
+        write_chunk = partial(self._context.file_system.write, self._path, offset, [self._buffer.data[chunk]])
         self._scope.submit(Lane.BULK_DISK, write_chunk, ignore_result, self._fail)
 
     def _finish_round(self, now_s: float) -> None:
@@ -312,7 +317,8 @@ class StateCopy:
 
     def _stop(self) -> None:
         self._scope.close()
-        self._buffer = memoryview(b"")
+        self._buffer.claim_prefix(len(self._buffer.data))
+        self._buffer = PrefaultedBuffer(0)
         self._release_pins()
         if self._download is not None:
             self._download.cancel()

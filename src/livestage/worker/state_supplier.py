@@ -274,8 +274,8 @@ class StateSupplier:
         if context.environment.get_time() >= self._copy_retry_s and not self._is_copy_abandoned():
             self._abandoned_until_s = None
             context.environment.log_event("copy_started", own_version=self._stepper.version)
-            self.copy = StateCopy(context, self._commits, self._reader, self._stepper.image)
             self._prepare_executor()
+            self.copy = StateCopy(context, self._commits, self._reader, self._stepper.image)
 
     def _is_copy_needed(self) -> bool:
         """A holder keeps its state, since adjacent holders may need its outputs of every later step."""

@@ -1,0 +1,94 @@
+"""Memory for state images. See journal/full-size-handoff.md.
+
+On a virtual machine, the first write to a page can cost 50 times a copy of it. So a thread takes those page
+faults ahead of time, and the memory of a loaded image is reused for later versions.
+"""
+
+import ctypes
+import math
+import threading
+import weakref
+from typing import ClassVar
+
+from livestage.protocol.digests import Buffer
+from livestage.storage.files import allocate_buffer
+
+_DONATION_KEY = "donated_memory"
+_HUGE_PAGE_SIZE = 2 << 20
+_MIN_UNLOCKED_COPY_SIZE = 64 << 10
+_FirstByte = ctypes.c_ubyte * 1
+_prefault_lock = threading.Lock()
+"""Page faults do not get faster in parallel, and the first buffer is the one needed first."""
+
+
+def copy_bytes(target: memoryview, source: Buffer) -> None:
+    """Copy a large, writable `source` without the GIL, so that page faults do not stop other threads."""
+    size = len(source)
+    if size < _MIN_UNLOCKED_COPY_SIZE or size != len(target) or memoryview(source).readonly:
+        target[:] = source
+    else:
+        ctypes.memmove(_FirstByte.from_buffer(target), _FirstByte.from_buffer(source), size)
+
+
+class PrefaultedBuffer:
+    """Zero bytes, which a thread faults in by writing zeros. Call `claim_prefix` before writing to `data`.
+
+    MADV_POPULATE_WRITE would need no claim, but holds the lock that every `mmap` and `brk` call waits for.
+    """
+
+    def __init__(self, size: int) -> None:
+        self.data = allocate_buffer(size)
+        self._condition = threading.Condition()
+        self._claimed_size = 0
+        self._active_offset: float = math.inf
+        """The start of the block that the thread is writing."""
+        if size >= _HUGE_PAGE_SIZE:
+            threading.Thread(target=self._fault_pages, name="prefault", daemon=True).start()
+
+    def claim_prefix(self, size: int) -> None:
+        """Return once the thread will no longer write to the first `size` bytes."""
+        with self._condition:
+            self._claimed_size = max(self._claimed_size, size)
+            self._condition.wait_for(lambda: self._active_offset >= size)
+
+    def write_bytes(self, offset: int, source: Buffer) -> None:
+        self.claim_prefix(offset + len(source))
+        copy_bytes(self.data[offset : offset + len(source)], source)
+
+    def _fault_pages(self) -> None:
+        with _prefault_lock:
+            for offset in range(0, len(self.data), _HUGE_PAGE_SIZE):
+                with self._condition:
+                    if offset < self._claimed_size:
+                        continue
+                    self._active_offset = offset
+                block = self.data[offset : offset + _HUGE_PAGE_SIZE]
+                ctypes.memset(_FirstByte.from_buffer(block), 0, len(block))
+                with self._condition:
+                    self._active_offset = math.inf
+                    self._condition.notify_all()
+
+
+class DownloadBuffer(PrefaultedBuffer):
+    """The target of a state copy. While it exists, the image pool keeps one spare image less."""
+
+    instances: ClassVar[weakref.WeakSet["DownloadBuffer"]] = weakref.WeakSet()
+
+    def __init__(self, size: int) -> None:
+        super().__init__(size)
+        self.instances.add(self)
+
+
+def donate_memory(memory: memoryview) -> memoryview:
+    """Return a view of `memory` that `take_donated_memory` accepts. The caller keeps no other view."""
+    if memory.readonly:
+        return memory
+    exporter = (ctypes.c_ubyte * len(memory)).from_buffer(memory)
+    vars(exporter)[_DONATION_KEY] = memory
+    return memoryview(exporter).cast("B")
+
+
+def take_donated_memory(view: memoryview) -> memoryview | None:
+    """Return the memory of a donated `view`, to the first caller only. It is free once `view.obj` dies."""
+    memory: memoryview | None = getattr(view.obj, "__dict__", {}).pop(_DONATION_KEY, None)
+    return memory
