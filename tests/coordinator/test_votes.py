@@ -53,8 +53,8 @@ def test_equal_votes_must_match_parent_and_neighbor(vote: Vote) -> None:
 
 
 def test_majority_that_consumed_a_corrupt_tensor_loses() -> None:
-    misled = change_result(LAST, "forward_input", "state_digest")
-    votes = [name_votes(FIRST, FIRST), name_votes(misled, misled, misled, LAST, LAST)]
+    wrong_input = change_result(LAST, "forward_input", "state_digest")
+    votes = [name_votes(FIRST, FIRST), name_votes(wrong_input, wrong_input, wrong_input, LAST, LAST)]
     assert find_commit(votes, PARENTS)[1].voters == ("w3", "w4")
 
 
@@ -75,11 +75,11 @@ def test_not_a_number_totals_are_equal() -> None:
         (replace(change_result(FIRST, "state_digest"), reduction=Reduction(1.0, 3.0)), False),
     ],
 )
-def test_only_a_wrong_output_for_right_inputs_is_blamed(vote: Vote, expected: bool) -> None:
+def test_only_a_wrong_output_for_right_inputs_is_faulty(vote: Vote, expected: bool) -> None:
     assert is_vote_faulty(vote, PARENTS[0], FIRST.result, TOTAL) is expected
 
 
-def test_blame_before_a_commit_needs_a_majority() -> None:
+def test_outvoting_before_a_commit_needs_a_majority() -> None:
     wrong = change_result(FIRST, "forward_output")
     assert find_outvoted_workers(name_votes(FIRST, wrong), PARENTS[0]) == []
     assert find_outvoted_workers(name_votes(FIRST, wrong, FIRST), PARENTS[0]) == ["w1"]

@@ -115,20 +115,20 @@ def write_operator_list() -> None:
         shards = [
             [executor.submit(run_shard, cpu, i) for cpu in (None, *EMULATED_CPUS)] for i in range(SHARD_COUNT)
         ]
-    verdicts: dict[str, list[bool]] = defaultdict(list)
+    matches: dict[str, list[bool]] = defaultdict(list)
     for futures in shards:
         native, *emulated = (future.result() for future in futures)
         for name, calls in native.items():
             for input_digest, output_digest in calls.items():
                 other_digests = {other.get(name, {}).get(input_digest) for other in emulated}
                 if None not in other_digests:
-                    verdicts[name].append(other_digests == {output_digest})
-    differing = {name: f"{v.count(False)} of {len(v)}" for name, v in verdicts.items() if not all(v)}
+                    matches[name].append(other_digests == {output_digest})
+    differing = {name: f"{v.count(False)} of {len(v)}" for name, v in matches.items() if not all(v)}
     portable = sorted(
-        name for name in verdicts if name not in differing and not LIBRARY_OPERATORS.fullmatch(name)
+        name for name in matches if name not in differing and not LIBRARY_OPERATORS.fullmatch(name)
     )
     OPERATOR_LIST_PATH.write_text("".join(f"{name}\n" for name in portable))
-    print(f"Compared {sum(map(len, verdicts.values()))} calls of {len(verdicts)} operators.")
+    print(f"Compared {sum(map(len, matches.values()))} calls of {len(matches)} operators.")
     print(f"Listed {len(portable)}. Calls that differ: {differing}")
 
 

@@ -1,4 +1,4 @@
-"""Each check accepts a correct history, and fails on one that is doctored in one way."""
+"""Each check accepts a correct history, and fails on one that is mutated in one way."""
 
 import blake3
 import msgspec
@@ -166,7 +166,7 @@ def halt_and_resume(history, resume_delay_s=1.0, is_reported=True):
         history.samples += [create_sample(5.0, halted_stage=1), create_sample(54.0)]
 
 
-DOCTORED = {
+MUTATIONS = {
     "one voter": (
         "P1",
         "committed with voters",
@@ -246,11 +246,11 @@ ALLOWED = {
 }
 
 
-@pytest.mark.parametrize("case", DOCTORED)
-def test_doctored_history_is_a_violation(case):
-    promise, text, doctor = DOCTORED[case]
+@pytest.mark.parametrize("case", MUTATIONS)
+def test_mutated_history_is_a_violation(case):
+    promise, text, apply_mutation = MUTATIONS[case]
     history, evidence = create_run()
-    doctor(history, evidence)
+    apply_mutation(history, evidence)
     violations = check_history(history, evidence)
     assert any(item.promise == promise and text in item.message for item in violations), violations
 

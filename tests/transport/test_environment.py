@@ -167,19 +167,19 @@ async def test_other_jobs_authorities_roles_and_versions_are_refused(fleet, _):
 
 @run_with_fleet
 async def test_revocation_closes_and_refuses(fleet, _):
-    stolen, receiver, other = (fleet.add_node(name) for name in ("stolen", "receiver", "other"))
-    await deliver_message(stolen, receiver)
-    receiver.set_revoked(["stolen"])
+    revoked, receiver, other = (fleet.add_node(name) for name in ("revoked", "receiver", "other"))
+    await deliver_message(revoked, receiver)
+    receiver.set_revoked(["revoked"])
     receiver.received.clear()
-    receiver.set_address("stolen", stolen.address)
+    receiver.set_address("revoked", revoked.address)
     for _ in range(12):
-        stolen.send("receiver", BatchRequest(1, b""))
-        receiver.send("stolen", BatchRequest(1, b""))
+        revoked.send("receiver", BatchRequest(1, b""))
+        receiver.send("revoked", BatchRequest(1, b""))
         await asyncio.sleep(0.05)
-    assert not receiver.received and not stolen.received
+    assert not receiver.received and not revoked.received
     await deliver_message(other, receiver)
     receiver.set_revoked([])
-    await deliver_message(stolen, receiver, 2)
+    await deliver_message(revoked, receiver, 2)
 
 
 @run_with_fleet

@@ -1,4 +1,4 @@
-"""Pure functions that judge one step's votes."""
+"""Pure functions that compare one step's votes."""
 
 import itertools
 from collections.abc import Mapping, Sequence
@@ -97,9 +97,9 @@ def find_outvoted_workers(votes: StageVotes, parent_digest: bytes) -> list[str]:
     valid = {name: vote for name, vote in votes.items() if vote.parent_digest == parent_digest}
     outvoted = []
     for name, vote in valid.items():
-        opponents = [other for other in valid.values() if is_contradicted(vote, other)]
+        conflicts = [other for other in valid.values() if is_contradicted(vote, other)]
         is_alone = sum(other.result == vote.result for other in valid.values()) == 1
-        if is_alone and not all(itertools.starmap(is_contradicted, itertools.combinations(opponents, 2))):
+        if is_alone and not all(itertools.starmap(is_contradicted, itertools.combinations(conflicts, 2))):
             outvoted.append(name)
     return outvoted
 

@@ -200,17 +200,17 @@ class Committer:
             self._reset_disagreement()
             self._on_commit(record)
             for key in [key for key in self._votes if key[0] == record.step]:
-                self._judge_votes(self._votes.pop(key), record)
+                self._check_votes(self._votes.pop(key), record)
                 del self._full_stage_counts[key]
 
         draft.on_applied.append(apply_commit)
 
-    def _judge_votes(self, step_votes: _StepVotes, record: CommitRecord) -> None:
+    def _check_votes(self, step_votes: _StepVotes, record: CommitRecord) -> None:
         for stage, stage_votes in enumerate(step_votes):
             for name, vote in stage_votes.items():
                 worker = self._fleet.find_voter(name, vote)
                 if worker is not None:
-                    self._judge_vote(worker, stage, vote, record)
+                    self._check_vote(worker, stage, vote, record)
 
     def _handle_late_vote(self, worker: WorkerState, stage: int, vote: Vote) -> None:
         record = self._log.records.get(vote.step)
@@ -218,9 +218,9 @@ class Committer:
         if record is not None and (
             vote.generation >= record.generation or vote.generation == VERIFIED_GENERATION
         ):
-            self._judge_vote(worker, stage, vote, record)
+            self._check_vote(worker, stage, vote, record)
 
-    def _judge_vote(self, worker: WorkerState, stage: int, vote: Vote, record: CommitRecord) -> None:
+    def _check_vote(self, worker: WorkerState, stage: int, vote: Vote, record: CommitRecord) -> None:
         result = record.results[stage]
         if vote.result == result:
             # A vote of an earlier generation was rolled back, so its step record may be gone.

@@ -1,4 +1,4 @@
-"""When recent steps were committed, so that lag can be judged in seconds as well as in steps."""
+"""When recent steps were committed, so that lag can be measured in seconds as well as in steps."""
 
 import bisect
 import statistics

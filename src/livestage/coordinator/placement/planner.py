@@ -123,7 +123,7 @@ def plan_assignments(roster: Roster) -> dict[str, int]:
         if not plan.needs_learner():
             continue
         returning = [s for s in spares_by_disk.get(plan.index, ()) if s.member.name not in assignments]
-        chosen = _choose_spare(plan, returning, spares) or _take_from_richest_stage(plan, plans, roster)
+        chosen = _choose_spare(plan, returning, spares) or _take_from_largest_stage(plan, plans, roster)
         if chosen is not None:
             spares.pop(chosen.member.name, None)
             assignments[chosen.member.name] = plan.index
@@ -151,7 +151,7 @@ def _choose_spare(plan: _StagePlan, returning: list[Server], spares: dict[str, S
     return best
 
 
-def _take_from_richest_stage(plan: _StagePlan, plans: list[_StagePlan], roster: Roster) -> Server | None:
+def _take_from_largest_stage(plan: _StagePlan, plans: list[_StagePlan], roster: Roster) -> Server | None:
     needs_any_server = plan.is_stuck and plan.count <= REQUIRED_VOTE_COUNT + 1
     minimum_count = REQUIRED_VOTE_COUNT + 1 if needs_any_server else max(plan.count, 1) + 2
     if roster.head == 0:

@@ -31,11 +31,11 @@ def format_figure(value: object) -> str:
 
 
 def render_report(report: dict[str, Any], timeline: Timeline, events: Sequence[InjectedEvent]) -> str:
-    title, verdict = html.escape(report["name"]), "passed" if report["passed"] else "failed"
+    title, result = html.escape(report["name"]), "passed" if report["passed"] else "failed"
     scalars = [(key, value) for key, value in report.items() if isinstance(value, int | float | str)]
     parts = [
         f'<!doctype html><html lang="en"><meta charset="utf-8"><title>{title}</title><style>{_STYLE}</style>',
-        f'<h1>{title}: <span class="{verdict}">{verdict}</span></h1>',
+        f'<h1>{title}: <span class="{result}">{result}</span></h1>',
         f"<p>Outcome: {report['outcome']} (expected: {report['expected_outcome']}). "
         f"Longest stall: {report['max_stall_s']:.3f} s.</p>",
         _render_records("Violations", report["violations"]),
