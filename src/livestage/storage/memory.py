@@ -1,7 +1,7 @@
-"""Memory for state images. See journal/full-size-handoff.md.
+"""Memory for state images and tensors. See journal/full-size-handoff.md.
 
 On a virtual machine, the first write to a page can cost 50 times a copy of it. So a thread takes those page
-faults ahead of time, and the memory of a loaded image is reused for later versions.
+faults ahead of time, and the memory of loaded images and freed tensors is reused.
 """
 
 import ctypes
@@ -17,8 +17,27 @@ _DONATION_KEY = "donated_memory"
 _HUGE_PAGE_SIZE = 2 << 20
 _MIN_UNLOCKED_COPY_SIZE = 64 << 10
 _FirstByte = ctypes.c_ubyte * 1
+_M_TRIM_THRESHOLD, _M_TOP_PAD, _M_MMAP_THRESHOLD = -1, -2, -3
+_MALLOC_OPTIONS = {
+    _M_TRIM_THRESHOLD: 256 << 20,
+    _M_TOP_PAD: 64 << 20,  # The size of a thread's heap, which is otherwise unmapped whenever it is empty.
+    _M_MMAP_THRESHOLD: 32 << 20,  # The largest value that glibc accepts.
+}
 _prefault_lock = threading.Lock()
 """Page faults do not get faster in parallel, and the first buffer is the one needed first."""
+
+
+def retain_freed_memory() -> None:
+    """Make glibc keep the memory that one step frees for the next step."""
+    if (mallopt := getattr(ctypes.CDLL(None), "mallopt", None)) is not None:
+        for option, value in _MALLOC_OPTIONS.items():
+            mallopt(option, value)
+
+
+def release_freed_memory() -> None:
+    """Return the memory that `retain_freed_memory` keeps to the kernel."""
+    if (malloc_trim := getattr(ctypes.CDLL(None), "malloc_trim", None)) is not None:
+        malloc_trim(ctypes.c_size_t(0))
 
 
 def copy_bytes(target: memoryview, source: Buffer) -> None:

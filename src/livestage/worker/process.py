@@ -14,6 +14,7 @@ from livestage.protocol.config_files import load_manifest
 from livestage.protocol.job import JobManifest
 from livestage.protocol.nodes import WorkerConfig
 from livestage.storage.files import LocalFileSystem, lock_directory
+from livestage.storage.memory import release_freed_memory, retain_freed_memory
 from livestage.transport.environment import AsyncioEnvironment, run_event_loop
 from livestage.worker.machine import Worker
 
@@ -29,6 +30,7 @@ def run_worker(config: WorkerConfig) -> int:
     """Run until a drain ends or SIGINT arrives. Return the exit code."""
     manifest = load_manifest(Path(config.manifest))
     activate_profile(config.core_count)
+    retain_freed_memory()
     sys.setswitchinterval(_GIL_SWITCH_INTERVAL_S)
     data_directory = Path(config.data_directory)
     file_system = LocalFileSystem(data_directory)
@@ -82,5 +84,6 @@ def _collect_closed_sessions(environment: AsyncioEnvironment, worker: Worker, co
     """Return a closed session's memory promptly: its parts refer to each other."""
     if worker.closed_session_count != collected_count:
         gc.collect()
+        release_freed_memory()
     repeat = partial(_collect_closed_sessions, environment, worker, worker.closed_session_count)
     environment.call_later(_COLLECTION_INTERVAL_S, repeat)
