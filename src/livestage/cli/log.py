@@ -16,7 +16,9 @@ if TYPE_CHECKING:
     from livestage.client.log_sources import LogSource
     from livestage.protocol.records import CommitRecord
 
-app = typer.Typer(no_args_is_help=True, help="Show, verify, copy or trim the step log.")
+app = typer.Typer(
+    no_args_is_help=True, help="Show, verify, copy or trim the step log, or resubmit its batches."
+)
 
 _LogDirectoryArgument = Annotated[
     Path | None,
@@ -152,3 +154,27 @@ def trim_log(
         print_json({"first_step": first_step})
     else:
         print(f"The log has the snapshot, and now starts at step {first_step}.")
+
+
+@app.command("resubmit")
+def resubmit_batches(
+    data_directories: Annotated[
+        list[Path],
+        typer.Argument(metavar="DATA_DIR...", help="Each old coordinator's data directory."),
+    ],
+    snapshot: Annotated[
+        Path, typer.Option("--after-snapshot", help="The full-state file that this job started from.")
+    ],
+    config: ConfigOption = None,
+    is_json: JsonOption = False,
+) -> None:
+    """Submit a stopped job's batches after a snapshot to its successor. Repeating it submits none twice."""
+    from livestage.client import resubmission
+
+    job_id, batches = resubmission.find_remaining_batches(data_directories, snapshot)
+    with create_client(config) as client, show_progress("Submitting batches") as update_progress:
+        resubmission.submit_batches(client, f"job-{job_id}", batches, update_progress)
+    if is_json:
+        print_json({"batch_count": len(batches)})
+    else:
+        print(f"This job has accepted all {len(batches)} remaining batches of job {job_id}.")

@@ -46,7 +46,7 @@ COMMAND_GROUPS: dict[str, dict[str, str]] = {
         "revoke": "Refuse a certificate from now on.",
         "skip-step": "Commit the next step without an update.",
         "recover": "Rebuild lost stages from the log.",
-        "log": "Show, verify, copy or trim the step log.",
+        "log": "Show, verify, copy or trim the step log, or resubmit its batches.",
         "replay": "Recompute the weights from a log, without a cluster.",
     },
 }

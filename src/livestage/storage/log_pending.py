@@ -25,13 +25,17 @@ def delete_pending_batch(file_system: FileSystem, step: int, batch_digest: bytes
     file_system.delete(_get_path(step, batch_digest))
 
 
+def list_pending_batches(file_system: FileSystem) -> list[tuple[int, bytes, str]]:
+    """Return the step, the expected digest and the path of each file."""
+    matches = filter(None, map(_FILE_NAME.fullmatch, file_system.list_directory(PENDING_DIRECTORY)))
+    return [(int(match[1]), bytes.fromhex(match[2]), f"{PENDING_DIRECTORY}/{match[0]}") for match in matches]
+
+
 def load_pending_batches(file_system: FileSystem) -> tuple[list[tuple[int, bytes, memoryview]], list[str]]:
     """Return the intact batches, now durable, and the paths of the damaged ones, now deleted."""
     file_system.create_directory(PENDING_DIRECTORY)
     batches, damaged_paths = [], []
-    for match in filter(None, map(_FILE_NAME.fullmatch, file_system.list_directory(PENDING_DIRECTORY))):
-        step, batch_digest = int(match[1]), bytes.fromhex(match[2])
-        path = _get_path(step, batch_digest)
+    for step, batch_digest, path in list_pending_batches(file_system):
         payload = file_system.read(path)
         if compute_secure_digest(payload) == batch_digest:
             file_system.sync_file(path)
