@@ -20,7 +20,6 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from livestage.client import UnavailableError
-from livestage.client.etcd_config import ETCD_CONFIG_NAME
 from livestage.client.fleet import WorkerSettings
 from livestage.forecasting.jobs import create_sized_job, iterate_batches
 from livestage.storage.files import TEMPORARY_SUFFIX
@@ -54,7 +53,7 @@ def run_nodes(cluster: LocalCluster) -> Iterator[None]:
             config_path = cluster.get_config_path(name)
             commands = [[sys.executable, "-m", "livestage", config_path.stem, "--config", str(config_path)]]
             if name in cluster.coordinator_names:
-                commands.append(["etcd", "--config-file", ETCD_CONFIG_NAME])
+                commands.append(["etcd", "--config-file", str(cluster.choose_etcd_config(name))])
             log = stack.enter_context(cluster.get_log_path(name).open("ab"))
             for command in commands:
                 process = subprocess.Popen(command, cwd=config_path.parent, stdout=log, stderr=log)

@@ -10,7 +10,8 @@ The scenario gives the job, the fleet's size and the planned events: `leave` dra
     python -m benchmarks.machines report FLEET HOST --observer CLIENT    # on each, once its node is killed
     python -m benchmarks.machines judge SCENARIO OUTPUT
 
-`prepare` takes the coordinators' hosts first, then the servers'.
+`prepare` takes the coordinators' hosts first, then the servers'. Each new fleet needs a new observer,
+which lets each etcd member create its data only once.
 """
 
 import gc
@@ -29,6 +30,7 @@ import typer
 
 from benchmarks.machines import observation
 from livestage.client import Client
+from livestage.client.etcd_config import ETCD_CONFIG_NAME, ETCD_NEW_CONFIG_NAME
 from livestage.client.fleet import (
     FLEET_NAME,
     FleetConfig,
@@ -101,7 +103,9 @@ def run_node(directory: Path, host: str, observer: str = "127.0.0.1", check_disk
     threading.Thread(target=observation.send_beacons, args=arguments, daemon=True).start()
     node_directory = directory / "nodes" / name
     if is_coordinator:
-        subprocess.Popen(["etcd", "--config-file", "etcd.yaml"], cwd=node_directory)
+        is_new = not has_data and observation.claim_first_boot(observer, name, boot_id)
+        config_name = ETCD_NEW_CONFIG_NAME if is_new else ETCD_CONFIG_NAME
+        subprocess.Popen(["etcd", "--config-file", config_name], cwd=node_directory)
     elif has_data and check_disk:
         report = {
             "kind": "disk",

@@ -34,22 +34,30 @@ def send_beacons(observer: str, node: str, boot_id: str, disk: str) -> None:
             time.sleep(BEACON_INTERVAL_S)
 
 
-def send_report(observer: str, report: dict) -> None:
+def send_report(observer: str, report: dict) -> bytes:
+    """Return the observer's reply."""
     for _ in range(REPORT_ATTEMPT_COUNT):
         with (
             contextlib.suppress(OSError),
             socket.create_connection((observer, PORT), timeout=5) as connection,
         ):
             connection.sendall(msgspec.json.encode(report))
-            return
+            connection.shutdown(socket.SHUT_WR)
+            return connection.recv(64)
         time.sleep(1)
     raise SystemExit(f"observer = {observer!r}: no connection in {REPORT_ATTEMPT_COUNT} attempts")
+
+
+def claim_first_boot(observer: str, node: str, boot_id: str) -> bool:
+    """Return whether `node` has never started before, which a machine with an empty disk cannot know."""
+    return send_report(observer, {"kind": "boot", "node": node, "boot_id": boot_id}).decode() == boot_id
 
 
 def serve_observer(listen_host: str, directory: Path) -> None:
     """Append what arrives to the observations file, until the process is stopped."""
     directory.mkdir(parents=True, exist_ok=True)
     output, lock = (directory / OBSERVATIONS_FILE).open("w", buffering=1), threading.Lock()
+    first_boot_ids: dict[str, str] = {}
 
     def append_observation(payload: bytes) -> None:
         with contextlib.suppress(ValueError), lock:  # A report that a power loss cut short.
@@ -57,7 +65,13 @@ def serve_observer(listen_host: str, directory: Path) -> None:
 
     class ReportHandler(socketserver.StreamRequestHandler):
         def handle(self) -> None:
-            append_observation(self.rfile.read())
+            payload = self.rfile.read()
+            with contextlib.suppress(ValueError):
+                report = json.loads(payload)
+                if report["kind"] == "boot":
+                    self.wfile.write(first_boot_ids.setdefault(report["node"], report["boot_id"]).encode())
+                else:
+                    append_observation(payload)
 
     class ReportServer(socketserver.ThreadingTCPServer):
         allow_reuse_address, request_queue_size = True, 1024

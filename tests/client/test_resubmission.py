@@ -11,7 +11,8 @@ from livestage.protocol.errors import CorruptDataError, InvalidInputError
 from livestage.storage.files import LocalFileSystem
 from livestage.storage.log_pending import write_pending_batch
 from livestage.testbed.cluster import LocalCluster
-from tests.operations.helpers import commit_batches, create_batch, create_job, read_json, run_command
+from tests.commands import read_json, run_command
+from tests.operations.helpers import commit_batches, create_batch, create_job
 
 pytestmark = pytest.mark.cluster
 REMAINING_BATCHES = [bytes(create_batch(sequence)) for sequence in range(3, 8)]

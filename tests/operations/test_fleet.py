@@ -7,7 +7,6 @@ import re
 import shlex
 import shutil
 import stat
-import subprocess
 
 import msgspec
 import pytest
@@ -196,16 +195,3 @@ def test_every_file_of_a_new_fleet_is_synced(tmp_path, monkeypatch):
     monkeypatch.setattr(os, "fsync", lambda number: synced_paths.add(os.readlink(f"/proc/self/fd/{number}")))
     create_fleet(tmp_path / "fleet", MANIFEST, FLEET)
     assert {str(path) for path in (tmp_path, *tmp_path.rglob("*"))} <= synced_paths
-
-
-def test_etcd_unit_does_not_start_a_member_whose_disk_is_lost(tmp_path):
-    fleet = create_fleet(
-        tmp_path / "fleet", MANIFEST, msgspec.structs.replace(FLEET, data_root=str(tmp_path))
-    )
-    data_directory = msgspec.json.decode(fleet.etcd_config_paths["core"].read_bytes())["data-dir"]
-    unit = (ROOT / "deploy" / "livestage-etcd.service").read_text()
-    (command,) = re.findall("^ExecStartPre=(.*)", unit, re.MULTILINE)
-    arguments = shlex.split(command.replace("/var/lib/livestage", str(tmp_path)))
-    assert subprocess.run(arguments, capture_output=True, check=False).returncode != 0
-    os.mkdir(data_directory)
-    assert subprocess.run(arguments, capture_output=True, check=False).returncode == 0

@@ -14,9 +14,11 @@ from pathlib import Path
 import pytest
 
 from livestage.client import Client
-from livestage.protocol.config_files import save_config
+from livestage.client.fleet import FleetConfig, create_fleet
+from livestage.protocol.config_files import load_config, save_config
 from tests.commands import ROOT
 from tests.operations.helpers import Producer, create_job, send_request
+from tests.operations.test_fleet import MANIFEST
 
 pytestmark = [
     pytest.mark.cluster,
@@ -65,6 +67,12 @@ class Manual:
         self._cleanup.callback(process.kill)
         return process
 
+    def create_etcd_data(self, names, config_name):
+        blocks = "".join(self.read_blocks("deployment.md", "console"))
+        (command,) = re.findall(r"^\$ (.* )etcd-new\.yaml$", blocks, re.MULTILINE)
+        processes = [self.start_process(name, command + config_name) for name in names]
+        assert [process.wait(60) for process in processes] == [124] * len(names)
+
 
 def wait_until(condition, timeout_s=90):
     deadline = time.monotonic() + timeout_s
@@ -79,13 +87,13 @@ def replace_etcd_member(manual, members, producer):
     members["core-3"].wait()
     producer.wait_for_commits(3)
     shutil.rmtree(manual.directory / "data" / "core-3-etcd")
+    assert manual.start_process("core-3", "etcd --config-file etcd.yaml").wait(60) == 1
     (block,) = manual.read_blocks("operations.md", "console")
     script = block.replace("$ ", "").replace(
         "remove ID", "remove $(etcdctl member list | grep core-3 | cut -d, -f1)"
     )
     manual.run_script(script, "hosts/core-1")
-    path = manual.directory / "hosts" / "core-3" / "etcd.yaml"
-    path.write_text(json.dumps(json.loads(path.read_text()) | {"initial-cluster-state": "existing"}))
+    manual.create_etcd_data(["core-3"], "etcd-join.yaml")
     manual.start_process("core-3", "etcd --config-file etcd.yaml")
 
 
@@ -96,6 +104,7 @@ def test_manual_examples_run_on_a_fleet_from_init(tmp_path):
         (tmp_path / "fleet.toml").write_text(*manual.read_blocks("deployment.md", "toml"))
         init_script, *deployment_scripts = manual.read_blocks("deployment.md", "sh")
         manual.run_script(init_script)
+        manual.create_etcd_data(["core-1", "core-2", "core-3"], "etcd-new.yaml")
         members = {}
         for name in sorted(path.name for path in (tmp_path / "fleet" / "nodes").iterdir()):
             if name.startswith("core"):
@@ -129,3 +138,21 @@ def test_manual_examples_run_on_a_fleet_from_init(tmp_path):
             )
         )
         assert alerted <= served == documented
+
+
+@pytest.mark.parametrize("has_data_directory", [False, True])
+def test_etcd_member_without_data_does_not_start_while_its_peers_are_down(tmp_path, has_data_directory):
+    """etcd's own check asks the peers, and passes if none answers."""
+    with contextlib.ExitStack() as cleanup:
+        manual = Manual(tmp_path, cleanup)
+        (tmp_path / "fleet.toml").write_text(*manual.read_blocks("deployment.md", "toml"))
+        create_fleet(tmp_path / "fleet", MANIFEST, load_config(tmp_path / "fleet.toml", FleetConfig))
+        if has_data_directory:
+            (tmp_path / "data" / "core-3-etcd").mkdir(0o700, parents=True)
+        unit = (ROOT / "deploy" / "livestage-etcd.service").read_text()
+        (command,) = re.findall("^ExecStart=/usr/bin/(.*)", unit, re.MULTILINE)
+        assert f"`{command}`" in (ROOT / "docs" / "deployment.md").read_text()
+        for _ in range(2):  # The first attempt leaves nothing that lets the second start.
+            assert manual.start_process("core-3", command).wait(30) == 1
+        output = (tmp_path / "hosts" / "core-3" / "output.log").read_text()
+        assert "cannot fetch cluster info from peer urls" in output

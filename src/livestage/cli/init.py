@@ -62,6 +62,7 @@ def initialize_fleet(
     print(f"Wrote job {job.name!r} ({manifest.job_id}) to {output_directory}.\n")
     print(f"Copy {output_directory / 'nodes'}/NAME to each machine, and run in that directory:")
     if files.etcd_config_paths:
+        print("  on each coordinator   timeout 5 etcd --config-file etcd-new.yaml    (only this once)")
         print("  on each coordinator   etcd --config-file etcd.yaml")
     print("  on each coordinator   livestage coordinator")
     print("  on each worker        livestage worker\n")

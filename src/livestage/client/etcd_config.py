@@ -1,4 +1,4 @@
-"""Writes the certificates and the configuration file of the etcd member on a coordinator's host."""
+"""Writes the certificates and the configuration files of the etcd member on a coordinator's host."""
 
 import ipaddress
 import json
@@ -11,6 +11,8 @@ from livestage.transport.certificates import CertificateAuthority
 from livestage.transport.identity import CertificateRole
 
 ETCD_CONFIG_NAME = "etcd.yaml"
+ETCD_NEW_CONFIG_NAME = "etcd-new.yaml"
+ETCD_JOIN_CONFIG_NAME = "etcd-join.yaml"
 
 
 def write_etcd_member(
@@ -27,8 +29,16 @@ def write_etcd_member(
     authority.issue_certificate(member.name, CertificateRole.STORE_SERVER, directory, hosts, "etcd-")
     authority.issue_certificate(member.name, CertificateRole.STORE_CLIENT, directory, (), "etcd-client-")
     settings = _create_etcd_settings(member, members, cluster_token) | {"data-dir": data_directory}
-    # JSON is a subset of YAML.
-    (directory / ETCD_CONFIG_NAME).write_text(json.dumps(settings, indent=2) + "\n")
+    join_settings = settings | {"initial-cluster-state": "existing"}
+    # A member that restarts with an empty disk can elect a leader that lacks committed writes. etcd reads
+    # the `initial-` keys only if it has no data, and then exits, since these name no peer to join.
+    own_entry = f"{member.name}={settings['initial-advertise-peer-urls']}"
+    for name, contents in (
+        (ETCD_NEW_CONFIG_NAME, settings),
+        (ETCD_JOIN_CONFIG_NAME, join_settings),
+        (ETCD_CONFIG_NAME, join_settings | {"initial-cluster": own_entry}),
+    ):
+        (directory / name).write_text(json.dumps(contents, indent=2) + "\n")  # JSON is a subset of YAML.
     nearest_first = sorted(members, key=lambda other: other is not member)
     endpoints = tuple(_format_url(other.host, other.etcd_client_port) for other in nearest_first)
     return StoreConfig(kind="etcd", endpoints=endpoints, tls=get_relative_tls("etcd-client-"))

@@ -56,7 +56,7 @@ class Fleet:
     coordinator_config_paths: dict[str, Path]
     worker_config_paths: dict[str, Path]
     etcd_config_paths: dict[str, Path]
-    """By coordinator. Run `etcd --config-file etcd.yaml` in that file's directory."""
+    """By coordinator. Run etcd in that file's directory, the first time with `ETCD_NEW_CONFIG_NAME`."""
 
 
 def check_new_fleet(directory: Path, fleet: FleetConfig) -> None:

@@ -21,7 +21,7 @@ import msgspec
 
 from livestage.client import Client, UnavailableError
 from livestage.client import fleet as fleet_files
-from livestage.client.etcd_config import ETCD_CONFIG_NAME
+from livestage.client.etcd_config import ETCD_CONFIG_NAME, ETCD_NEW_CONFIG_NAME
 from livestage.client.fleet import FleetConfig, FleetCoordinator, FleetWorker, WorkerSettings
 from livestage.protocol.config_files import load_config, load_manifest, save_config
 from livestage.protocol.errors import InvalidInputError
@@ -99,6 +99,7 @@ class LocalCluster:
         self._is_loopback = is_loopback or link_mbps is None
         self._worker_settings = worker_settings or WorkerSettings()
         self._stopped_nodes = set(stopped_nodes)
+        self._new_etcd_members: set[str] = set()
         self._network: ShapedNetwork | None = None
         self._processes: dict[str, list[NodeProcess]] = {}
         """Every process started under each name, the newest last."""
@@ -149,6 +150,7 @@ class LocalCluster:
         # Linux answers on all of 127/8. A random address keeps concurrent clusters' ports apart.
         loopback_host = "127." + ".".join(str(random.SystemRandom().randrange(1, 255)) for _ in range(3))
         fleet_files.create_fleet(self.directory, self.manifest, self._describe_fleet(loopback_host))
+        self._new_etcd_members = set(self.coordinator_names)
 
     def _reopen_fleet(self, config: JobConfig) -> None:
         self.manifest = load_manifest(self.directory / fleet_files.MANIFEST_NAME)
@@ -262,8 +264,15 @@ class LocalCluster:
             disks.copy_disk(image, data_directory)
         config_path = self.get_config_path(name)
         if self.store == "etcd" and name in self.coordinator_names and not self.is_running(f"{name}-etcd"):
-            self._spawn_process(name, "etcd", config_path.with_name(ETCD_CONFIG_NAME))
+            self._spawn_process(name, "etcd", self.choose_etcd_config(name))
         self._spawn_process(name, self._get_kind(name), config_path)
+
+    def choose_etcd_config(self, name: str) -> Path:
+        """Return the file for the next start of a member. Only a new fleet's first start creates its data."""
+        is_new = name in self._new_etcd_members
+        self._new_etcd_members.discard(name)
+        file_name = ETCD_NEW_CONFIG_NAME if is_new else ETCD_CONFIG_NAME
+        return self.get_config_path(name).with_name(file_name)
 
     def _spawn_process(self, host: str, kind: ProcessKind, config_path: Path) -> None:
         name = f"{host}-etcd" if kind == "etcd" else host

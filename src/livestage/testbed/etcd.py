@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Self
 
-from livestage.client.etcd_config import ETCD_CONFIG_NAME, write_etcd_member
+from livestage.client.etcd_config import ETCD_CONFIG_NAME, ETCD_NEW_CONFIG_NAME, write_etcd_member
 from livestage.client.fleet_config import FleetCoordinator
 from livestage.protocol.errors import LivestageError
 from livestage.protocol.nodes import StoreConfig, TlsConfig
@@ -94,7 +94,7 @@ class LocalEtcd:
     def __enter__(self) -> Self:
         try:
             for index in range(len(self.members)):
-                self.start_member(index)
+                self.start_member(index, ETCD_NEW_CONFIG_NAME)
             wait_until_ready(self.store_config.endpoints, self.client_tls)
         except BaseException:
             self.__exit__()
@@ -105,11 +105,11 @@ class LocalEtcd:
         for index in list(self.processes):
             self.kill_member(index)
 
-    def start_member(self, index: int) -> None:
+    def start_member(self, index: int, config_name: str = ETCD_CONFIG_NAME) -> None:
         member = self.members[index]
         with (member.directory / "etcd.log").open("ab") as log_file:
             self.processes[index] = subprocess.Popen(
-                [find_etcd(), "--config-file", ETCD_CONFIG_NAME],
+                [find_etcd(), "--config-file", config_name],
                 cwd=member.directory,
                 stdin=subprocess.DEVNULL,
                 stdout=log_file,
