@@ -7,7 +7,7 @@ import threading
 import numpy as np
 import pytest
 
-from livestage.client.errors import BackpressureError, ConflictError, UnavailableError
+from livestage.client.errors import BackpressureError, UnavailableError
 from livestage.compute.model import PipelineModel
 from livestage.forecasting.csv_reader import sources
 from livestage.forecasting.csv_reader.options import CsvOptions
@@ -21,47 +21,12 @@ from livestage.forecasting.feed.batchers import RowBatcher, create_batcher
 from livestage.forecasting.feed.read_log import ReadLog
 from livestage.forecasting.feed.submission import StreamFeed, Submitter, feed_steps
 from livestage.forecasting.jobs import create_forecaster_job
-from livestage.protocol.batches import decode_batch
 from livestage.protocol.errors import InvalidInputError
+from tests.forecasting.receivers import CrashError, FakeCluster
 
 HEADER = "time,value\n"
 ROWS_PER_BATCH = 4
 JOB = create_forecaster_job(patch_count=2, patch_length=4, batch_rows=4)
-
-
-class CrashError(Exception):
-    pass
-
-
-class FakeCluster:
-    """Has the sequence rules of a coordinator. It can fail before or after it stores a batch."""
-
-    def __init__(self, crash_probability=0.0, seed=0):
-        self.batches = []
-        self.errors = []
-        self.crash_probability = crash_probability
-        self._random = random.Random(seed)
-
-    def get_last_sequence(self, producer):
-        return len(self.batches)
-
-    def submit_batch(self, batch, producer, sequence, timeout_s):
-        self._crash_randomly()
-        if self.errors:
-            raise self.errors.pop()
-        if sequence == len(self.batches) + 1:
-            self.batches.append(batch)
-        elif self.batches[sequence - 1 : sequence] != [batch]:
-            raise ConflictError(f"sequence {sequence}")
-        self._crash_randomly()
-        return sequence
-
-    def list_values(self):
-        return [value for batch in self.batches for value in decode_batch(batch)["value"].tolist()]
-
-    def _crash_randomly(self):
-        if self._random.random() < self.crash_probability:
-            raise CrashError
 
 
 class ValueModel(PipelineModel):
