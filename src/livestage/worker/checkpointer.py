@@ -53,6 +53,7 @@ class Checkpointer:
         # A shorter first interval staggers the holders' writes.
         self._interval_scale = context.environment.random.uniform(0.4, 1.0)
         self._retry_s = 0.0
+        self._has_yielded = False
         self._has_unchanged_chunks = False
         self._obsolete_path: str | None = None
         while len(self.versions) > 1 and not all(
@@ -67,10 +68,12 @@ class Checkpointer:
     def can_write(self) -> bool:
         return self.writing_version is None and self._context.environment.get_time() >= self._retry_s
 
-    def is_due(self, version: int, compute_s: float, has_pins: bool) -> bool:
+    def is_due(self, version: int, compute_s: float, has_pins: bool, is_last_shared: bool) -> bool:
         """Return whether to checkpoint `version`.
 
         A pin postpones that, since each holds an image. So does catching up, which the write would slow.
+        With `is_last_shared`, `version` is pinned and no later one fits in memory beside it. The checkpoint
+        is then written early, so that the pin has a whole interval before the next one is overdue.
         """
         if len(self.versions) != 1 or version <= self.versions[-1]:
             return False
@@ -94,8 +97,14 @@ class Checkpointer:
         )
         is_damaged = self._records.last_lost_step > self.versions[-1]
         is_postponed = has_pins or not context.is_holder
-        is_elapsed = elapsed >= (_OVERDUE_FACTOR if is_postponed else self._interval_scale)
-        return (is_damaged or is_elapsed) and self.can_write()
+        threshold = _OVERDUE_FACTOR if is_postponed else self._interval_scale
+        return (is_damaged or elapsed + is_last_shared >= threshold) and self.can_write()
+
+    def yield_memory(self) -> None:
+        """Cancel the write in progress to free its image, unless the previous write ended that way."""
+        if not self._has_yielded:
+            self._has_yielded = True
+            self.cancel_write()
 
     def write_checkpoint(
         self, version: int, image: StateImage, compute_s: float, on_corrupt_image: Callable[[], None]
@@ -123,6 +132,7 @@ class Checkpointer:
             )
             self._obsolete_path = None
             self.writing_version = None
+            self._has_yielded = False
             self.versions.append(version)
             self._start_interval(compute_s, record_bytes, 1.0 if version else self._interval_scale)
             context.report.checkpoint_bytes += written_bytes

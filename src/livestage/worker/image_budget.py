@@ -2,7 +2,8 @@
 
 A step needs the settled image and the next one. Pins and a checkpoint in progress may hold one more, or
 as many as fit `MIN_EXTRA_IMAGE_BYTES`. Further pinned images move to disk and are served from there. An
-update that would exceed the bound waits for that write, or for the checkpoint.
+update that would exceed the bound waits for that write, or for the checkpoint. To avoid that wait, a
+checkpoint shares a pin's image where it can, and otherwise starts after the pinned image has moved to disk.
 """
 
 from functools import partial
@@ -29,12 +30,31 @@ class ImageBudget:
         self._max_extra_count = max(1, MIN_EXTRA_IMAGE_BYTES // context.state_bytes)
         self._writing_version: int | None = None
         self._spilled_versions: list[int] = []
+        self._awaited_version: int | None = None
+        """The version whose spill a checkpoint waits for."""
         pins.read_spilled_range = self._read_range
 
     def can_apply(self, settled_version: int, checkpoint_version: int | None) -> bool:
         """Return whether there is memory for the image of the next version."""
         versions = {*self._pins.get_pinned_images(), checkpoint_version, self._writing_version}
         return len(versions - {settled_version, None}) <= self._max_extra_count
+
+    def can_hold(self, version: int | None) -> bool:
+        """Return whether `version` can stay in memory beside the pins. `None` is any unpinned version."""
+        versions = {*self._pins.get_pinned_images(), self._writing_version} - {None}
+        return len(versions | {version}) <= self._max_extra_count
+
+    def reserve_checkpoint_memory(self, version: int) -> bool:
+        """Return whether a checkpoint of `version` can start. It waits for at most one spill."""
+        has_waited = self._awaited_version not in (None, self._writing_version)
+        if has_waited or self.can_hold(version) or not self._has_disk_space():
+            self._awaited_version = None
+            return True
+        if self._writing_version is None:
+            images = self._pins.get_pinned_images()
+            self._spill_image(min(images), images[min(images)])
+        self._awaited_version = self._writing_version
+        return False
 
     def advance(self) -> None:
         """Delete the files of ended pins, and spill the oldest image before an update has to wait for it."""
@@ -52,13 +72,14 @@ class ImageBudget:
             if version is not None:
                 self._delete_file(version)
 
+    def _has_disk_space(self) -> bool:
+        limit_mb = self._context.config.max_disk_mb
+        state_count = _RESERVED_DISK_STATE_COUNT + len(self._spilled_versions) + 1
+        return limit_mb is None or state_count * self._context.state_bytes <= limit_mb * 1e6
+
     def _spill_image(self, version: int, image: StateImage) -> None:
         context = self._context
-        state_count = _RESERVED_DISK_STATE_COUNT + len(self._spilled_versions) + 1
-        if (
-            context.config.max_disk_mb is not None
-            and state_count * context.state_bytes > context.config.max_disk_mb * 1e6
-        ):
+        if not self._has_disk_space():
             context.environment.log_event("pin_dropped", version=version, error="max_disk_mb is reached")
             self._pins.drop_version(version)
             return

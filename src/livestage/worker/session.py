@@ -284,9 +284,14 @@ class StageSession:
         if stepper.image is None or self._supplier.copy is not None:
             return
         checkpointer.prune(stepper.version)
-        if checkpointer.is_due(stepper.version, stepper.settled_compute_s, self._pins.has_leases):
-            compute_s = stepper.settled_compute_s
-            checkpointer.write_checkpoint(stepper.version, stepper.image, compute_s, stepper.discard_state)
+        budget, has_pins = self._image_budget, self._pins.has_leases
+        version, compute_s = stepper.version, stepper.settled_compute_s
+        if checkpointer.writing_version is not None and not budget.can_hold(checkpointer.writing_version):
+            checkpointer.yield_memory()
+        is_last_shared = has_pins and budget.can_hold(version) and not budget.can_hold(None)
+        is_due = checkpointer.is_due(version, compute_s, has_pins, is_last_shared)
+        if is_due and budget.reserve_checkpoint_memory(version):
+            checkpointer.write_checkpoint(version, stepper.image, compute_s, stepper.discard_state)
 
     def _handle_corrupt_pin(self, version: int, chunk_index: int) -> None:
         self.context.report_corruption(
