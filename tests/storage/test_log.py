@@ -4,13 +4,14 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from livestage.protocol.digests import compute_secure_digest
+from livestage.protocol.digests import compute_digest, compute_secure_digest
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.job import JobConfig, JobManifest, StageManifest
 from livestage.protocol.records import BatchRecord, CommitRecord, Reduction, StageResult, StepSpec
 from livestage.storage import log_format
 from livestage.storage.files import LocalFileSystem
 from livestage.storage.log import LogDamageError, LogEntry, LogReader, LogWriter, compute_genesis_hash
+from livestage.storage.log_format import correct_header
 
 MANIFEST = JobManifest(
     job_id="job",
@@ -181,3 +182,13 @@ def test_damaged_last_entry_keeps_its_batch(tmp_path: Path) -> None:
     assert path.read_bytes().endswith(entries[0].batch)
     writer.append_entries(entries)
     assert read_entries(tmp_path) == entries
+
+
+def test_one_flipped_bit_in_a_header_is_corrected():
+    fields = bytes(range(44))
+    header = fields + compute_digest(fields)
+    value = int.from_bytes(header, "little")
+    for bit in range(8 * len(header)):
+        assert correct_header((value ^ (1 << bit)).to_bytes(len(header), "little")) == header
+    for data in (header, header[:-1], b"", (value ^ 3).to_bytes(len(header), "little")):
+        assert correct_header(data) is None

@@ -131,6 +131,16 @@ def decode_header(data: Buffer, step: int) -> EntryHeader:
     return EntryHeader(record_size, batch_size, record_digest)
 
 
+def correct_header(data: Buffer) -> bytes | None:
+    """Return the header that matches its checksum and differs from `data` in one bit, if there is one."""
+    value = int.from_bytes(data, "little")
+    for bit in range(8 * len(data)):
+        header = (value ^ (1 << bit)).to_bytes(len(data), "little")
+        if compute_digest(header[: _HEADER_FIELDS.size]) == header[_HEADER_FIELDS.size :]:
+            return header
+    return None
+
+
 def decode_record(data: Buffer, header: EntryHeader, step: int) -> CommitRecord:
     if compute_digest(data) != header.record_digest:
         raise LogDamageError(step, "the commit record does not match its checksum")

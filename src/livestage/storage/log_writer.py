@@ -73,10 +73,19 @@ class LogWriter:
             log_format.check_batch(entry)
         self._write_entries(entries)
 
+    def repair_header(self, step: int) -> bool:
+        """Correct one flipped bit in the header of `step`, without a peer. Return whether there was one."""
+        header = self._find_corrected_header(step)
+        if header is not None:
+            path = log_format.get_segment_path(self._directory, step)
+            self._file_system.write(path, self.segments.find_offset(step), [header])
+            self._sync_segment(step)
+        return header is not None
+
     def skip_damaged_entry(self) -> None:
         """Continue the log after the entry that follows `last_step`, if its header gives its size."""
         step = self.last_step + 1
-        if self._has_entry_bytes(step):
+        if self._has_entry_bytes(step) or (self.repair_header(step) and self._has_entry_bytes(step)):
             if not self._adopt_entry(step):
                 self.last_step, self.last_hash = step, None
             self._sync_segment(step)
@@ -168,12 +177,20 @@ class LogWriter:
         if remaining_size > 0:
             self.problems.append(f"log entry of step {step} is torn or damaged")
             # Valid entries after the damage stay, and are adopted once the damaged one is rewritten.
-            if not self._has_entry_bytes(step) and log_format.ENTRY_MAGIC not in bytes(
+            is_usable = self._has_entry_bytes(step) or self._find_corrected_header(step) is not None
+            if not is_usable and log_format.ENTRY_MAGIC not in bytes(
                 self.segments.read_bytes(step, offset + 1, remaining_size)
             ):
                 self._file_system.truncate(log_format.get_segment_path(self._directory, step), offset)
         # The previous process may have stopped between a write and its sync.
         self._sync_segment(self.last_step)
+
+    def _find_corrected_header(self, step: int) -> bytes | None:
+        try:
+            data = self.segments.read_bytes(step, self.segments.find_offset(step), log_format.HEADER_SIZE)
+        except LogDamageError:
+            return None
+        return log_format.correct_header(data)
 
     def _has_entry_bytes(self, step: int) -> bool:
         """Return whether `step` has an intact header, and as many bytes as that header states."""

@@ -192,6 +192,17 @@ class LogReplica:
             if sources := self._find_sources(step):
                 request = LogRequest(step, step + SCRUB_STEP_COUNT - 1)
                 self._environment.send(self._environment.random.choice(sources), request)
+            elif not self._context.peer_names:
+                self._repair_header(step)
+
+    def _repair_header(self, step: int) -> None:
+        def handle_result(result: bool | LivestageError) -> None:
+            if result is True:
+                self._log.damaged_steps.discard(step)
+                message = f"{self._context.name} corrected a bit in the header of step {step}"
+                self._context.report_incident("log_repaired", message)
+
+        self._log.run_operation(lambda writer: writer.repair_header(step), handle_result)
 
     def _repair_entries(self, entries: list[LogEntry]) -> None:
         step = entries[0].record.step
