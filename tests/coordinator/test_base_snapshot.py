@@ -62,6 +62,9 @@ def test_one_intact_snapshot_repairs_the_others(
     assert any(PATH in incident.message for incident in cluster.get_status().incidents)
 
 
-def test_intact_snapshots_cause_no_incident(simulation: Simulation) -> None:
+def test_intact_snapshots_cause_no_incident_and_leave_no_partial_copy(simulation: Simulation) -> None:
+    disk = simulation.cluster.coordinators[0].disk
+    disk.write(PATH + ".partial", 0, [HEADER])
     simulation.scheduler.run_for(65)
+    assert "base.safetensors.partial" not in disk.list_directory("log")
     assert "coordinator_disk_problem" not in simulation.scheduler.coverage

@@ -147,6 +147,10 @@ class BaseSnapshot:
 
     def _discard_copy(self, error: LivestageError) -> None:
         self._context.report_disk_problem(f"the copy of {_PATH} from {self._source} is not usable: {error}")
+        self._delete_copy()
+
+    def _delete_copy(self) -> None:
+        self._is_busy = True
         self._log.run_operation(lambda _: self._file_system.delete(_PARTIAL_PATH), lambda _: self._end_copy())
 
     def _end_copy(self) -> None:
@@ -183,6 +187,8 @@ class BaseSnapshot:
             self._is_damaged, self._scrub_s = problem is not None, self._context.get_time() + interval_s
             if problem is not None:
                 self._context.report_disk_problem(f"{_PATH} is damaged: {problem}")
+            elif self._log.last_step >= known_head:  # No copy is needed, but an interrupted one may exist.
+                self._delete_copy()
 
         self._is_busy = True
         self._run_verification(verify_file, check_step)
