@@ -71,15 +71,15 @@ class Subscription:
                 name: value for name, value in self._announcements.items() if name in peers
             }
         if self.source is not None and (self.source not in peers or not peers[self.source].is_live):
-            replacement = self._choose_announcer() or self._get_preferred_source()
+            successor = None if self.source in peers else self._find_current_preferred_source()
+            replacement = successor or self._choose_announcer() or self._get_preferred_source()
             if replacement is not None or self.source not in peers:
                 self._set_source(replacement)
         elif self.source is not None and self._count == 0 and self._step >= self._return_step:
             # A change of holders shifts the replicas. Follow it before the stream starts, or two leading
             # replicas share a source for this step.
-            preferred = self._get_preferred_source()
-            announcement = self._announcements.get(preferred or "")
-            if preferred != self.source and announcement is not None and announcement.step >= self._step - 1:
+            preferred = self._find_current_preferred_source()
+            if preferred not in (None, self.source):
                 self._set_source(preferred)
 
     def stop(self) -> None:
@@ -144,6 +144,12 @@ class Subscription:
             return peers[index].name
         return candidates[-1 - max(0, index - len(peers)) % len(candidates)] if candidates else None
 
+    def _find_current_preferred_source(self) -> str | None:
+        """Return the preferred source if it is at most one step behind this worker."""
+        preferred = self._get_preferred_source()
+        announcement = self._announcements.get(preferred or "")
+        return preferred if announcement is not None and announcement.step >= self._step - 1 else None
+
     def _can_return_to(self, preferred: str) -> bool:
         """Return whether `preferred` had the payloads of the finished step as soon as the source did."""
         announcement = self._announcements.get(preferred)
@@ -197,6 +203,14 @@ class Subscription:
             or sum(map(self._has_missing_payload, self._announcements.values())) < LEADING_REPLICA_COUNT
         )
 
+    def _is_switch_harmful(self) -> bool:
+        """Return whether a switch would load a leading replica, and could not bring the commit forward."""
+        holders = [peer.name for peer in self._get_peers() if peer.is_holder and peer.is_live]
+        is_source_needed = len(holders) <= LEADING_REPLICA_COUNT and self.source in holders
+        return (is_source_needed or not self._is_awaited()) and (
+            self._choose_announcer() in holders[:LEADING_REPLICA_COUNT]
+        )
+
     def _check_source(self) -> None:
         self._is_timer_set = False
         if self._late_since_s is None or self.source is None:
@@ -206,9 +220,12 @@ class Subscription:
         active_s = max(self._late_since_s, environment.get_receive_time(self.source))
         backoff = 2 ** min(self._switch_count, 6)
         limit_s = max(MIN_LATENESS_LIMIT_S, _LATENESS_FACTOR * self._typical_lateness_s) * backoff
-        if not self._is_awaited():
+        is_harmful = self._is_switch_harmful()
+        if is_harmful or not self._is_awaited():
             limit_s *= _TRAILING_REPLICA_FACTOR  # A switch would load another replica and gain nothing.
-        is_silent = active_s <= self._probe_s <= now_s - PROBE_TIMEOUT_S * backoff
+        # A full queue and one retransmission can silence a loaded source for `PROBE_TIMEOUT_S`.
+        probe_timeout_s = PROBE_TIMEOUT_S * backoff * (_TRAILING_REPLICA_FACTOR if is_harmful else 1.0)
+        is_silent = active_s <= self._probe_s <= now_s - probe_timeout_s
         own = self._announcements.get(self.source)
         is_too_new = own is not None and own.first_step > self._step
         if is_silent or is_too_new or now_s - self._late_since_s >= min(_MAX_LATENESS_LIMIT_S, limit_s):

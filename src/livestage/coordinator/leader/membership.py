@@ -12,6 +12,7 @@ from livestage.coordinator.leader.drains import DrainForecast, start_drain
 from livestage.coordinator.leader.fleet import MEMBER_TIMEOUT_S, Fleet, WorkerState
 from livestage.coordinator.leader.head_history import HeadHistory
 from livestage.coordinator.leader.migrations import Migrations
+from livestage.coordinator.leader.release_timing import ReleaseTiming
 from livestage.coordinator.placement import promotion, retirement
 from livestage.coordinator.placement.planner import plan_assignments
 from livestage.coordinator.placement.roster import Roster, Server
@@ -51,6 +52,7 @@ class Membership:
         self._faulty_workers: dict[str, int] = {}
         self._pass_s = -math.inf
         self._forecast: DrainForecast | None = None
+        self.release_timing = ReleaseTiming(context)
         self.is_pass_requested = False
         self.extra_holders: dict[int, int] = {}
         self.registration_s = self.change_s = self._placement_s = context.get_time()
@@ -116,7 +118,7 @@ class Membership:
             self._placement_s = now_s
             for name, stage in plan_assignments(roster).items():
                 self._place_server(roster, roster.servers[name], stage)
-        retirement.release_servers(roster)
+        self.release_timing.release_servers(roster)
         has_changed = self._add_roster(draft, roster)
         if edit_count := len(self._edits):
             draft.on_applied.append(lambda: self._finish_edits(edit_count))

@@ -199,6 +199,8 @@ class Leader:
             if self._runnable_step == state.head:
                 self._runnable_s = now_s
             self._runnable_step += 1
+        is_step_running = self._runnable_step > state.head
+        self.membership.release_timing.step_start_s = self._runnable_s if is_step_running else None
         self._views.publish_changes(self._runnable_step)
 
     def _can_start(self, now_s: float) -> bool:

@@ -1,6 +1,7 @@
 """Releases draining servers, and returns surplus members to the spares."""
 
 from collections import Counter
+from collections.abc import Callable
 
 from livestage.coordinator.placement.roster import Roster, Server, StageServers
 from livestage.coordinator.schema import DrainKind
@@ -9,7 +10,7 @@ from livestage.protocol.messages import NO_VERSION, Role
 
 SAFE_HOLDER_COUNT = 3
 DEADLINE_MARGIN_S = 5.0
-"""A leaver that is kept only as a third holder is released this long before its deadline."""
+"""A leaver that commits do not need is released this long before its deadline."""
 REPLACED_LEARNER_TIMEOUT_S = 60.0
 OFFLINE_LEARNER_TIMEOUT_S = 600.0
 EMPTY_LEARNER_TIMEOUT_S = 3.0
@@ -32,23 +33,31 @@ def can_release(server: Server, roster: Roster) -> bool:
     return roster.can_retire(server) and not is_needed
 
 
-def _is_needed_as_third_holder(server: Server, stage: StageServers, roster: Roster) -> bool:
-    """With two holders left, one link drop would stop commits, so a leaver waits for its replacement."""
-    deadline_unix_s = server.member.drain_deadline_unix_s
+def can_stay(leaver: Server, roster: Roster) -> bool:
+    """Return whether the leaver may be kept although commits do not need it."""
+    deadline_unix_s = leaver.member.drain_deadline_unix_s
     return (
-        roster.holders_per_stage > SAFE_HOLDER_COUNT
-        and server.is_live
-        and len(stage.get_live_holders()) <= SAFE_HOLDER_COUNT
-        and any(learner.is_staying for learner in stage.learners)
-        and server.member.drain is not DrainKind.QUARANTINE
+        leaver.is_live
+        and leaver.member.drain is not DrainKind.QUARANTINE
         and (deadline_unix_s is None or deadline_unix_s - roster.unix_s > DEADLINE_MARGIN_S)
     )
 
 
-def release_servers(roster: Roster) -> None:
+def _is_needed_as_third_holder(server: Server, stage: StageServers, roster: Roster) -> bool:
+    """With two holders left, one link drop would stop commits, so a leaver waits for its replacement."""
+    return (
+        roster.holders_per_stage > SAFE_HOLDER_COUNT
+        and len(stage.get_live_holders()) <= SAFE_HOLDER_COUNT
+        and any(learner.is_staying for learner in stage.learners)
+        and can_stay(server, roster)
+    )
+
+
+def release_servers(roster: Roster, should_defer: Callable[[Server], bool] = lambda _: False) -> None:
     leavers = [s for s in roster.servers.values() if s.member.drain and s.member.role is not Role.RELEASED]
     for server in sorted(leavers, key=lambda s: (s.is_live, s.member.drain_deadline_unix_s or 0.0)):
-        if can_release(server, roster):
+        if can_release(server, roster) and not should_defer(server):
+            _transfer_replica_index(server, roster)
             member = server.member
             is_restart = member.drain is DrainKind.SIGNAL and member.role is Role.HOLDER
             roster.update_member(
@@ -59,6 +68,16 @@ def release_servers(roster: Roster) -> None:
                 last_version=server.version if is_restart else NO_VERSION,
                 epoch=roster.version,
                 failure_count=member.failure_count + 1,
+            )
+
+
+def _transfer_replica_index(leaver: Server, roster: Roster) -> None:
+    """Move the third holder to a leaver's replica 0, so that replica 1 keeps its holder and its streams."""
+    if leaver.member.stage is not None:
+        holders = sorted(roster.stages[leaver.member.stage].holders, key=lambda s: s.member.replica_index)
+        if len(holders) > REQUIRED_VOTE_COUNT and holders[0] is leaver:
+            roster.update_member(
+                holders[REQUIRED_VOTE_COUNT], None, replica_index=leaver.member.replica_index
             )
 
 
