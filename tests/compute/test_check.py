@@ -2,7 +2,7 @@ import json
 
 import pytest
 
-from livestage.cli.check import estimate_fleet
+from livestage.cli.fleet_estimate import estimate_fleet
 from livestage.cli.main import main
 from livestage.compute.check import JobProfile, StageProfile, profile_job
 from livestage.protocol.config_files import save_config

@@ -16,13 +16,13 @@ from livestage.cli.csv_options import DEFAULT_CSV_OPTIONS, add_csv_options
 from livestage.cli.options import ConfigOption, JsonOption, create_client
 from livestage.cli.output import print_json
 from livestage.forecasting.csv_reader.options import CsvOptions
+from livestage.protocol.api import PRODUCER_PATTERN
 from livestage.protocol.errors import InvalidInputError
 
 if TYPE_CHECKING:
     from livestage.forecasting.feed.submission import FeedProgress
 
 PROGRESS_INTERVAL_S = 2.0
-PRODUCER_PATTERN = r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}"
 
 app = typer.Typer()
 
@@ -86,7 +86,7 @@ def feed_batches(
         int | None, typer.Option(min=1, help="CSV rows per batch. Default: the rows of the example batch.")
     ] = None,
     seed: Annotated[int, typer.Option(min=0, help="Forecaster: the seed that draws the windows.")] = 0,
-    period: Annotated[float, typer.Option(min=0, max=86400, help="Least seconds between batches.")] = 0.0,
+    period: Annotated[float, typer.Option(min=0, max=86400, help="Minimum seconds between batches.")] = 0.0,
     timeout: Annotated[
         float | None, typer.Option(min=1, help="Fail if a batch is blocked this many seconds. Default: wait.")
     ] = None,

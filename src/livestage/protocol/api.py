@@ -22,7 +22,8 @@ DASHBOARD_HEADERS = {
     "Cache-Control": "no-store",
 }
 
-Producer = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]{0,63}\Z")]
+PRODUCER_PATTERN = r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}"
+Producer = Annotated[str, Meta(pattern=rf"^{PRODUCER_PATTERN}\Z")]
 Count = Annotated[int, Meta(ge=0, le=MAX_INTEGER)]
 PositiveCount = Annotated[int, Meta(ge=1, le=MAX_INTEGER)]
 WorkerNames = Annotated[tuple[NodeName, ...], Meta(min_length=1, max_length=MAX_WORKERS_PER_REQUEST)]

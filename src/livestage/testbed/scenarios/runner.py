@@ -7,7 +7,7 @@ import shutil
 import sys
 import tempfile
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -25,30 +25,24 @@ from livestage.testbed import disks
 from livestage.testbed.checking.checker import Violation, check_history
 from livestage.testbed.checking.disk_inspection import inspect_coordinator_log, inspect_worker_disk
 from livestage.testbed.checking.evidence import collect_evidence
-from livestage.testbed.checking.history import HISTORY_FILE, Export, save_history
+from livestage.testbed.checking.history import Export, save_history
 from livestage.testbed.checking.recorder import WARMUP_STEP_COUNT, Recorder
 from livestage.testbed.checking.timeline import Timeline
 from livestage.testbed.cluster import LocalCluster, StoreKind
 from livestage.testbed.scenarios import figures
 from livestage.testbed.scenarios.figures import ResourceSample
 from livestage.testbed.scenarios.injector import Injector
+from livestage.testbed.scenarios.output_directory import (
+    FINAL_SNAPSHOT_FILE,
+    prepare_output_directory,
+    write_json_lines,
+)
 from livestage.testbed.scenarios.schema import NETWORK_ACTIONS, Scenario
 
 BACKLOG_TIMEOUT_S = 30.0
 STARTUP_TIMEOUT_S = 300.0
 FINAL_REQUEST_TIMEOUT_S = 30.0
 EXPORT_TIMEOUT_S = 120.0
-FINAL_SNAPSHOT_FILE = "final.safetensors"
-_SCENARIO_FILE = "scenario.json"
-_OUTPUT_FILES = (
-    "commits.jsonl",
-    "events.jsonl",
-    "report.json",
-    "report.html",
-    FINAL_SNAPSHOT_FILE,
-    HISTORY_FILE,
-)
-_OUTPUT_DIRECTORIES = (LOG_DIRECTORY, "exports", "node-logs", "cluster")
 _TICK_S = 0.05
 _SWITCH_INTERVAL_S = 0.001
 """Bounds how long another thread of the runner can delay the commit observer's timestamp."""
@@ -117,7 +111,7 @@ class ScenarioRunner:
         job, batches = self._create_workload()
         self._output.mkdir(parents=True, exist_ok=True)
         with lock_directory(self._output):
-            self._prepare_output()
+            prepare_output_directory(self._output, self._scenario)
             return self._run_job(job, batches)
 
     def _create_workload(self) -> tuple[JobConfig, Iterator[bytes]]:
@@ -154,22 +148,6 @@ class ScenarioRunner:
             self._collect_disks(cluster, recorder)
         save_history(self._output, recorder.history)
         return self._write_report(report, recorder, injector)
-
-    def _prepare_output(self) -> None:
-        output = self._output
-        names = (_SCENARIO_FILE, *_OUTPUT_FILES, *_OUTPUT_DIRECTORIES)
-        if existing := [name for name in names if (output / name).exists()]:
-            try:
-                msgspec.json.decode((output / _SCENARIO_FILE).read_bytes(), type=Scenario)
-            except (OSError, ValueError, msgspec.DecodeError):
-                message = f"output = {str(output)!r}: it has {existing}, which no scenario wrote"
-                raise InvalidInputError(message) from None
-        for name in _OUTPUT_FILES:
-            (output / name).unlink(missing_ok=True)
-        for name in _OUTPUT_DIRECTORIES:
-            disks.erase_disk(output / name)
-        (output / "exports").mkdir(parents=True)
-        (output / _SCENARIO_FILE).write_bytes(msgspec.json.format(msgspec.json.encode(self._scenario)))
 
     @contextlib.contextmanager
     def _create_work_directory(self) -> Iterator[Path]:
@@ -330,8 +308,8 @@ class ScenarioRunner:
 
         history, timeline = recorder.history, Timeline(recorder.history)
         events = sorted(injector.events, key=lambda event: event.at_s)
-        _write_lines(self._output / "commits.jsonl", figures.iterate_commit_lines(timeline))
-        _write_lines(self._output / "events.jsonl", events)
+        write_json_lines(self._output / "commits.jsonl", figures.iterate_commit_lines(timeline))
+        write_json_lines(self._output / "events.jsonl", events)
         self._on_message(f"Replaying {len(history.commits)} steps and checking the history")
         evidence = collect_evidence(self._output, history)
         violations = check_history(history, evidence)
@@ -352,7 +330,3 @@ class ScenarioRunner:
         (self._output / "report.json").write_bytes(msgspec.json.format(msgspec.json.encode(report)) + b"\n")
         (self._output / "report.html").write_text(render_report(report, timeline, events), encoding="utf-8")
         return report
-
-
-def _write_lines(path: Path, values: Iterable[object]) -> None:
-    path.write_bytes(msgspec.json.Encoder().encode_lines(values))
