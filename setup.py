@@ -12,13 +12,14 @@ setup(
             "livestage.compute.numerics._native",
             sources=sorted(glob(f"{SOURCE_DIRECTORY}/*.cpp")),
             depends=sorted(glob(f"{SOURCE_DIRECTORY}/*.h")),
-            # The last two flags keep the compiler, and any CFLAGS, from changing how results are rounded.
+            # The last three flags let sqrt be vectorized, and keep any CFLAGS from changing the rounding.
             extra_compile_args=[
                 "-std=c++17",
                 "-O3",
                 "-g0",
                 "-fvisibility=hidden",
                 "-fno-fast-math",
+                "-fno-math-errno",
                 "-ffp-contract=off",
             ],
             libraries=["dl", "pthread"],

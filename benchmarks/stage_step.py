@@ -1,7 +1,7 @@
-"""Time one middle stage of the dense forecaster through whole steps, phase by phase.
+"""Time one middle stage of a model through whole steps, phase by phase.
 
-python benchmarks/stage_step.py --width 3232 --tokens 64 --microbatches 4
-python benchmarks/stage_step.py --width 320 --tokens 128 --microbatches 16 --without deferred-gradients
+python -m benchmarks.stage_step --width 3232 --tokens 64 --microbatches 4
+python -m benchmarks.stage_step --width 320 --tokens 256 --microbatches 16 --without deferred-gradients
 """
 
 import argparse
@@ -14,15 +14,15 @@ from collections import defaultdict
 
 import torch
 
+from benchmarks.peers.launch import create_job
+from benchmarks.peers.workload import BLOCK_BUILDERS, Workload
 from livestage.compute import executor, gradients, images, stage_state
 from livestage.compute.model import load_model
 from livestage.compute.numerics import activate_profile
 from livestage.compute.tensors import encode_payload
-from livestage.forecasting.jobs import create_dense_job
 from livestage.protocol.records import StepSpec
 
 WARM_UP_STEPS = 2
-TOKENS_PER_ROW = 8
 
 
 def disable_optimization(name):
@@ -38,16 +38,15 @@ def disable_optimization(name):
 
 def measure_steps(arguments):
     activate_profile(arguments.cores)
-    job = create_dense_job(
-        3, arguments.width, arguments.tokens, arguments.microbatches, tokens_per_row=TOKENS_PER_ROW
-    )
+    workload = Workload(arguments.model, arguments.width, arguments.tokens, tokens_per_row=arguments.tokens_per_row)
+    job = create_job(workload, arguments.microbatches, holder_count=2)
     stage = executor.TorchStageExecutor(job, 1, load_model(job))
     started = time.perf_counter()
     stage.prepare()
     stage.initialize()
     startup_s = time.perf_counter() - started
-    row_count = arguments.tokens // TOKENS_PER_ROW
-    values = torch.randn(row_count // arguments.microbatches, TOKENS_PER_ROW, arguments.width)
+    row_count = arguments.tokens // arguments.tokens_per_row
+    values = torch.randn(row_count // arguments.microbatches, arguments.tokens_per_row, arguments.width)
     gradient, activation = encode_payload([values]), encode_payload([values.requires_grad_()])
     phases = defaultdict(list)
     fault_counts = []
@@ -89,7 +88,9 @@ def measure_steps(arguments):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--width", type=int, default=320)
-    parser.add_argument("--tokens", type=int, default=128)
+    parser.add_argument("--tokens", type=int, default=256)
+    parser.add_argument("--tokens-per-row", type=int, default=16)
+    parser.add_argument("--model", choices=BLOCK_BUILDERS, default="dense")
     parser.add_argument("--microbatches", type=int, default=16)
     parser.add_argument("--cores", type=int, default=1)
     parser.add_argument("--steps", type=int, default=20)

@@ -21,11 +21,8 @@ os.environ["PYTHONPATH"] = f"{Path(livestage.__file__).parents[1]}:{Path(__file_
 STOCK_ENVIRONMENT = dict(os.environ)
 
 
-def create_cluster(
-    directory, workload, microbatch_count, holder_count, *, spare_count=0, core_count=1, **options
-):
-    """Return a cluster with three coordinators on etcd, and default settings otherwise."""
-    job = JobConfig(
+def create_job(workload, microbatch_count, holder_count):
+    return JobConfig(
         name="peers",
         model="benchmarks.peers.livestage_model:WorkloadModel",
         stage_count=workload.stage_count,
@@ -33,6 +30,13 @@ def create_cluster(
         holders_per_stage=holder_count,
         options=dataclasses.asdict(workload),
     )
+
+
+def create_cluster(
+    directory, workload, microbatch_count, holder_count, *, spare_count=0, core_count=1, **options
+):
+    """Return a cluster with three coordinators on etcd, and default settings otherwise."""
+    job = create_job(workload, microbatch_count, holder_count)
     worker_count = workload.stage_count * holder_count + spare_count
     settings = WorkerSettings(core_count=core_count)
     return LocalCluster(directory, job, worker_count, store="etcd", worker_settings=settings, **options)

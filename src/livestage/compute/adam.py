@@ -1,19 +1,19 @@
-"""Adam and AdamW as one pass over memory: copy a block to the next image, update it, and hash it.
+"""Adam and AdamW as one pass over memory: write a block's update to the next image, and hash it.
 
-Each block stays in the cache between the three operations. The block size does not change the bits:
-it is a multiple of the vector width, so only a parameter's last elements take the kernel's scalar path.
+Each block stays in the cache between the two operations. The block size does not change the bits.
 """
 
 import functools
-from collections.abc import Mapping
+import math
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, NamedTuple
 
+import numpy as np
 import torch
 from torch import nn
 
 from livestage.compute.images import ImageBuffer
-from livestage.compute.numerics import get_core_count, run_parallel
+from livestage.compute.numerics import _native, get_core_count, run_parallel
 from livestage.storage.state_layout import StateLayout, TensorEntry, TensorKind
 
 BLOCK_ELEMENT_COUNT = 1 << 17
@@ -47,6 +47,36 @@ def create_adam_entries(weights: list[TensorEntry]) -> list[TensorEntry]:
     return [_create_entry(key, weight) for key in (*_MOMENT_KEYS, "step") for weight in weights]
 
 
+class AdamCoefficients(NamedTuple):
+    """The fields of `AdamUpdate` in `native/kernels.h`, in its order."""
+
+    gradient_divisor: float
+    penalty: float
+    weight_factor: float
+    average_fraction: float
+    square_decay: float
+    square_fraction: float
+    root_correction: float
+    epsilon: float
+    step_size: float
+
+
+def compute_coefficients(group: dict[str, Any], step: float, gradient_divisor: float) -> AdamCoefficients:
+    """`group` is an optimizer's parameter group, and `step` counts this update."""
+    (beta1, beta2), decay = group["betas"], group["weight_decay"]
+    return AdamCoefficients(
+        gradient_divisor=-gradient_divisor if group["maximize"] else gradient_divisor,
+        penalty=0 if group["decoupled_weight_decay"] else decay,
+        weight_factor=1 - group["lr"] * decay if group["decoupled_weight_decay"] else 1,
+        average_fraction=1 - beta1,
+        square_decay=beta2,
+        square_fraction=1 - beta2,
+        root_correction=math.sqrt(1 - beta2**step),
+        epsilon=group["eps"],
+        step_size=group["lr"] / (1 - beta1**step),
+    )
+
+
 @dataclass(frozen=True)
 class _Segment:
     """Consecutive elements of one parameter."""
@@ -55,25 +85,22 @@ class _Segment:
     elements: slice
     ranges: tuple[slice, ...]
     """The float indices of the weights and of both moments in an image."""
-    step_index: int
 
 
 @dataclass
 class _Block:
-    group_index: int
     segments: list[_Segment]
     element_count: int = 0
 
 
 class BlockwiseAdam:
     def __init__(self, layout: StateLayout, groups: list[dict[TensorEntry, nn.Parameter]]) -> None:
-        self._blocks: list[_Block] = []
+        self._blocks: list[_Block] = [_Block([])]
         self._step_indices: dict[nn.Parameter, int] = {}
         self._plans: dict[tuple[int, int], list[list[tuple[_Block, list[int]]]]] = {}
         written_entries = set()
         block_size = BLOCK_ELEMENT_COUNT if get_core_count() == 1 else THREADED_BLOCK_ELEMENT_COUNT
-        for group_index, group in enumerate(groups):
-            self._blocks.append(_Block(group_index, []))
+        for group in groups:
             for weight, parameter in group.items():
                 entries = [weight, *(_create_entry(key, weight) for key in (*_MOMENT_KEYS, "step"))]
                 *offsets, step_index = (layout.ranges[entry].start // _FLOAT_SIZE for entry in entries)
@@ -82,10 +109,10 @@ class BlockwiseAdam:
                 for start in range(0, parameter.numel(), block_size):
                     stop = min(parameter.numel(), start + block_size)
                     if self._blocks[-1].element_count >= block_size:
-                        self._blocks.append(_Block(group_index, []))
+                        self._blocks.append(_Block([]))
                     ranges = tuple(slice(offset + start, offset + stop) for offset in offsets)
                     self._blocks[-1].segments.append(
-                        _Segment(parameter, slice(start, stop), ranges, step_index)
+                        _Segment(parameter, slice(start, stop), ranges)
                     )
                     self._blocks[-1].element_count += stop - start
         self.written_entries = frozenset(written_entries)
@@ -95,18 +122,30 @@ class BlockwiseAdam:
         self, source: ImageBuffer, target: ImageBuffer, groups: list[dict[str, Any]], gradient_divisor: float
     ) -> dict[int, bytes]:
         """Write the updated weights and moments to `target`. Return the digests of the chunks hashed."""
-        gradients = {
-            parameter: parameter.grad.to_dense().reshape(-1)
-            for parameter in self._step_indices
-            if parameter.grad is not None
-        }
-        target.floats.numpy()[[self._step_indices[parameter] for parameter in gradients]] += 1
-        divisor = None if gradient_divisor == 1 else torch.tensor(gradient_divisor, dtype=torch.float32)
+        old, new = source.bytes.view(np.float32), target.bytes.view(np.float32)
+        updates = {}
+        for group in groups:
+            for parameter in group["params"]:
+                if parameter.grad is not None and (index := self._step_indices.get(parameter)) is not None:
+                    new[index] += 1
+                    coefficients = compute_coefficients(group, float(new[index]), gradient_divisor)
+                    updates[parameter] = parameter.grad.detach().to_dense().numpy().ravel(), coefficients
         digests: dict[int, bytes] = {}
+
+        def update_segment(segment: _Segment) -> None:
+            weights, averages, squares = segment.ranges
+            sources = old[weights], old[averages], old[squares]
+            if segment.parameter in updates:
+                gradient, coefficients = updates[segment.parameter]
+                targets = new[weights], new[averages], new[squares]
+                _native.update_adam(gradient[segment.elements], *sources, *targets, coefficients)
+            else:
+                new[weights], new[averages], new[squares] = sources
 
         def update_blocks(blocks: list[tuple[_Block, list[int]]]) -> None:
             for block, completed_chunks in blocks:
-                _update_block(block, source, target, gradients, groups[block.group_index], divisor)
+                for segment in block.segments:
+                    update_segment(segment)
                 digests.update({index: target.hash_chunk(index) for index in completed_chunks})
 
         key = (target.chunk_size, get_core_count())
@@ -135,45 +174,3 @@ class BlockwiseAdam:
         for thread, block, chunks in zip(threads, self._blocks, completed, strict=True):
             plan[thread].append((block, chunks))
         return plan
-
-
-def _update_block(
-    block: _Block,
-    source: ImageBuffer,
-    target: ImageBuffer,
-    gradients: Mapping[nn.Parameter, torch.Tensor],
-    group: dict[str, Any],
-    divisor: torch.Tensor | None,
-) -> None:
-    rows = []
-    for segment in block.segments:
-        if (gradient := gradients.get(segment.parameter)) is not None:
-            gradient = gradient[segment.elements]
-            if target.contains(gradient):  # It occupies the weights that the copy below overwrites.
-                gradient = gradient.clone()
-        for floats in segment.ranges:
-            byte_range = slice(floats.start * _FLOAT_SIZE, floats.stop * _FLOAT_SIZE)
-            target.bytes[byte_range] = source.bytes[byte_range]
-        if gradient is not None:
-            weights, averages, squares = (target.floats[floats] for floats in segment.ranges)
-            rows.append((weights, gradient, averages, squares, target.floats[segment.step_index]))
-    if not rows:
-        return
-    all_weights, all_gradients, all_averages, all_squares, steps = zip(*rows, strict=True)
-    kernel = torch._fused_adamw_ if group["decoupled_weight_decay"] else torch._fused_adam_
-    kernel(
-        all_weights,
-        all_gradients,
-        all_averages,
-        all_squares,
-        (),
-        steps,
-        lr=group["lr"],
-        beta1=group["betas"][0],
-        beta2=group["betas"][1],
-        weight_decay=group["weight_decay"],
-        eps=group["eps"],
-        amsgrad=False,
-        maximize=group["maximize"],
-        grad_scale=divisor,
-    )

@@ -11,10 +11,8 @@ from typing import Any
 import torch
 from torch import nn
 
-from livestage.compute.numerics import multiply_matrices, run_parallel
+from livestage.compute.numerics import compute_squared_norm, multiply_matrices
 from livestage.storage.files import allocate_buffer
-
-NORM_BLOCK_ELEMENT_COUNT = 1 << 18
 
 
 class StageGradients:
@@ -40,20 +38,14 @@ class StageGradients:
         """
         for layer in self._layers:
             layer.compute_gradients(storage)
-        blocks: list[torch.Tensor] = []
-        for parameter in self._parameters:
+        squared_norm = 0.0
+        for parameter in reversed(self._parameters):  # The last gradients written are still in the cache.
             if (gradient := parameter.grad) is not None:
                 if gradient.is_sparse:
                     parameter.grad = gradient.coalesce()
                     gradient = parameter.grad.values()
-                blocks.extend(torch.split(gradient.reshape(-1), NORM_BLOCK_ELEMENT_COUNT))
-        return sum(run_parallel([functools.partial(_compute_squared_norm, block) for block in blocks]), 0.0)
-
-
-def _compute_squared_norm(values: torch.Tensor) -> float:
-    dtype = torch.promote_types(values.dtype, torch.float32)
-    norm: float = torch.linalg.vector_norm(values, dtype=dtype).item()
-    return norm * norm
+                squared_norm += compute_squared_norm(gradient)
+        return squared_norm
 
 
 def _is_deferrable(layer: nn.Module) -> bool:

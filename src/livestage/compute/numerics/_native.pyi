@@ -1,3 +1,8 @@
+import numpy as np
+from numpy.typing import NDArray
+
+_Floats = NDArray[np.float32]
+
 def replace_mkl_functions() -> None:
     """Redirect libtorch_cpu.so's BLAS and vector-math calls to this module. Needs AVX2 and FMA."""
 
@@ -12,3 +17,9 @@ def select_kernel_form(name: str, /) -> None:
 
 def run_fma_loop(iteration_count: int, /) -> float:
     """Run register-only FMA chains in the selected form, and return the float32 operation count."""
+
+def update_adam(gradients: _Floats, weights: _Floats, averages: _Floats, squares: _Floats, new_weights: _Floats, new_averages: _Floats, new_squares: _Floats, coefficients: tuple[float, ...], /) -> None:
+    """Write one Adam step of contiguous arrays. `gradients` may be `new_weights`. Releases the GIL."""
+
+def compute_squared_norm(values: _Floats, /) -> float:
+    """Return the sum of the squares of a contiguous array, in a fixed order. Releases the GIL."""

@@ -2,6 +2,8 @@
 
 import torch
 
+from livestage.compute.numerics import _native
+
 
 def multiply_matrices(
     a: torch.Tensor, b: torch.Tensor, out: torch.Tensor | None = None, accumulate: bool = False
@@ -18,3 +20,11 @@ def multiply_matrices(
         if out is not None and accumulate:
             return out.addmm_(a, b)
         return torch.mm(a, b, out=out)
+
+
+def compute_squared_norm(values: torch.Tensor) -> float:
+    """Return the sum of the squares of `values`. Its bits do not depend on `core_count`."""
+    values = values.detach().to(torch.promote_types(values.dtype, torch.float32)).contiguous().view(-1)
+    if values.dtype is torch.float32:
+        return _native.compute_squared_norm(values.numpy())
+    return torch.dot(values, values).item()

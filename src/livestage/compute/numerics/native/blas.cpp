@@ -1,6 +1,8 @@
 // The float32 and float64 BLAS functions that PyTorch calls, with the reference BLAS signatures
 // (column-major, 32-bit integers). PyTorch passes positive increments only.
+#include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "matmul.h"
 #include "replacements.h"
@@ -14,6 +16,8 @@ namespace {
 constexpr int CBLAS_ROW_MAJOR = 101;
 constexpr int CBLAS_NO_TRANSPOSE = 111;
 constexpr int DOT_CHAIN_COUNT = 64;
+constexpr int64_t NORM_BLOCK_SIZE = 1 << 16;
+constexpr int64_t MAX_NORM_TASK_COUNT = 32;
 
 bool is_transposed(const char* flag) { return *flag != 'n' && *flag != 'N'; }
 
@@ -110,6 +114,23 @@ void add_replacements(Replacements& replacements, const std::string& prefix) {
 }
 
 }  // namespace
+
+double compute_squared_norm(const float* values, int64_t count) {
+  const int64_t block_count = (count + NORM_BLOCK_SIZE - 1) / NORM_BLOCK_SIZE;
+  const int task_count = std::min(block_count, MAX_NORM_TASK_COUNT), stride = 1;
+  double sums[MAX_NORM_TASK_COUNT];
+  run_tasks(task_count, [&](int index) {
+    const IeeeModeGuard guard;
+    double sum = 0;
+    for (int64_t i = block_count * index / task_count; i < block_count * (index + 1) / task_count; ++i) {
+      const float* block = values + i * NORM_BLOCK_SIZE;
+      const int size = std::min(NORM_BLOCK_SIZE, count - i * NORM_BLOCK_SIZE);
+      sum += compute_dot(&size, block, &stride, block, &stride);
+    }
+    sums[index] = sum;
+  });
+  return std::accumulate(sums, sums + task_count, 0.0);
+}
 
 void add_blas_replacements(Replacements& replacements) {
   add_replacements<float>(replacements, "s");

@@ -2,6 +2,7 @@
 #include <immintrin.h>
 
 #define KERNEL_TARGET __attribute__((target("avx512f,fma")))
+#include "adam.h"
 #include "tile.h"
 
 namespace livestage {
@@ -34,7 +35,7 @@ DEFINE_VECTOR(Float64, double, __m512d, __mmask8, pd)
 }  // namespace
 
 KernelForm create_avx512_form() {
-  KernelForm form{"avx512", {}, {}, run_fma_loop<Float32>};
+  KernelForm form{"avx512", {}, {}, run_fma_loop<Float32>, update_adam};
   add_tiles<Float32, 1, 12>(form.float32);
   add_tiles<Float32, 2, 12>(form.float32);
   add_tiles<Float32, 3, 8>(form.float32);

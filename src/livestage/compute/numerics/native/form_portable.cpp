@@ -2,6 +2,7 @@
 #include <cmath>
 
 #define KERNEL_TARGET
+#include "adam.h"
 #include "tile.h"
 
 namespace livestage {
@@ -31,7 +32,8 @@ Kernels<T> create_kernels() {
 }  // namespace
 
 KernelForm create_portable_form() {
-  return {"portable", create_kernels<float>(), create_kernels<double>(), run_fma_loop<Scalar<float>>};
+  return {"portable", create_kernels<float>(), create_kernels<double>(), run_fma_loop<Scalar<float>>,
+          update_adam};
 }
 
 }  // namespace livestage

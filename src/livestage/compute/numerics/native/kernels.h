@@ -18,6 +18,13 @@ struct Prefetcher {
   int64_t step_bytes;
 };
 
+enum TileKind {
+  WHOLE_TILE,
+  PARTIAL_TILE,  // Its last vector has `last_lane_count` columns.
+  PACKING_TILE,  // It also copies the rows of B that it reads to `packed_b`.
+  TILE_KIND_COUNT
+};
+
 // One register tile of C = A B or C += A B. Rows of B and C are contiguous. Strides count elements.
 template <typename T>
 struct Tile {
@@ -27,6 +34,7 @@ struct Tile {
   int64_t a_depth_stride;
   const T* b;
   int64_t b_row_stride;
+  T* packed_b;
   T* c;
   int64_t c_row_stride;
   int last_lane_count;  // Columns in the last vector of each row.
@@ -46,9 +54,18 @@ template <typename T>
 struct Kernels {
   int lane_count;
   int max_vector_count;
-  int max_row_count[MAX_TILE_VECTORS + 1];                            // By vector count.
-  TileFunction<T> tiles[MAX_TILE_VECTORS + 1][MAX_TILE_ROWS + 1][2];  // By vector count, row count, partial.
+  int max_row_count[MAX_TILE_VECTORS + 1];  // By vector count.
+  TileFunction<T> tiles[MAX_TILE_VECTORS + 1][MAX_TILE_ROWS + 1][TILE_KIND_COUNT];
   TransposeFunction<T> transpose;
+};
+
+// Consecutive elements of one parameter, and the coefficients of their step.
+struct AdamUpdate {
+  int64_t element_count;
+  const float *gradients, *weights, *averages, *squares;
+  float *new_weights, *new_averages, *new_squares;
+  float gradient_divisor, penalty, weight_factor, average_fraction, square_decay, square_fraction;
+  float root_correction, epsilon, step_size;
 };
 
 struct KernelForm {
@@ -57,6 +74,7 @@ struct KernelForm {
   Kernels<double> float64;
   // Runs independent register-only FMA chains, and returns the number of float32 operations.
   double (*run_fma_loop)(int64_t iteration_count);
+  void (*update_adam)(const AdamUpdate&);
 };
 
 KernelForm create_avx512_form();

@@ -5,7 +5,6 @@
 // few tokens and a large weight reads the weight once, in place, in either orientation.
 #include "matmul.h"
 
-#include <immintrin.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -21,13 +20,17 @@ namespace livestage {
 namespace {
 
 constexpr int64_t CACHE_LINE_BYTES = 64;
-constexpr unsigned IEEE_CONTROL_REGISTER = 0x1F80;  // Round to nearest; keep denormals; mask exceptions.
 constexpr double MIN_MULTIPLY_ADDS_PER_TASK = 1 << 20;
+constexpr double MIN_MULTIPLY_ADDS_PER_EXTRA_TASK = 1 << 25;
+constexpr int MAX_TASKS_PER_THREAD = 4;
 constexpr int64_t TASK_ALIGNMENT = 16;
+constexpr int64_t MAX_PANEL_WIDTH = 64;
+constexpr int64_t L1_WAY_BYTES = 4096;  // Rows of A that are a multiple of this apart share a cache set.
+constexpr int MAX_ALIASED_ROWS = 8;
 constexpr int64_t MAX_UNPACKED_ROW_COUNT = 32;    // With more rows of A, packing B repays its cost.
 constexpr int64_t MAX_SHORT_ROW_COUNT = 128;      // Up to here, two half-size blocks of B share the cache.
 constexpr int64_t MAX_RESIDENT_BYTES = 32 << 10;  // This much of an unpacked B stays in the L1 cache.
-constexpr int64_t STREAMED_DEPTH = 32;            // Rows of a wider unpacked B that are read side by side.
+constexpr int64_t STREAMED_DEPTH = 128;           // Rows of a wider unpacked B that are read side by side.
 constexpr int64_t PACKED_DEPTH = 384;
 constexpr int64_t STRIP_ROW_COUNT = 48;  // A multiple of every tile height.
 constexpr int64_t MAX_STAGED_BYTES = 4 << 20;
@@ -69,16 +72,6 @@ class ScratchBuffer {
 };
 
 thread_local ScratchBuffer a_buffer, b_buffer, c_buffer;
-
-// Model code may have changed the calling thread's denormal flags, which pool threads would not share.
-class IeeeModeGuard {
- public:
-  IeeeModeGuard() { _mm_setcsr(IEEE_CONTROL_REGISTER); }
-  ~IeeeModeGuard() { _mm_setcsr(saved_register_); }
-
- private:
-  const unsigned saved_register_ = _mm_getcsr();
-};
 
 template <typename T>
 const Kernels<T>& get_kernels() {
@@ -155,12 +148,14 @@ Prefetcher create_prefetcher(Matrix<const T> matrix, int64_t row_count, int64_t 
 template <typename T>
 class TileRunner {
  public:
-  explicit TileRunner(int64_t column_count)
+  explicit TileRunner(const Product<T>& p)
       : vector_count_(
-            std::min<int64_t>(kernels_.max_vector_count, divide_up(column_count, kernels_.lane_count))) {}
+            std::min<int64_t>(kernels_.max_vector_count, divide_up(p.column_count, kernels_.lane_count))),
+        max_height_(std::min(kernels_.max_row_count[vector_count_],
+                             p.a.row_stride * sizeof(T) % L1_WAY_BYTES ? MAX_TILE_ROWS : MAX_ALIASED_ROWS)) {}
 
   int64_t get_panel_width() const { return vector_count_ * kernels_.lane_count; }
-  int64_t get_max_height() const { return kernels_.max_row_count[vector_count_]; }
+  int64_t get_max_height() const { return max_height_; }
   void set_prefetcher(int index, const Prefetcher& prefetcher) { tile_.prefetchers[index] = prefetcher; }
 
   int64_t count_iterations(const Product<T>& p) const {
@@ -168,7 +163,8 @@ class TileRunner {
   }
 
   // Column j of B, the first of a panel, is at `p.b.data + j * panel_scale`.
-  void run_tiles(const Product<T>& p, int64_t panel_scale) {
+  // With `source`, the first tile of each panel but the last reads it from there, and writes it to B.
+  void run_tiles(const Product<T>& p, int64_t panel_scale, const Matrix<const T>* source = nullptr) {
     const int64_t panel_width = get_panel_width();
     const int64_t last_width = (p.column_count - 1) % panel_width + 1;
     const int last_vector_count = divide_up(last_width, kernels_.lane_count);
@@ -176,7 +172,6 @@ class TileRunner {
     tile_.depth = p.depth;
     tile_.a_row_stride = p.a.row_stride;
     tile_.a_depth_stride = p.a.column_stride;
-    tile_.b_row_stride = p.b.row_stride;
     tile_.c_row_stride = p.c.row_stride;
     tile_.accumulate = p.beta != 0;
     const int64_t max_height = choose_block_size(p.row_count, get_max_height(), 1);
@@ -186,10 +181,17 @@ class TileRunner {
       for (int64_t j = 0; j < p.column_count; j += panel_width) {
         tile_.b = p.b.data + j * panel_scale;
         tile_.c = p.c.offset(i, j).data;
-        if (j + panel_width < p.column_count) {
-          kernels_.tiles[vector_count_][height][false](tile_);
+        tile_.b_row_stride = p.b.row_stride;
+        if (j + panel_width >= p.column_count) {
+          const TileKind kind = tile_.last_lane_count < kernels_.lane_count ? PARTIAL_TILE : WHOLE_TILE;
+          kernels_.tiles[last_vector_count][height][kind](tile_);
+        } else if (source != nullptr && i == 0) {
+          tile_.packed_b = const_cast<T*>(tile_.b);
+          tile_.b = source->data + j;
+          tile_.b_row_stride = source->row_stride;
+          kernels_.tiles[vector_count_][height][PACKING_TILE](tile_);
         } else {
-          kernels_.tiles[last_vector_count][height][tile_.last_lane_count < kernels_.lane_count](tile_);
+          kernels_.tiles[vector_count_][height][WHOLE_TILE](tile_);
         }
       }
     }
@@ -198,6 +200,7 @@ class TileRunner {
  private:
   const Kernels<T>& kernels_ = get_kernels<T>();
   const int vector_count_;
+  const int max_height_;
   Tile<T> tile_{};
 };
 
@@ -210,20 +213,15 @@ Product<T> slice_depth(Product<T> p, int64_t first_index, int64_t max_depth) {
   return p;
 }
 
-// Reads B in place, a few rows at a time, while C stays in the cache.
+// Reads the block's B in place, while prefetching the B of `next`.
 template <typename T>
-void multiply_unpacked(const Product<T>& p) {
-  TileRunner<T> runner(p.column_count);
-  const int64_t depth_step =
-      std::max<int64_t>(STREAMED_DEPTH, MAX_RESIDENT_BYTES / sizeof(T) / p.column_count);
-  for (int64_t k = 0; k < p.depth; k += depth_step) {
-    const Product<T> block = slice_depth(p, k, depth_step), next = slice_depth(p, k + depth_step, depth_step);
-    const int64_t half_depth = next.depth / 2, iteration_count = runner.count_iterations(block);
-    runner.set_prefetcher(0, create_prefetcher(next.b, half_depth, p.column_count, iteration_count));
+void multiply_unpacked_block(Product<T> p, const Product<T>& next, TileRunner<T>& runner) {
+  const int64_t half_depth = next.depth / 2, iteration_count = runner.count_iterations(p);
+  for (int i = 0; i < 2; ++i) {
     runner.set_prefetcher(
-        1, create_prefetcher(next.b.offset(half_depth, 0), half_depth, p.column_count, iteration_count));
-    runner.run_tiles(block, 1);
+        i, create_prefetcher(next.b.offset(i * half_depth, 0), half_depth, next.column_count, iteration_count));
   }
+  runner.run_tiles(p, 1);
 }
 
 // Packs the block's B into the L2 cache and passes all rows of A over it, while prefetching the B of `next`.
@@ -231,7 +229,10 @@ template <typename T>
 void multiply_packed_block(Product<T> p, const Product<T>& next, TileRunner<T>& runner) {
   const int64_t panel_width = runner.get_panel_width();
   T* packed_b = b_buffer.reserve<T>(round_up(p.column_count, panel_width) * p.depth);
-  pack_panels(p, packed_b, panel_width);
+  // The first strip's tiles pack the panels that need no transpose, which hides the copy behind arithmetic.
+  const Matrix<const T> source = p.b;
+  const int64_t first_column = source.column_stride == 1 ? (p.column_count - 1) / panel_width * panel_width : 0;
+  pack_panels(slice_columns(p, first_column, p.column_count), packed_b + first_column * p.depth, panel_width);
   p.b = {packed_b, panel_width, 1};
   runner.set_prefetcher(1,
                         create_prefetcher(next.b, next.depth, next.column_count, runner.count_iterations(p)));
@@ -248,21 +249,23 @@ void multiply_packed_block(Product<T> p, const Product<T>& next, TileRunner<T>& 
       copy_matrix(strip.a.transpose(), packed_a, strip_height, p.depth, strip.row_count);
       strip.a = {packed_a, 1, strip_height};
     }
-    runner.run_tiles(strip, p.depth);
+    runner.run_tiles(strip, p.depth, i == 0 && first_column > 0 ? &source : nullptr);
   }
 }
 
 // Requires contiguous rows in C, alpha = 1, beta = 0 or 1, and depth > 0.
 template <typename T>
 void multiply_into_rows(const Product<T>& p) {
-  if (p.b.column_stride == 1 && p.row_count <= MAX_UNPACKED_ROW_COUNT) return multiply_unpacked(p);
-
-  TileRunner<T> runner(p.column_count);
+  TileRunner<T> runner(p);
   const int64_t panel_width = runner.get_panel_width();
   const int64_t divisor = p.row_count <= MAX_SHORT_ROW_COUNT ? 2 : 1;
   const int64_t block_element_count = PACKED_BLOCK_BYTES / sizeof(T) / divisor;
-  const int64_t max_depth =
-      std::max(PACKED_DEPTH / divisor, block_element_count / round_up(p.column_count, panel_width));
+  const int64_t padded_width = round_up(p.column_count, panel_width);
+  const bool should_pack = p.b.column_stride != 1 || p.row_count > MAX_UNPACKED_ROW_COUNT;
+  const int64_t max_depth = should_pack
+                                ? std::max(PACKED_DEPTH / divisor, block_element_count / padded_width)
+                                : std::max<int64_t>(STREAMED_DEPTH, MAX_RESIDENT_BYTES / sizeof(T) / padded_width);
+  const auto multiply_block = should_pack ? multiply_packed_block<T> : multiply_unpacked_block<T>;
   const int64_t depth_step = choose_block_size(p.depth, max_depth, 16);
   const int64_t width =
       choose_block_size(p.column_count, std::max(panel_width, block_element_count / depth_step), panel_width);
@@ -272,8 +275,8 @@ void multiply_into_rows(const Product<T>& p) {
   for (int64_t j = 0; j < p.column_count; j += width) {
     for (int64_t k = 0; k < p.depth; k += depth_step) {
       const bool is_last_depth = k + depth_step >= p.depth;
-      multiply_packed_block(get_block(j, k),
-                            is_last_depth ? get_block(j + width, 0) : get_block(j, k + depth_step), runner);
+      const Product<T> next = is_last_depth ? get_block(j + width, 0) : get_block(j, k + depth_step);
+      multiply_block(get_block(j, k), next, runner);
     }
   }
 }
@@ -342,12 +345,16 @@ void compute_product(Product<T> p) {
   if (estimate_cost(transpose_product(p)) < estimate_cost(p)) p = transpose_product(p);
 
   // A vector FMA costs the same with one row or one lane in use, as does the memory traffic.
-  const int task_count =
-      choose_task_count(1.0 * round_up(p.row_count, 8) * round_up(p.column_count, 8) * p.depth);
+  const double multiply_add_count = 1.0 * round_up(p.row_count, 8) * round_up(p.column_count, 8) * p.depth;
+  int task_count = choose_task_count(multiply_add_count);
   if (task_count == 1) return multiply_on_thread(p);
+  // With several tasks each, threads on fast cores take over work from those on slow or shared ones.
+  task_count *= std::clamp<int64_t>(multiply_add_count / task_count / MIN_MULTIPLY_ADDS_PER_EXTRA_TASK, 1,
+                                    MAX_TASKS_PER_THREAD);
   const bool should_split_rows = p.row_count > p.column_count;
   const int64_t total = should_split_rows ? p.row_count : p.column_count;
-  const int64_t size = round_up(divide_up(total, task_count), TASK_ALIGNMENT);
+  const int64_t alignment = total >= task_count * MAX_PANEL_WIDTH ? MAX_PANEL_WIDTH : TASK_ALIGNMENT;
+  const int64_t size = round_up(divide_up(total, task_count), alignment);
   run_tasks(divide_up(total, size), [&](int index) {
     multiply_on_thread(should_split_rows ? slice_rows(p, index * size, size)
                                          : slice_columns(p, index * size, size));

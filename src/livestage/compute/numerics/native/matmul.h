@@ -40,6 +40,9 @@ struct Product {
 template <typename T>
 void compute_product(Product<T> product);
 
+// The dot product of `values` with itself. Blocks that depend only on `count` are added in float64.
+double compute_squared_norm(const float* values, int64_t count);
+
 // The number of threads that `multiply_add_count` operations are worth.
 int choose_task_count(double multiply_add_count);
 

@@ -62,12 +62,56 @@ PyObject* run_fma_loop(PyObject*, PyObject* arguments) {
   return PyFloat_FromDouble(livestage::get_selected_form().run_fma_loop(iteration_count));
 }
 
+// A contiguous buffer argument of float32 values.
+struct FloatBuffer : Py_buffer {
+  FloatBuffer() : Py_buffer{} {}
+  ~FloatBuffer() { PyBuffer_Release(this); }
+  float* get_data() const { return static_cast<float*>(buf); }
+  int64_t get_count() const { return len / sizeof(float); }
+};
+
+PyObject* update_adam(PyObject*, PyObject* arguments) {
+  FloatBuffer b[7];
+  livestage::AdamUpdate u;
+  if (!PyArg_ParseTuple(arguments, "y*y*y*y*w*w*w*(fffffffff)", b, b + 1, b + 2, b + 3, b + 4, b + 5, b + 6,
+                        &u.gradient_divisor, &u.penalty, &u.weight_factor, &u.average_fraction,
+                        &u.square_decay, &u.square_fraction, &u.root_correction, &u.epsilon, &u.step_size)) {
+    return nullptr;
+  }
+  for (const FloatBuffer& buffer : b) {
+    if (buffer.len != b[0].len)
+      return PyErr_Format(PyExc_ValueError, "a buffer has %zd bytes, expected %zd", buffer.len, b[0].len);
+  }
+  u.element_count = b[0].get_count();
+  u.gradients = b[0].get_data();
+  u.weights = b[1].get_data(), u.averages = b[2].get_data(), u.squares = b[3].get_data();
+  u.new_weights = b[4].get_data(), u.new_averages = b[5].get_data(), u.new_squares = b[6].get_data();
+  PyThreadState* state = PyEval_SaveThread();
+  {
+    const livestage::IeeeModeGuard guard;
+    livestage::get_selected_form().update_adam(u);
+  }
+  PyEval_RestoreThread(state);
+  Py_RETURN_NONE;
+}
+
+PyObject* compute_squared_norm(PyObject*, PyObject* arguments) {
+  FloatBuffer values;
+  if (!PyArg_ParseTuple(arguments, "y*", &values)) return nullptr;
+  PyThreadState* state = PyEval_SaveThread();
+  const double sum = livestage::compute_squared_norm(values.get_data(), values.get_count());
+  PyEval_RestoreThread(state);
+  return PyFloat_FromDouble(sum);
+}
+
 PyMethodDef methods[] = {
     {"replace_mkl_functions", replace_mkl_functions, METH_NOARGS, nullptr},
     {"set_thread_count", set_thread_count, METH_VARARGS, nullptr},
     {"list_kernel_forms", list_kernel_forms, METH_NOARGS, nullptr},
     {"select_kernel_form", select_kernel_form, METH_VARARGS, nullptr},
     {"run_fma_loop", run_fma_loop, METH_VARARGS, nullptr},
+    {"update_adam", update_adam, METH_VARARGS, nullptr},
+    {"compute_squared_norm", compute_squared_norm, METH_VARARGS, nullptr},
     {},
 };
 

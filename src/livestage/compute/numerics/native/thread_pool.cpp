@@ -3,6 +3,7 @@
 #include <immintrin.h>
 #include <pthread.h>
 
+#include <algorithm>
 #include <atomic>
 #include <chrono>
 #include <condition_variable>
@@ -12,14 +13,19 @@
 namespace livestage {
 namespace {
 
-// Waking a sleeping thread takes about this long, so a shorter gap between products is cheaper to spin
-// through.
-constexpr std::chrono::microseconds MAX_SPIN_DURATION{50};
+// Waking a thread takes about as long as a small product, so threads stay awake between those of one pass.
+constexpr std::chrono::microseconds MAX_SPIN_DURATION{2000};
 
 template <typename Predicate>
 void spin_until(Predicate predicate) {
   const auto deadline = std::chrono::steady_clock::now() + MAX_SPIN_DURATION;
-  while (!predicate() && std::chrono::steady_clock::now() < deadline) _mm_pause();
+  do {
+    for (int i = 0; i < 64; ++i) {
+      if (predicate()) return;
+      _mm_pause();
+    }
+    std::this_thread::yield();  // The network loop may need this core.
+  } while (std::chrono::steady_clock::now() < deadline);
 }
 
 class ThreadPool {
@@ -27,9 +33,9 @@ class ThreadPool {
   bool try_run(int task_count, const std::function<void(int)>& task) {
     if (is_busy_.exchange(true)) return false;
     std::unique_lock lock(mutex_);
-    start_threads(task_count - 1);
+    start_threads(std::min(task_count, get_thread_count()) - 1);
     task_ = &task;
-    unclaimed_count_ = unfinished_count_ = task_count;
+    unclaimed_count_ = unfinished_count_ = task_count_ = task_count;
     task_added_.notify_all();
     while (unclaimed_count_ > 0) run_next_task(lock);
     wait_until(lock, tasks_finished_, [this] { return unfinished_count_ == 0; });
@@ -58,7 +64,7 @@ class ThreadPool {
   }
 
   void run_next_task(std::unique_lock<std::mutex>& lock) {
-    const int index = --unclaimed_count_;
+    const int index = task_count_ - unclaimed_count_--;
     lock.unlock();
     std::exception_ptr error;
     try {
@@ -86,7 +92,7 @@ class ThreadPool {
   const std::function<void(int)>* task_ = nullptr;
   std::atomic<int> unclaimed_count_{0}, unfinished_count_{0};
   std::exception_ptr error_;
-  int started_count_ = 0;
+  int task_count_ = 0, started_count_ = 0;
 };
 
 // Never destroyed: its detached threads outlive static destructors, and a child inherits its locks in any
@@ -103,7 +109,7 @@ void set_thread_count(int thread_count) { configured_thread_count = thread_count
 int get_thread_count() { return configured_thread_count; }
 
 void run_tasks(int task_count, const std::function<void(int)>& task) {
-  if (task_count > 1 && pool->try_run(task_count, task)) return;
+  if (task_count > 1 && get_thread_count() > 1 && pool->try_run(task_count, task)) return;
   for (int index = 0; index < task_count; ++index) task(index);
 }
 

@@ -1,10 +1,24 @@
 // A process-wide thread pool. It starts on first use, and again in a forked child.
 #pragma once
 
+#include <immintrin.h>
+
 #include <cstdint>
 #include <functional>
 
 namespace livestage {
+
+constexpr unsigned IEEE_CONTROL_REGISTER = 0x1F80;  // Round to nearest; keep denormals; mask exceptions.
+
+// Model code may have changed the calling thread's denormal flags, which pool threads would not share.
+class IeeeModeGuard {
+ public:
+  IeeeModeGuard() { _mm_setcsr(IEEE_CONTROL_REGISTER); }
+  ~IeeeModeGuard() { _mm_setcsr(saved_register_); }
+
+ private:
+  const unsigned saved_register_ = _mm_getcsr();
+};
 
 void set_thread_count(int thread_count);
 int get_thread_count();

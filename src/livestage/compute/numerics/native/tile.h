@@ -21,10 +21,10 @@ KERNEL_TARGET inline void prefetch_next(const Prefetcher& prefetcher, uintptr_t&
   }
 }
 
-template <typename V, int VectorCount, int RowCount, bool IsPartial>
+template <typename V, int VectorCount, int RowCount, TileKind Kind>
 KERNEL_TARGET void multiply_tile(Tile<typename V::Element>& tile) {
   using T = typename V::Element;
-  constexpr int LAST = IsPartial ? VectorCount - 1 : VectorCount;
+  constexpr int LAST = Kind == PARTIAL_TILE ? VectorCount - 1 : VectorCount;
   const auto mask = V::create_mask(tile.last_lane_count);
   T* const c = tile.c;
   const int64_t c_row_stride = tile.c_row_stride;
@@ -45,12 +45,15 @@ KERNEL_TARGET void multiply_tile(Tile<typename V::Element>& tile) {
   UNROLL for (int i = 0; i < POINTER_COUNT; ++i) a[i] =
       reinterpret_cast<const char*>(tile.a) + 3 * i * a_row_bytes;
   const T* b = tile.b;
+  const int64_t b_row_stride = tile.b_row_stride;
+  T* packed_b = tile.packed_b;
   auto& [first, second] = tile.prefetchers;
   uintptr_t first_address = first.address, second_address = second.address;
   for (int64_t remaining = tile.depth; remaining > 0; --remaining) {
     typename V::Vector b_row[VectorCount];
     UNROLL for (int j = 0; j < VectorCount; ++j) {
       b_row[j] = j == LAST ? V::load(b + j * V::LANE_COUNT, mask) : V::load(b + j * V::LANE_COUNT);
+      if (Kind == PACKING_TILE) V::store(packed_b + j * V::LANE_COUNT, b_row[j]);
     }
     prefetch_next(first, first_address, first.row_end);
     if (VectorCount > 1) prefetch_next(second, second_address, second.row_end);
@@ -62,7 +65,8 @@ KERNEL_TARGET void multiply_tile(Tile<typename V::Element>& tile) {
       a[i] += a_depth_bytes;
       asm("" : "+r"(a[i]));  // Keeps the compiler from giving each row its own induction variable.
     }
-    b += tile.b_row_stride;
+    b += b_row_stride;
+    packed_b += VectorCount * V::LANE_COUNT;
   }
   first.address = first_address;
   second.address = second_address;
@@ -81,8 +85,9 @@ KERNEL_TARGET void multiply_tile(Tile<typename V::Element>& tile) {
 template <typename V, int VectorCount, int RowCount>
 void add_tiles(Kernels<typename V::Element>& kernels) {
   if constexpr (RowCount > 1) add_tiles<V, VectorCount, RowCount - 1>(kernels);
-  kernels.tiles[VectorCount][RowCount][false] = multiply_tile<V, VectorCount, RowCount, false>;
-  kernels.tiles[VectorCount][RowCount][true] = multiply_tile<V, VectorCount, RowCount, true>;
+  kernels.tiles[VectorCount][RowCount][WHOLE_TILE] = multiply_tile<V, VectorCount, RowCount, WHOLE_TILE>;
+  kernels.tiles[VectorCount][RowCount][PARTIAL_TILE] = multiply_tile<V, VectorCount, RowCount, PARTIAL_TILE>;
+  kernels.tiles[VectorCount][RowCount][PACKING_TILE] = multiply_tile<V, VectorCount, RowCount, PACKING_TILE>;
   kernels.lane_count = V::LANE_COUNT;
   kernels.max_vector_count = VectorCount;
   kernels.max_row_count[VectorCount] = RowCount;

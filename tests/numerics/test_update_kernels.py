@@ -1,0 +1,76 @@
+"""The native Adam step and squared norm: their values, and equal bits in all forms and thread counts."""
+
+import math
+
+import numpy as np
+import pytest
+import torch
+
+from livestage.compute.adam import compute_coefficients
+from livestage.compute.numerics import _native, activate_profile, compute_squared_norm
+
+OPTIMIZERS = {
+    "adamw": (torch.optim.AdamW, {}),
+    "adam": (torch.optim.Adam, {}),
+    "penalty": (torch.optim.Adam, {"weight_decay": 0.1}),
+    "maximize": (torch.optim.AdamW, {"maximize": True, "betas": (0.3, 0.9)}),
+}
+
+
+def update_state(state, gradients, group, step, divisor):
+    new_state = np.empty_like(state)
+    new_state[0] = gradients
+    _native.update_adam(new_state[0], *state, *new_state, compute_coefficients(group, step, divisor))
+    return new_state
+
+
+@pytest.mark.parametrize("form", _native.list_kernel_forms())
+@pytest.mark.parametrize("name", OPTIMIZERS)
+def test_adam_has_the_bits_of_the_fused_optimizer(form, name):
+    """PyTorch rounds differently after the last whole vector, so the element count is a multiple of 8."""
+    _native.select_kernel_form(form)
+    generator = torch.Generator().manual_seed(1)
+    parameter = torch.nn.Parameter(torch.randn(1016, generator=generator))
+    optimizer_class, options = OPTIMIZERS[name]
+    optimizer = optimizer_class([parameter], lr=0.03, fused=True, **options)
+    state = np.zeros((3, 1016), np.float32)
+    state[0] = parameter.detach().numpy()
+    for step, divisor in enumerate([1.0, 1.7, 1.0, 30.1], start=1):
+        gradients = torch.randn(1016, generator=generator)
+        parameter.grad = gradients / divisor
+        optimizer.step()
+        state = update_state(state, gradients.numpy(), optimizer.param_groups[0], step, divisor)
+        moments = optimizer.state[parameter]
+        expected = torch.stack([parameter.detach(), moments["exp_avg"], moments["exp_avg_sq"]]).numpy()
+        assert (state != expected).sum(1).tolist() == [0, 0, 0]
+
+
+@pytest.mark.parametrize("name", OPTIMIZERS)
+def test_adam_bits_depend_on_neither_form_nor_position(name):
+    """Random bit patterns include denormals, and NaNs with every payload."""
+    values = np.random.default_rng(2).integers(0, 1 << 32, (4, 20_003), np.uint32).view(np.float32)
+    optimizer_class, options = OPTIMIZERS[name]
+    (group,) = optimizer_class([torch.zeros(1)], **options).param_groups
+    expected = update_state(values[1:], values[0], group, 5, 1.3)
+    for form in _native.list_kernel_forms():
+        _native.select_kernel_form(form)
+        parts = [update_state(part[1:], part[0], group, 5, 1.3) for part in np.array_split(values, 450, 1)]
+        assert np.concatenate(parts, 1).tobytes() == expected.tobytes()
+
+
+def test_adam_refuses_arrays_of_different_sizes():
+    arrays = [np.zeros(size, np.float32) for size in (4, 4, 4, 4, 4, 3, 4)]
+    with pytest.raises(ValueError, match="12 bytes, expected 16"):
+        _native.update_adam(*arrays, (1.0,) * 9)
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.float64, torch.bfloat16])
+@pytest.mark.parametrize("count", [0, 1, 77, 1 << 16, 3_000_001])
+def test_squared_norm_is_accurate_and_independent_of_core_count(count, dtype):
+    values = torch.randn(count, generator=torch.Generator().manual_seed(3)).to(dtype)
+    results = set()
+    for core_count in (1, 2, 5):
+        activate_profile(core_count)
+        results.add(compute_squared_norm(values))
+    (result,) = results
+    assert math.isclose(result, values.double().square().sum().item(), rel_tol=1e-4)
