@@ -38,7 +38,9 @@ def disable_optimization(name):
 
 def measure_steps(arguments):
     activate_profile(arguments.cores)
-    workload = Workload(arguments.model, arguments.width, arguments.tokens, tokens_per_row=arguments.tokens_per_row)
+    workload = Workload(
+        arguments.model, arguments.width, arguments.tokens, tokens_per_row=arguments.tokens_per_row
+    )
     job = create_job(workload, arguments.microbatches, holder_count=2)
     stage = executor.TorchStageExecutor(job, 1, load_model(job))
     started = time.perf_counter()

@@ -111,9 +111,7 @@ class BlockwiseAdam:
                     if self._blocks[-1].element_count >= block_size:
                         self._blocks.append(_Block([]))
                     ranges = tuple(slice(offset + start, offset + stop) for offset in offsets)
-                    self._blocks[-1].segments.append(
-                        _Segment(parameter, slice(start, stop), ranges)
-                    )
+                    self._blocks[-1].segments.append(_Segment(parameter, slice(start, stop), ranges))
                     self._blocks[-1].element_count += stop - start
         self.written_entries = frozenset(written_entries)
         """`update` writes these. The caller first writes the rest of the target, step counts included."""

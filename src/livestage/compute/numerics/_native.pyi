@@ -3,11 +3,14 @@ from numpy.typing import NDArray
 
 _Floats = NDArray[np.float32]
 
-def replace_mkl_functions() -> None:
-    """Redirect libtorch_cpu.so's BLAS and vector-math calls to this module. Needs AVX2 and FMA."""
+def replace_library_functions() -> None:
+    """Redirect libtorch_cpu.so's BLAS, vector-math and OpenMP calls to this module. Needs AVX2 and FMA."""
 
 def set_thread_count(thread_count: int, /) -> None:
     """Set the number of threads that one matrix product may use."""
+
+def set_part_count(part_count: int, /) -> None:
+    """Make PyTorch split the calling thread's operators into parts for the native threads. 0 ends that."""
 
 def list_kernel_forms() -> list[str]:
     """Return the kernel forms that this CPU supports. The first is the fastest, and the default."""
@@ -18,7 +21,17 @@ def select_kernel_form(name: str, /) -> None:
 def run_fma_loop(iteration_count: int, /) -> float:
     """Run register-only FMA chains in the selected form, and return the float32 operation count."""
 
-def update_adam(gradients: _Floats, weights: _Floats, averages: _Floats, squares: _Floats, new_weights: _Floats, new_averages: _Floats, new_squares: _Floats, coefficients: tuple[float, ...], /) -> None:
+def update_adam(
+    gradients: _Floats,
+    weights: _Floats,
+    averages: _Floats,
+    squares: _Floats,
+    new_weights: _Floats,
+    new_averages: _Floats,
+    new_squares: _Floats,
+    coefficients: tuple[float, ...],
+    /,
+) -> None:
     """Write one Adam step of contiguous arrays. `gradients` may be `new_weights`. Releases the GIL."""
 
 def compute_squared_norm(values: _Floats, /) -> float:

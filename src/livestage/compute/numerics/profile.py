@@ -11,6 +11,7 @@ import torch
 
 from livestage.compute.numerics import _native
 from livestage.compute.numerics.linear_algebra import replace_qr_kernel
+from livestage.compute.numerics.threaded_operators import install_threaded_operators
 from livestage.compute.numerics.threads import set_core_count
 from livestage.protocol.errors import LivestageError
 
@@ -25,6 +26,8 @@ def activate_profile(core_count: int = 1) -> None:
     """
     set_core_count(core_count)
     apply_settings()
+    if core_count > 1:
+        install_threaded_operators()
 
 
 def apply_settings() -> None:
@@ -59,7 +62,7 @@ def _replace_kernels() -> None:
             f"{NUMERICS_PROFILE} needs AVX2: import livestage.compute before the first PyTorch operator runs"
         )
     try:
-        _native.replace_mkl_functions()
+        _native.replace_library_functions()
     except RuntimeError as error:
         raise LivestageError(
             f"numerics profile {NUMERICS_PROFILE} cannot replace MKL in libtorch_cpu.so of PyTorch "

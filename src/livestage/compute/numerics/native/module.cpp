@@ -11,13 +11,14 @@
 
 namespace {
 
-PyObject* replace_mkl_functions(PyObject*, PyObject*) {
+PyObject* replace_library_functions(PyObject*, PyObject*) {
   void* library = dlopen("libtorch_cpu.so", RTLD_NOW | RTLD_NOLOAD);
   if (library == nullptr) return PyErr_Format(PyExc_RuntimeError, "the library is not loaded");
   try {
     livestage::Replacements replacements;
     livestage::add_blas_replacements(replacements);
     livestage::add_vector_math_replacements(replacements, library);
+    livestage::add_openmp_replacements(replacements, library);
     livestage::rebind_functions(library, replacements);
   } catch (const std::exception& error) {
     return PyErr_Format(PyExc_RuntimeError, "%s", error.what());
@@ -31,6 +32,13 @@ PyObject* set_thread_count(PyObject*, PyObject* arguments) {
   if (thread_count < 1)
     return PyErr_Format(PyExc_ValueError, "thread_count must be positive, got %d", thread_count);
   livestage::set_thread_count(thread_count);
+  Py_RETURN_NONE;
+}
+
+PyObject* set_part_count(PyObject*, PyObject* arguments) {
+  int part_count;
+  if (!PyArg_ParseTuple(arguments, "i", &part_count)) return nullptr;
+  livestage::set_part_count(part_count);
   Py_RETURN_NONE;
 }
 
@@ -105,8 +113,9 @@ PyObject* compute_squared_norm(PyObject*, PyObject* arguments) {
 }
 
 PyMethodDef methods[] = {
-    {"replace_mkl_functions", replace_mkl_functions, METH_NOARGS, nullptr},
+    {"replace_library_functions", replace_library_functions, METH_NOARGS, nullptr},
     {"set_thread_count", set_thread_count, METH_VARARGS, nullptr},
+    {"set_part_count", set_part_count, METH_VARARGS, nullptr},
     {"list_kernel_forms", list_kernel_forms, METH_NOARGS, nullptr},
     {"select_kernel_form", select_kernel_form, METH_VARARGS, nullptr},
     {"run_fma_loop", run_fma_loop, METH_VARARGS, nullptr},

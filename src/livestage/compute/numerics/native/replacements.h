@@ -20,4 +20,9 @@ void add_vector_math_replacements(Replacements& replacements, void* library);
 // table.
 void rebind_functions(void* library, const Replacements& replacements);
 
+void add_openmp_replacements(Replacements& replacements, void* library);
+
+// Makes PyTorch split the calling thread's operators into `count` parts. 0 restores OpenMP.
+void set_part_count(int count);
+
 }  // namespace livestage

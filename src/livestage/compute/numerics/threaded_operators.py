@@ -1,0 +1,63 @@
+"""Lets PyTorch split an operator over the cores, where every split gives the bits of one thread."""
+
+import functools
+import warnings
+from collections.abc import Callable
+from typing import Any
+
+import torch
+
+from livestage.compute.numerics import _native
+from livestage.compute.numerics.threads import get_core_count
+
+MIN_PART_ELEMENT_COUNT = 1 << 15
+"""PyTorch's `GRAIN_SIZE`. It would merge smaller parts, which moves their boundaries."""
+PART_ALIGNMENT = 16
+"""Elementwise kernels take two AVX2 vectors at a time, and round a part's remaining elements differently."""
+
+_library = torch.library.Library("aten", "IMPL")  # type: ignore[no-untyped-call]
+
+
+def _count_elementwise_parts(*tensors: torch.Tensor) -> int:
+    first = tensors[0]
+    element_count = first.numel()
+    for part_count in range(min(get_core_count(), element_count // MIN_PART_ELEMENT_COUNT), 1, -1):
+        if element_count % (part_count * PART_ALIGNMENT) == 0 and all(
+            tensor.is_contiguous() and tensor.dtype is torch.float32 and tensor.shape == first.shape
+            for tensor in tensors
+        ):
+            return part_count
+    return 1
+
+
+def _count_attention_parts(*_arguments: object) -> int:
+    """The kernels divide their work by row, head and query block, and never sum across parts."""
+    return get_core_count()
+
+
+_PART_COUNTERS: dict[str, Callable[..., int]] = {
+    **dict.fromkeys(("gelu", "gelu_backward", "silu", "silu_backward"), _count_elementwise_parts),
+    "_scaled_dot_product_flash_attention_for_cpu": _count_attention_parts,
+    "_scaled_dot_product_flash_attention_for_cpu_backward": _count_attention_parts,
+}
+
+
+@functools.cache
+def install_threaded_operators() -> None:
+    with warnings.catch_warnings():
+        warnings.filterwarnings("ignore", "(?s).*Overriding a previously registered kernel")
+        for name, count_parts in _PART_COUNTERS.items():
+            wrapper = functools.partial(
+                _run_in_parts, torch.library.get_kernel(f"aten::{name}", "CPU"), count_parts
+            )
+            _library.impl(name, wrapper, "CPU", with_keyset=True)  # type: ignore[no-untyped-call]
+
+
+def _run_in_parts(
+    kernel: Any, count_parts: Callable[..., int], keys: object, *arguments: Any, **options: Any
+) -> Any:
+    _native.set_part_count(count_parts(*arguments))
+    try:
+        return kernel.call_boxed(keys, *arguments, **options)
+    finally:
+        _native.set_part_count(0)

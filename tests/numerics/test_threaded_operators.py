@@ -1,0 +1,73 @@
+"""Operators that use several cores give the bits of one core."""
+
+import random
+import subprocess
+import sys
+from functools import partial
+
+import pytest
+import torch
+from torch.nn import functional
+
+from livestage.compute.numerics import activate_profile
+
+ACTIVATIONS = {
+    "gelu": functional.gelu,
+    "gelu-tanh": partial(functional.gelu, approximate="tanh"),
+    "silu": functional.silu,
+}
+
+
+def assert_equal_bits_on_any_core_count(function, *inputs):
+    results = set()
+    for core_count in (1, 2, 3, 4, 7):
+        activate_profile(core_count)
+        leaves = [tensor.detach().requires_grad_() for tensor in inputs]
+        output = function(*leaves)
+        gradients = torch.autograd.grad(output, leaves, output.detach() + 0.3)
+        results.add(b"".join(tensor.detach().numpy().tobytes() for tensor in (output, *gradients)))
+    assert len(results) == 1, [tensor.shape for tensor in inputs]
+
+
+@pytest.mark.parametrize("name", ACTIVATIONS)
+def test_activations(name):
+    generator = random.Random(1)
+    torch.manual_seed(1)
+    for _ in range(40):
+        shape = generator.randint(30, 200), generator.randint(20, 60) * generator.choice([15, 16, 28, 48, 64])
+        values = 3 * torch.randn(shape, dtype=generator.choice([torch.float32] * 3 + [torch.float64]))
+        values = generator.choice([values, values, values, values.T, values[:, 1:], values[1:]])
+        assert_equal_bits_on_any_core_count(ACTIVATIONS[name], values)
+
+
+@pytest.mark.parametrize("variant", ["plain", "causal", "masked", "grouped"])
+def test_attention(variant):
+    generator = random.Random(2)
+    torch.manual_seed(2)
+    for length in (1, 16, 37, 70, 201, 530):
+        row_count, head_count, width = (
+            generator.randint(1, 3),
+            generator.randint(1, 3),
+            generator.randint(3, 40),
+        )
+        query = torch.randn(row_count, head_count * (3 if variant == "grouped" else 1), length, width)
+        key, value = torch.randn(2, row_count, head_count, length, width)
+        attend = partial(
+            functional.scaled_dot_product_attention,
+            attn_mask=torch.rand(length, length) < 0.3 if variant == "masked" else None,
+            is_causal=variant == "causal",
+            enable_gqa=variant == "grouped",
+        )
+        assert_equal_bits_on_any_core_count(attend, query, key, value)
+
+
+def test_large_activation_starts_the_native_threads():
+    program = """
+import os, torch
+from livestage.compute.numerics import activate_profile
+activate_profile(3)
+initial_count = len(os.listdir("/proc/self/task"))
+torch.nn.functional.gelu(torch.ones(3, 1 << 16))
+print(len(os.listdir("/proc/self/task")) - initial_count)
+"""
+    assert subprocess.check_output([sys.executable, "-c", program], text=True) == "2\n"
