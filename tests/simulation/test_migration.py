@@ -53,6 +53,19 @@ def test_sparse_state_catches_up_in_rounds_of_dirty_chunks() -> None:
     assert 1 <= max(later_sizes) <= 2
 
 
+def test_demoted_holder_does_not_download_the_chunks_that_it_has() -> None:
+    trace = []
+    with create_simulation(settings=SPARSE, trace=trace.append) as simulation:
+        simulation.warm_up()
+        node = simulation.cluster.get_holders(0)[-1]
+        node.process.pause()
+        simulation.scheduler.run_for(8)
+        node.process.resume()
+        simulation.scheduler.run_for(10)
+        assert node in simulation.get_running_holders(0)
+    assert 0 < list_round_sizes(trace, node)[0] < 20
+
+
 def test_copy_that_outlasts_the_step_records_fails_and_is_reported(monkeypatch) -> None:
     monkeypatch.setattr(record_store, "LEARNER_RETENTION_FACTOR", 0.05)
     trace = []

@@ -1,6 +1,7 @@
 """Prefaulted buffers, and the donation of an image's memory."""
 
 import random
+import resource
 import weakref
 
 import pytest
@@ -21,6 +22,17 @@ def test_prefault_thread_never_overwrites_written_bytes(is_sequential):
         for index in indexes if is_sequential else random.Random(seed).sample(indexes, CHUNK_COUNT):
             buffer.write_bytes(index * CHUNK_SIZE, chunks[index])
         assert bytes(buffer.data) == b"".join(chunks)
+
+
+def test_finished_prefault_leaves_no_page_fault():
+    chunk = bytearray([1]) * CHUNK_SIZE
+    buffer = PrefaultedBuffer(CHUNK_COUNT * CHUNK_SIZE)
+    buffer.finish_prefault()
+    fault_count = resource.getrusage(resource.RUSAGE_THREAD).ru_minflt
+    for index in range(CHUNK_COUNT):
+        buffer.write_bytes(index * CHUNK_SIZE, chunk)
+    # Untouched, the buffer takes one fault per two chunks with huge pages. The interpreter can add a few.
+    assert resource.getrusage(resource.RUSAGE_THREAD).ru_minflt - fault_count < CHUNK_COUNT // 3
 
 
 def test_copy_of_another_size_is_refused():

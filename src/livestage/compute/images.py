@@ -68,9 +68,9 @@ class ImageBuffer:
     def is_referenced(self) -> bool:
         return self._export is not None and self._export() is not None
 
-    def stop_prefault(self) -> None:
+    def finish_prefault(self) -> None:
         if self._prefaulted is not None:
-            self._prefaulted.claim_prefix(len(self._prefaulted.data))
+            self._prefaulted.finish_prefault()
             self._prefaulted = None
 
     def get_tensor(self, entry: TensorEntry) -> torch.Tensor:
@@ -126,7 +126,7 @@ class ImagePool:
         if buffer is None:
             buffer = ImageBuffer.allocate(layout, size)
             self._buffers.append(buffer)
-        buffer.stop_prefault()
+        buffer.finish_prefault()
         return buffer
 
     def adopt_image(self, layout: StateLayout, image: StateImage) -> ImageBuffer:

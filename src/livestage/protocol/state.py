@@ -42,6 +42,10 @@ class StateDescriptor(Struct, frozen=True, array_like=True):
         chunk_size = self.chunk_size
         return slice(index * chunk_size, min(self.size, (index + 1) * chunk_size))
 
+    def find_equal_chunks(self, other: "StateDescriptor") -> list[int]:
+        indexes = range(min(self.chunk_count, other.chunk_count))
+        return [index for index in indexes if self.get_chunk_digest(index) == other.get_chunk_digest(index)]
+
     def compute_state_digest(self) -> bytes:
         return compute_digest(self.size.to_bytes(8, "little") + self.chunk_digests)
 

@@ -25,8 +25,7 @@ def find_unchanged_chunks(file_system: FileSystem, path: str, descriptor: StateD
         old = read_checkpoint_header(file_system, path).descriptor
     except (OSError, CorruptDataError):
         return set()
-    indexes = range(descriptor.chunk_count if old.size == descriptor.size else 0)
-    return {index for index in indexes if old.get_chunk_digest(index) == descriptor.get_chunk_digest(index)}
+    return set(descriptor.find_equal_chunks(old)) if old.size == descriptor.size else set()
 
 
 def write_checkpoint_file(

@@ -20,6 +20,7 @@ TEMPORARY_SUFFIX = ".tmp"
 _BLOCK_SIZE = 4096
 _LARGE_SIZE = 1 << 20
 _DIRECT_WRITE_SIZE = 4 << 20
+"""A larger write fills the disk's queue, and delays every fsync."""
 _MAX_VECTOR_LENGTH = 1024
 _SYNC_THREAD_COUNT = 32
 _thread_state = threading.local()
@@ -160,15 +161,16 @@ def _discard_prefix(views: list[memoryview], size: int) -> None:
 
 
 def _write_without_copy(direct_descriptor: int, offset: int, views: list[memoryview]) -> int:
-    """Write and remove the whole blocks of the first view if its address is aligned. Return their size."""
+    """Write and remove the first view's whole blocks if its address is aligned. Return the new offset."""
     try:
-        written = os.pwrite(direct_descriptor, views[0][: len(views[0]) // _BLOCK_SIZE * _BLOCK_SIZE], offset)
+        while views and (size := min(_DIRECT_WRITE_SIZE, len(views[0]) // _BLOCK_SIZE * _BLOCK_SIZE)):
+            written = os.pwrite(direct_descriptor, views[0][:size], offset)
+            offset += written
+            _discard_prefix(views, written)
     except OSError as error:
         if error.errno != errno.EINVAL:
             raise
-        return 0
-    _discard_prefix(views, written)
-    return written
+    return offset
 
 
 def _write_direct(path: Path, offset: int, views: list[memoryview]) -> int:
@@ -184,7 +186,7 @@ def _write_direct(path: Path, offset: int, views: list[memoryview]) -> int:
             return offset
         raise
     try:
-        offset += _write_without_copy(descriptor, offset, views)
+        offset = _write_without_copy(descriptor, offset, views)
         if not hasattr(_thread_state, "aligned"):
             _thread_state.aligned = allocate_buffer(_DIRECT_WRITE_SIZE)
         aligned = _thread_state.aligned

@@ -49,6 +49,11 @@ def copy_bytes(target: memoryview, source: Buffer) -> None:
         ctypes.memmove(_FirstByte.from_buffer(target), _FirstByte.from_buffer(source), size)
 
 
+def _write_zeros(target: memoryview) -> None:
+    if target:
+        ctypes.memset(_FirstByte.from_buffer(target), 0, len(target))
+
+
 class PrefaultedBuffer:
     """Zero bytes, which a thread faults in by writing zeros. Call `claim_prefix` before writing to `data`.
 
@@ -58,7 +63,7 @@ class PrefaultedBuffer:
     def __init__(self, size: int) -> None:
         self.data = allocate_buffer(size)
         self._condition = threading.Condition()
-        self._claimed_size = 0
+        self._claimed_size = self._faulted_size = 0
         self._active_offset: float = math.inf
         """The start of the block that the thread is writing."""
         if size >= _HUGE_PAGE_SIZE:
@@ -69,6 +74,11 @@ class PrefaultedBuffer:
         with self._condition:
             self._claimed_size = max(self._claimed_size, size)
             self._condition.wait_for(lambda: self._active_offset >= size)
+
+    def finish_prefault(self) -> None:
+        """Claim a buffer that is still unwritten, and fault in the rest of it on the calling thread."""
+        self.claim_prefix(len(self.data))
+        _write_zeros(self.data[self._faulted_size :])
 
     def write_bytes(self, offset: int, source: Buffer) -> None:
         self.claim_prefix(offset + len(source))
@@ -81,10 +91,9 @@ class PrefaultedBuffer:
                     if offset < self._claimed_size:
                         continue
                     self._active_offset = offset
-                block = self.data[offset : offset + _HUGE_PAGE_SIZE]
-                ctypes.memset(_FirstByte.from_buffer(block), 0, len(block))
+                _write_zeros(self.data[offset : offset + _HUGE_PAGE_SIZE])
                 with self._condition:
-                    self._active_offset = math.inf
+                    self._active_offset, self._faulted_size = math.inf, offset + _HUGE_PAGE_SIZE
                     self._condition.notify_all()
 
 

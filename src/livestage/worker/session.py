@@ -239,6 +239,8 @@ class StageSession:
         return now_s - self._waiting_since_s
 
     def _can_apply(self) -> bool:
+        if self._supplier.is_copy_reading:
+            return False  # The copy may hold the settled image, beside its own buffer.
         return self._image_budget.can_apply(self.stepper.version, self.checkpointer.writing_version)
 
     def _can_use_streams(self) -> bool:

@@ -1,6 +1,7 @@
 """A learner's copy of its stage's state, in rounds.
 
     reading (a partial copy from disk) -> requesting <-> downloading -> publishing -> done | failed
+    requesting -> reading (the unchanged chunks of the worker's own state) -> downloading
     requesting -> expired
 
 Each round downloads the chunks in which a pinned version differs from the buffer. After a round the
@@ -11,6 +12,7 @@ still has the step records after its version, and most chunks have changed.
 
 import enum
 import math
+from collections.abc import Callable
 from functools import partial
 
 from livestage.protocol.digests import Buffer, compute_digest
@@ -66,15 +68,20 @@ def is_chunk_round_faster(offer: PinResponse, version: int, dirty_bytes: int, by
 
 class StateCopy:
     def __init__(
-        self, context: StageContext, commits: CommitCache, reader: RangeReader, old_image: StateImage | None
+        self,
+        context: StageContext,
+        commits: CommitCache,
+        reader: RangeReader,
+        get_own_image: Callable[[], StateImage | None],
     ) -> None:
-        """`old_image` is any earlier state of this stage. Its unchanged chunks are not downloaded."""
+        """`get_own_image` returns the worker's state, if any. Its unchanged chunks are not downloaded."""
         self.phase = CopyPhase.READING
         self.version = NO_VERSION
         self.chunk_bytes = 0
         self._context = context
         self._commits = commits
         self._reader = reader
+        self._get_own_image = get_own_image
         self._scope = Scope(context.environment)
         self._path = get_partial_path(context.stage)
         self._descriptor = StateDescriptor(0, b"")
@@ -94,10 +101,9 @@ class StateCopy:
         """Since the last round, sources have answered, and none has the step records that follow it."""
 
         def start_read(_: None = None) -> None:
-            read_chunks = partial(self._read_chunks, old_image)
-            self._scope.submit(Lane.BULK_DISK, read_chunks, self._finish_read, self._fail)
+            self._scope.submit(Lane.BULK_DISK, self._read_partial_file, self._finish_read, self._fail)
 
-        if old_image is None:
+        if get_own_image() is None:
             start_read()
         else:  # The executor's `prepare`, which the caller has submitted, frees the memory for the buffer.
             self._scope.submit(Lane.COMPUTE, ignore_result, start_read, self._fail)
@@ -141,6 +147,8 @@ class StateCopy:
             elif (digest := self._commits.get_state_digest(offer.version)) is not None:
                 del self._offers[sender]
                 if is_descriptor_valid(offer.descriptor, digest):
+                    if self._download is None and self._reuse_own_chunks(sender, offer):
+                        return
                     self._use_offer(sender, offer)
         now_s = self._scope.get_time()
         if self.phase is CopyPhase.DOWNLOADING and self.remaining_bytes == 0:
@@ -154,30 +162,47 @@ class StateCopy:
         else:
             self._publish(own_version, has_checkpoint)
 
-    def _read_chunks(self, old_image: StateImage | None) -> None:
-        """Fill the buffer from the partial file of an earlier process, or else from `old_image`."""
+    def _read_partial_file(self) -> None:
+        """Fill the buffer from the copy of an earlier process, if there is one."""
         file_system = self._context.file_system
         try:
             header = read_checkpoint_header(file_system, self._path)
         except Exception:  # Absent or torn: nothing depends on this file.
             file_system.delete(self._path)
-            if old_image is None:
-                return
-            self._allocate(old_image.descriptor)
-        else:
-            self._allocate(header.descriptor)
-            self.version, old_image = header.version, None
-        descriptor = self._descriptor
+            return
+        self._allocate(descriptor := header.descriptor)
+        self.version = header.version
         for index in range(descriptor.chunk_count):
             chunk = descriptor.get_chunk_range(index)
             offset = get_image_offset(descriptor) + chunk.start
-            if old_image is None:
-                data = file_system.read(self._path, offset, chunk.stop - chunk.start)
-            else:
-                data = old_image.data[chunk]
-                file_system.write(self._path, offset, [data])
-            self._buffer.write_bytes(chunk.start, data)
-            self._buffer_digests[index] = compute_digest(data)
+            self._load_chunk(index, file_system.read(self._path, offset, chunk.stop - chunk.start))
+
+    def _load_chunk(self, index: int, data: memoryview) -> None:
+        """Put unchecked `data` into the buffer. If it is damaged, its digest makes the chunk dirty."""
+        self._buffer.write_bytes(self._descriptor.get_chunk_range(index).start, data)
+        self._buffer_digests[index] = compute_digest(data)
+
+    def _reuse_own_chunks(self, sender: str, offer: PinResponse) -> bool:
+        """Copy the chunks that the worker's state shares with `offer`, and return whether there are any."""
+        image, descriptor = self._get_own_image(), offer.descriptor
+        if image is None or not (indexes := descriptor.find_equal_chunks(image.descriptor)):
+            return False
+
+        def copy_chunks() -> None:
+            for index in indexes:
+                chunk = descriptor.get_chunk_range(index)
+                offset = get_image_offset(descriptor) + chunk.start
+                self._context.file_system.write(self._path, offset, [image.data[chunk]])
+                self._load_chunk(index, image.data[chunk])
+
+        def start_download(_: None) -> None:
+            self._start_round(offer.version, descriptor)
+            self._offers.setdefault(sender, offer)
+
+        self.phase = CopyPhase.READING
+        self._allocate(descriptor)
+        self._scope.submit(Lane.BULK_DISK, copy_chunks, start_download, self._fail)
+        return True
 
     def _finish_read(self, _: None) -> None:
         self.phase = CopyPhase.REQUESTING

@@ -84,6 +84,10 @@ class StateSupplier:
     def has_abandoned_copy(self) -> bool:
         return self._abandoned_until_s is not None
 
+    @property
+    def is_copy_reading(self) -> bool:
+        return self.copy is not None and self.copy.phase is CopyPhase.READING
+
     def handle_offer(self, sender: str, offer: PinResponse) -> None:
         is_newer = offer.stage == self._context.stage and offer.version > self._stepper.version
         is_from_recovery = all(peer.name != sender for peer in self._context.view.members)
@@ -228,6 +232,7 @@ class StateSupplier:
         self._context.environment.submit(Lane.COMPUTE, self._executor.prepare, ignore_result, self._refuse)
 
     def _create_initial_image(self) -> StateImage:
+        self._executor.prepare()
         self._executor.initialize()
         return self._executor.capture()
 
@@ -275,7 +280,7 @@ class StateSupplier:
             self._abandoned_until_s = None
             context.environment.log_event("copy_started", own_version=self._stepper.version)
             self._prepare_executor()
-            self.copy = StateCopy(context, self._commits, self._reader, self._stepper.image)
+            self.copy = StateCopy(context, self._commits, self._reader, lambda: self._stepper.image)
 
     def _is_copy_needed(self) -> bool:
         """A holder keeps its state, since adjacent holders may need its outputs of every later step."""
