@@ -52,6 +52,8 @@ is busy. The fix has a cost: a process that is frozen during a checkpoint, once 
 
 ## Left as it is
 
+[The review of caveats](caveat-review.md) later took up the first five.
+
 - etcd started by hand has no guard against fault 1.
 - After a lost store, the job continues only as a successor, and no command resubmits `pending/`.
 - A single coordinator still stops if an entry's header is damaged or the end of its log is gone.
