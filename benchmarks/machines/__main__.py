@@ -100,7 +100,7 @@ def run_node(directory: Path, host: str, observer: str = "127.0.0.1", check_disk
     name, is_coordinator, data_directory = find_node(directory, host)
     boot_id, has_data = secrets.token_hex(8), data_directory.exists()
     arguments = (observer, name, boot_id, "keep" if has_data else "empty")
-    threading.Thread(target=observation.send_beacons, args=arguments, daemon=True).start()
+    threading.Thread(target=observation.send_heartbeats, args=arguments, daemon=True).start()
     node_directory = directory / "nodes" / name
     if is_coordinator:
         is_new = not has_data and observation.claim_first_boot(observer, name, boot_id)

@@ -1,6 +1,6 @@
-"""Learns of faults without asking the product: every machine sends beacons and disk reports to an observer.
+"""Detects faults without the product: every machine sends heartbeats and disk reports to an observer.
 
-A gap between beacons is a fault. It is a crash if the boot identifier changes, and otherwise a pause or a
+A gap between heartbeats is a fault. It is a crash if the boot identifier changes, and otherwise a pause or a
 partition. All times are the observer's.
 """
 
@@ -19,19 +19,19 @@ import msgspec
 from livestage.testbed.checking.history import Fault, History, WorkerDisk
 
 PORT = 7600
-BEACON_INTERVAL_S = 0.1
-MAX_BEACON_GAP_S = 0.8
+HEARTBEAT_INTERVAL_S = 0.1
+MAX_HEARTBEAT_GAP_S = 0.8
 REPORT_ATTEMPT_COUNT = 120
 OBSERVATIONS_FILE = "observations.jsonl"
 
 
-def send_beacons(observer: str, node: str, boot_id: str, disk: str) -> None:
+def send_heartbeats(observer: str, node: str, boot_id: str, disk: str) -> None:
     payload = json.dumps({"node": node, "boot_id": boot_id, "disk": disk}).encode()
     with socket.socket(type=socket.SOCK_DGRAM) as sender:
         while True:
             with contextlib.suppress(OSError):
                 sender.sendto(payload, (observer, PORT))
-            time.sleep(BEACON_INTERVAL_S)
+            time.sleep(HEARTBEAT_INTERVAL_S)
 
 
 def send_report(observer: str, report: dict) -> bytes:
@@ -86,13 +86,13 @@ def serve_observer(listen_host: str, directory: Path) -> None:
 
 
 def add_observations(history: History, directory: Path, time_zero_unix_s: float) -> None:
-    beacons, reports = defaultdict(list), []
+    heartbeats, reports = defaultdict(list), []
     for line in (directory / OBSERVATIONS_FILE).read_text().splitlines():
         item = json.loads(line)
         item["time_s"] = item["unix_s"] - time_zero_unix_s
-        (reports if "kind" in item else beacons[item["node"]]).append(item)
+        (reports if "kind" in item else heartbeats[item["node"]]).append(item)
     crash_times_s = {}
-    for node, items in beacons.items():
+    for node, items in heartbeats.items():
         for before, after in pairwise(items):
             start_s, end_s = before["time_s"], after["time_s"]
             if before["boot_id"] != after["boot_id"]:
@@ -100,9 +100,9 @@ def add_observations(history: History, directory: Path, time_zero_unix_s: float)
                 history.faults.append(
                     Fault(node=node, kind="crash", start_s=start_s, end_s=end_s, disk=after["disk"])
                 )
-            elif end_s - start_s > MAX_BEACON_GAP_S and end_s > 0 and start_s < history.end_s:
+            elif end_s - start_s > MAX_HEARTBEAT_GAP_S and end_s > 0 and start_s < history.end_s:
                 history.faults.append(Fault(node=node, kind="unreachable", start_s=start_s, end_s=end_s))
-        if items[-1]["time_s"] < history.end_s - MAX_BEACON_GAP_S:
+        if items[-1]["time_s"] < history.end_s - MAX_HEARTBEAT_GAP_S:
             history.faults.append(Fault(node=node, kind="crash", start_s=items[-1]["time_s"]))
     history.faults.sort(key=lambda fault: fault.start_s)
     for report in reports:

@@ -9,7 +9,7 @@ from livestage.coordinator.schema import DrainKind
 from livestage.protocol.messages import Role
 from tests.coordinator.rosters import HEAD, create_holder, create_holders, create_roster, create_server
 
-LIMITS = VersionLimits(retention_floor=92, promotion_version=95, laggard_version=93, blocking_version=97)
+LIMITS = VersionLimits(retention_floor=92, promotion_version=95, demotion_version=93, blocking_version=97)
 
 
 def create_learner(stage: int = 0, **fields: Any) -> Server:

@@ -146,7 +146,7 @@ class Membership:
         return promotion.VersionLimits(
             retention_floor=self._state.progress.retention_floor,
             promotion_version=min(head - 1, get_head_at(now_s - promotion.PROMOTION_LAG_S, head)),
-            laggard_version=min(
+            demotion_version=min(
                 head - max(promotion.MIN_DEMOTION_LAG_STEPS, self._context.job.max_lag_steps),
                 get_head_at(now_s - promotion.DEMOTION_TIMEOUT_S, 0),
             ),

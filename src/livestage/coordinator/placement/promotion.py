@@ -23,7 +23,7 @@ class VersionLimits:
     retention_floor: int
     promotion_version: int
     """A learner at this version is near the head."""
-    laggard_version: int
+    demotion_version: int
     """A holder before this version is demoted."""
     blocking_version: int
     """A holder before this version is demoted if it blocks a promotion."""
@@ -91,7 +91,7 @@ def demote_holders(roster: Roster, limits: VersionLimits) -> None:
             elif not holder.is_live:
                 if holder.silent_s >= DEMOTION_TIMEOUT_S and can_demote(holder, roster):
                     roster.demote_holder(holder, "holder_demoted_for_silence")
-            elif holder.version < limits.laggard_version and can_demote(holder, roster):
+            elif holder.version < limits.demotion_version and can_demote(holder, roster):
                 roster.demote_holder(holder, "holder_demoted_for_lag")
 
 
