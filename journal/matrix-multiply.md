@@ -63,8 +63,27 @@ of three alternating runs, weights from memory, on a host with three runnable th
 - AVX2 masked loads crashed qemu 7.2, which faults on unused lanes in an unmapped page. A ten-line C program
   reproduced it. The AVX2 form now avoids a masked load that crosses a page.
 
-## Open
+## A second pass: short products and threads
 
-Input gradients at 28 and 64 tokens stay below 75% of the peak: they pack the whole weight for few rows.
-Three further attempts at 64 tokens and width 3232 gained nothing over 61%: blocks of depth 64 (51%), reading
-B in place in column blocks (63%), and packing one row at a time (60%). Packing inside the first tile is untried.
+Input gradients at 64 tokens stayed at 61 to 67% of the peak, and four cores gave 2 to 2.5 times one. Three early
+attempts had gained nothing: blocks of depth 64 (51%), reading B in place in column blocks of depth 32 (63%), and
+packing one row at a time (60%). Separate processes could not resolve 5% on this host, so the next benchmark loaded
+all variants into one process and alternated them every few milliseconds. Median GFLOP/s over the four layers of a
+dense block, with weights from memory:
+
+| Change | Product, width x tokens | Cores | Before | After |
+|---|---|---|---|---|
+| The first strip's tiles pack B as they read it | Input gradient, 1024 x 64; 3232 x 64; 1216 x 40 | 1 | 96; 92; 93 | 102; 103; 103 |
+| An unpacked B in blocks of 128 rows by 512 columns, instead of 32 whole rows | Input gradient, 1024 x 16; 2048 x 32; 3232 x 16 | 1 | 89; 94; 91 | 109; 120; 111 |
+| At most 8 rows in a tile if the rows of A are a multiple of 4 KB apart | Forward, 1024 x 16; 2048 x 32 | 1 | 120; 89 | 130; 109 |
+| Threads spin for 2 ms instead of 50 µs, with 0.3 ms between products | All three, 1024 x 16 | 4 | 156, 120, 149 | 187, 146, 173 |
+| Up to four tasks a thread, for large products | Input gradient, 1024 x 1024, with one slow core; forward, 3232 x 16 | 4 | 259; 267 | 348; 310 |
+
+- Column blocks alone gained nothing (61 to 62). The depth did: a tile of depth 32 spends about a fifth of its time
+  loading and storing C. The narrower block only makes room for the depth in the L2 cache.
+- Twelve rows 4 KB apart fill one set of the 12-way L1 cache. At width 3232, 8 rows lost 5%, so the limit is conditional.
+- The longer spin had been tried before and dropped, because whole-stage timings were too noisy to show it.
+- Extra tasks lose 2 to 4% on products under about 0.5 ms a thread, which therefore keep one.
+- With depth 128, reading B in place is as fast as packing up to 128 tokens on this CPU. Packing stays from 33
+  tokens, because it does not depend on how a cache maps large strides.
+- No gain: packing from 9 tokens (50 against 62 at 16 tokens), a packed depth of 64 or 96, and a 256 KB block.

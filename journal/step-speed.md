@@ -4,8 +4,8 @@
 
 The target is twice the steps per second of `torch.distributed.pipelining` when compute-bound, and at most 1.15
 times the bound when link-bound. `benchmarks/peers/steps.py` measures both, and
-[the manual](../docs/performance-steps.md) has the results. The first is missed in most cases, and the second unless the bound includes compute. None of the changes
-below gained enough to keep. The gains that exist are in `matrix-multiply.md` and `stage-step.md`.
+[the manual](../docs/performance-steps.md) has the results. The first comparison gave 0.66 to 1.0 times on Zen 3, and
+0.9 to 1.8 times on Zen 5. Earlier gains are in `matrix-multiply.md` and `stage-step.md`.
 
 ## Wrong guess: the peer is GPipe
 
@@ -89,8 +89,35 @@ Compute on that path is about 140 ms. With it the bound is 1.32 s, and 1.50 s is
 The first was expected to gain 95 ms, by letting activations through before gradients compete with them. Why it
 gained nothing was not traced.
 
-## Open
+## Changes kept, each alone, on Zen 5
 
-- Weight gradients of many tokens reach only 68% of the peak with AVX2.
-- Apart from matrix products and the update, operators use one core, whereas the peer threads them.
-- A native kernel that fuses the copy, AdamW and the hash would shorten U and avoid the GIL.
+A profile of one stage put 40 to 55% of a 64-token step into W and U, which gained little from four cores. Memory
+bandwidth was the wrong explanation: a C++ loop with the same traffic took 145 ms for 1.5 GB on one core and 60 to
+100 ms on four, where U took 225 and 186. The copy before PyTorch's in-place kernel, and the GIL, cost the rest.
+Milliseconds from `python -m benchmarks.stage_step` at width 1024, alternating on a busy host:
+
+| Change | Phase, tokens | Cores | Before | After |
+|---|---|---|---|---|
+| A native Adam kernel reads one image and writes the next | U, 64 | 1 | 30, 35 | 17, 14 |
+| | | 4 | 24, 22 | 14, 11 |
+| The squared norm runs on the native threads, instead of one Python task per megabyte | W, 64 | 1 | 19, 21 | 16, 13 |
+| | | 4 | 16, 15 | 7.3, 6.8 |
+| GELU, SiLU and attention use all cores | F + B, 1,024 | 4 | 228, 187, 192 | 204, 162, 205 |
+
+The last gain is near the noise of these runs. In a profile, those operators had been 13% of the main thread's time.
+[The matrix product](matrix-multiply.md) has five more changes.
+
+**Adam.** The kernel has the bits of PyTorch's fused one, except after a parameter's last whole vector, where PyTorch
+rounds differently. Non-temporal stores through a staging buffer (145 ms), software prefetch (168 to 186 ms) and a
+streaming hash of 4 KB pieces (205 ms) were no better than plain stores with a hash per chunk (145 ms), so the
+hash stays the library's.
+
+**Threaded operators.** PyTorch's threads change bits wherever they split a sum or move a vector loop's remainder. A
+fixed number of parts for every operator would make that independent of the cores, but operators such as `index_put_`
+then add with atomics, in any order. So only listed operators are split, and only where the result equals one thread's.
+Their OpenMP regions run on the native pool, because two pools would spin on the same cores.
+
+**Rejected by arithmetic.** The norm of a weight gradient follows from two token-by-token Gram matrices, which would
+let W merge into U and save a quarter of their traffic. That costs 8% of W at width 1024 and 64 tokens, 17% at width
+2048 and 256 tokens, and gains about 40 ms of 600 at best. Computing part of W in the bubble gains at most
+(S - 1) B / m, 4% at 16 microbatches, and passes over the gradient twice.

@@ -29,6 +29,8 @@ from livestage.testbed.network import ShapedNetwork
 
 HOLDER_COUNT = 2
 WARM_UP_STEP_COUNT = 2
+WARM_UP_S = 8.0
+"""Both systems first touch their memory during the warm-up."""
 MIN_STEP_COUNT = 3
 MAX_MICROBATCH_COUNT = 32
 LOSS_TOLERANCE = 0.01
@@ -79,10 +81,10 @@ def measure_livestage(case, directory, duration_s):
         for name in cluster.coordinator_names:
             for process in cluster.get_host_processes(name):
                 launch.pin_process(process.pid, other_cpus)
-        times, losses = [], []
+        times, losses, start_s = [], [], time.monotonic() + WARM_UP_S
         for commit in launch.iterate_commits(cluster, case.workload):
             losses.append(commit.loss)
-            if commit.step >= WARM_UP_STEP_COUNT:
+            if commit.step >= WARM_UP_STEP_COUNT and time.monotonic() >= start_s:
                 times.append(commit.committed_unix_s)
             if len(times) > MIN_STEP_COUNT and times[-1] - times[0] >= duration_s:
                 break
@@ -171,7 +173,7 @@ def compare_case(arguments, name, case):
         step_count = max(2, len(own["losses"]) // 4)
         settings = [(case.peer_schedule, case.peer_microbatch_count)]
         (peer,) = run_measurement(
-            arguments, measure_peer, case, settings, 1, step_count, arguments.peer_copies
+            arguments, measure_peer, case, settings, WARM_UP_STEP_COUNT, step_count, arguments.peer_copies
         )
         # The third loss depends on two updates of every stage.
         if not math.isclose(own["losses"][2], peer["losses"][2], rel_tol=LOSS_TOLERANCE):
