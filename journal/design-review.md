@@ -7,7 +7,7 @@ could replace hand-written code, and the names are standard.
 | | Method |
 |---|---|
 | First | Half an hour. A duplicate-code detector, vulture and an import map. It read the storage, replay and start-up code |
-| Second | It read every Python file under `src/` and the dashboard's script. It did not read the C++ kernels, and read few tests and benchmarks: for those it used the detector, a count of references to each name, and a list of every word in an identifier. It changed no behavior |
+| Second | It read every Python file under `src/` and the dashboard's script. It did not read the C++ kernels, and read few tests and benchmarks: for those it used the detector, a count of references to each name, and a list of every word in an identifier. Its only change of behavior is the feed's, below |
 
 ## Structure
 
@@ -57,7 +57,8 @@ code digest does not cover, although a feed cannot resume after an upgrade that 
 The first feed fixture was meant to fail without its read log, and did not: two orders of the same rows gave the
 same last batch. That wrong guess exposed a fault. Without a read log the feed compared only its last batch with
 the cluster's. Files fed in the order a, c, b, after which a grew by the size of c, then gave the same last batch:
-the feed skipped a's new rows and submitted c again. `docs/feed.md` states this limit.
+the feed skipped a's new rows and submitted c again. A directory's feed now resubmits every batch
+that its read log lacks.
 
 ## The revocation test
 

@@ -293,3 +293,20 @@ def test_fixed_step_count_resumes_and_never_reads_past_the_train_fraction(tmp_pa
     other_future = HEADER + format_rows(0, 80) + "".join(f"{index},-5\n" for index in range(80, 100))
     assert run_steps(other_future, FakeCluster(), 60) == cluster.batches
     assert run_steps(text.replace("1079", "5"), FakeCluster(), 60) != cluster.batches
+
+
+def test_lost_read_log_is_refused_if_only_earlier_batches_of_a_directory_differ(tmp_path):
+    spool, cluster = tmp_path / "spool", FakeCluster()
+    spool.mkdir()
+
+    def feed_file(name, values, read_log_name):
+        (spool / name).write_text(HEADER + "".join(f"{value},{value}\n" for value in values))
+        batcher = RowBatcher(ValueModel(), CsvOptions(), ROWS_PER_BATCH)
+        with ReadLog(tmp_path / read_log_name) as read_log:
+            StreamFeed(FileSource(spool), batcher, Submitter(cluster, "test", print), read_log).run(False)
+
+    for name, values in (("a.csv", range(4)), ("c.csv", range(20, 24)), ("b.csv", range(10, 14))):
+        feed_file(name, values, "lost.jsonl")
+    with pytest.raises(SourceChangedError, match="batch 2"):
+        feed_file("a.csv", range(8), "new.jsonl")
+    assert len(cluster.batches) == 3

@@ -39,6 +39,8 @@ class SourceChangedError(InvalidInputError):
 
 
 class Source(Protocol):
+    is_directory: bool
+
     def read_file(self, name: str) -> Iterator[Extent]:
         """Yield the remaining data of one file. What the caller does not take stays unread."""
 
@@ -78,11 +80,11 @@ class FileSource:
 
     def __init__(self, path: Path) -> None:
         self._path = path
-        self._is_directory = path.is_dir()
+        self.is_directory = path.is_dir()
         self._cursors: dict[str, _Cursor] = {}
 
     def read_file(self, name: str) -> Iterator[Extent]:
-        if not self._get_path(name).is_file() or not (self._is_directory or name == self._path.name):
+        if not self._get_path(name).is_file() or not (self.is_directory or name == self._path.name):
             raise SourceChangedError(f"{name} was removed from {self._path} or renamed")
         yield from self._read_lines(name)
         yield from self._read_last_line(name)
@@ -106,7 +108,7 @@ class FileSource:
             time.sleep(POLL_INTERVAL_S)
 
     def _list_names(self) -> list[str]:
-        if not self._is_directory:
+        if not self.is_directory:
             return [self._path.name] if self._path.exists() else []
         paths = (path.relative_to(self._path) for path in self._path.rglob("*") if path.is_file())
         names = [
@@ -117,7 +119,7 @@ class FileSource:
         return sorted(names, key=lambda name: (re.sub(r"\d+", lambda run: run[0].zfill(24), name), name))
 
     def _get_path(self, name: str) -> Path:
-        return self._path / name if self._is_directory else self._path
+        return self._path / name if self.is_directory else self._path
 
     def _read_lines(self, name: str) -> Iterator[Extent]:
         """Yield the complete lines that exist now. Stopping there keeps one file from starving the others."""
@@ -161,6 +163,7 @@ class StreamSource:
     """A pipe, which is read until its writer closes it. After a restart it must repeat from its start."""
 
     def __init__(self, name: str, descriptor: int) -> None:
+        self.is_directory = False
         self._name = name
         self._extents = self._read_until_closed(descriptor)
 

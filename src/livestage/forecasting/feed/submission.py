@@ -64,11 +64,15 @@ class Submitter:
         self._next_due_s = 0.0
 
     def submit_next(
-        self, build_batch: BatchBuilder, before_new_batch: Callable[[], None] = lambda: None
+        self,
+        build_batch: BatchBuilder,
+        before_new_batch: Callable[[], None] = lambda: None,
+        should_verify: bool = False,
     ) -> None:
+        """With `should_verify`, an acknowledged batch is submitted again, so that the cluster compares it."""
         progress = self.progress
         sequence = progress.last_sequence + 1
-        if sequence >= progress.resumed_sequence:
+        if should_verify or sequence >= progress.resumed_sequence:
             payload = build_batch()
             if sequence > progress.resumed_sequence:
                 time.sleep(max(0.0, self._next_due_s - time.monotonic()))
@@ -154,7 +158,8 @@ class StreamFeed:
             if self._read_log is not None:
                 ranges = tuple(describe_rows(*part) for part in parts)
                 self._unlogged_entries.append(ReadEntry(self._submitter.progress.last_sequence + 1, ranges))
-            self._submitter.submit_next(builder, self._log_entries)
+            # Without the read log, an equal last batch does not prove the order of a directory's files.
+            self._submitter.submit_next(builder, self._log_entries, should_verify=self._source.is_directory)
 
     def _log_entries(self) -> None:
         if self._read_log is not None:
