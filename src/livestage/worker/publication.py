@@ -66,8 +66,9 @@ class Publication:
         self._subscribers.pop(sender, None)
 
     def advance(self) -> None:
-        for name, subscriber in self._subscribers.items():
-            self._send_payloads(name, subscriber)
+        # A leading replica's last payload must not queue behind a deferred subscriber's whole stream.
+        for name in sorted(self._subscribers, key=self._is_deferred):
+            self._send_payloads(name, self._subscribers[name])
         if not self._outputs or not self._context.is_holder:
             return
         # Announcing each payload would cost more than the streams do. The first, the last and the
@@ -102,10 +103,11 @@ class Publication:
         """
         if len(self._subscribers) == 1:
             return False
-        holders = [peer.name for peer in self._get_peers() if peer.is_holder and peer.is_live]
-        leading = holders[:LEADING_REPLICA_COUNT]
-        # A third holder may be about to replace a leading one, so it must not fall behind.
-        has_surplus = len(holders) > LEADING_REPLICA_COUNT + 1
+        peers = self._get_peers()
+        leading = [peer.name for peer in peers if peer.is_holder and peer.is_live][:LEADING_REPLICA_COUNT]
+        # After a planned change, a third holder may be about to replace a leading one, so it must not fall
+        # behind. Silent members count, since they show that a failure reduced the stage.
+        has_surplus = sum(peer.is_holder or not peer.is_live for peer in peers) > LEADING_REPLICA_COUNT + 1
         return has_surplus and name not in leading and any(other in self._subscribers for other in leading)
 
     def _send_payloads(self, name: str, subscriber: _Subscriber) -> None:

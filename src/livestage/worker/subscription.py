@@ -134,15 +134,18 @@ class Subscription:
         return announcement is None or announcement.step == 0
 
     def _get_preferred_source(self) -> str | None:
-        """Return the holder in this worker's pipeline replica. Surplus subscribers load the last replicas."""
+        """Return the holder in this worker's pipeline replica. Surplus subscribers load the last replicas.
+
+        Replica indexes count live members only, as in `Publication._is_deferred`.
+        """
         peers = self._get_peers()
         live = [peer.name for peer in peers if peer.is_live and peer.is_holder]
         candidates = live or [peer.name for peer in peers if peer.is_live]
-        names = [peer.name for peer in self._context.view.members]
+        names = [peer.name for peer in self._context.view.members if peer.is_live]
         index = names.index(self._context.config.name) if self._context.config.name in names else len(names)
-        if index < len(peers) and peers[index].name in live:
-            return peers[index].name
-        return candidates[-1 - max(0, index - len(peers)) % len(candidates)] if candidates else None
+        if index < len(live):
+            return live[index]
+        return candidates[-1 - (index - len(live)) % len(candidates)] if candidates else None
 
     def _find_current_preferred_source(self) -> str | None:
         """Return the preferred source if it is at most one step behind this worker."""
