@@ -29,8 +29,6 @@ from livestage.transfer.export import DownloadRequest
 MAX_PROCESS_COUNT = 8
 MIN_STATE_BYTES_PER_PROCESS = 64 << 20
 """Starting a process takes as much CPU time as downloading about this much."""
-_ALLOCATOR_SETTINGS = {"MALLOC_MMAP_THRESHOLD_": str(4 << 20), "MALLOC_TRIM_THRESHOLD_": str(64 << 20)}
-"""By default glibc returns each chunk's buffer to the kernel, and the next chunk faults it in again."""
 _PROGRAM = "from livestage.client.download_process import run_download_process; run_download_process()"
 
 
@@ -99,7 +97,6 @@ class DownloadPool:
                     [sys.executable, "-P", "-c", _PROGRAM],
                     stdin=child_end.fileno(),
                     env={
-                        **_ALLOCATOR_SETTINGS,
                         **os.environ,
                         "PYTHONPATH": os.pathsep.join(map(str, sys.path)),
                     },

@@ -15,6 +15,7 @@ from livestage.client.snapshot_sink import Extent, ExtentWriter
 from livestage.protocol.digests import Buffer
 from livestage.protocol.messages import Message, ReadResponse
 from livestage.protocol.state import StateDescriptor
+from livestage.storage.memory import retain_freed_memory
 from livestage.transfer.download import StateDownload
 from livestage.transfer.reader import RangeReader
 from livestage.transport.environment import AsyncioEnvironment, run_event_loop
@@ -144,6 +145,7 @@ async def _serve_parent(parent: Connection) -> None:
 
 def run_download_process() -> None:
     """Standard input is the parent's socket."""
+    retain_freed_memory()  # Otherwise each chunk faults its buffer in again.
     try:
         run_event_loop(_serve_parent(Connection(os.dup(sys.stdin.fileno()))))
     except (EOFError, ConnectionError):
