@@ -6,11 +6,9 @@ process's pipe never holds more than `MAX_MICROBATCH_COUNT` headers, which fit t
 
 import contextlib
 import heapq
-import mmap
 import os
 import select
 import struct
-import time
 from dataclasses import dataclass
 from typing import NamedTuple, Self
 
@@ -18,8 +16,6 @@ from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import check_invariant
 from livestage.protocol.job import MAX_MICROBATCH_COUNT
 
-MAX_SPIN_S = 0.005
-"""A receiver polls for this long before it sleeps, because waking a core can outlast a small pass."""
 _HEADER = struct.Struct("<H?HI")  # Stage, is_forward, microbatch, payload size.
 _SLOT_SIZE = 1 << 32
 
@@ -38,20 +34,13 @@ class Channels:
     slots: int
     pipes: list[tuple[int, int]]
     """Each process's read end and write end."""
-    busy_flags: mmap.mmap
-    """One shared byte per process, which is 0 while the process has no work."""
 
     @classmethod
     def open(cls, stack: contextlib.ExitStack, process_count: int) -> Self:
-        busy_flags = stack.enter_context(mmap.mmap(-1, process_count))
-        busy_flags[:] = b"\1" * process_count
-        channels = cls(os.memfd_create("payloads"), [os.pipe() for _ in range(process_count)], busy_flags)
+        channels = cls(os.memfd_create("payloads"), [os.pipe() for _ in range(process_count)])
         for descriptor in (channels.slots, *(end for pipe in channels.pipes for end in pipe)):
             stack.callback(os.close, descriptor)
         return channels
-
-    def count_busy_processes(self) -> int:
-        return sum(self.busy_flags[:])
 
 
 class Mailbox:
@@ -78,26 +67,16 @@ class Mailbox:
             size == len(transfer.payload), f"wrote {size} of {len(transfer.payload)} payload bytes"
         )
         header = _HEADER.pack(transfer.stage, transfer.is_forward, transfer.microbatch, size)
-        self._channels.busy_flags[receiver] = 1  # The sender's next pass must not use the receiver's core.
         os.write(self._channels.pipes[receiver][1], header)
 
     def receive(self, timeout_s: float) -> Transfer | None:
         """Return the most urgent transfer, or `None` if none arrives within `timeout_s`."""
-        if self._poller.poll(0) or (not self._heap and timeout_s > 0 and self._wait_for_pipe(timeout_s)):
+        if self._poller.poll(0 if self._heap else timeout_s * 1000):
             headers = os.read(self._pipe, _HEADER.size * MAX_MICROBATCH_COUNT)
             for stage, is_forward, microbatch, size in _HEADER.iter_unpack(headers):
                 payload = os.pread(self._channels.slots, size, microbatch * _SLOT_SIZE)
                 self._push(Transfer(stage, is_forward, microbatch, payload))
         return heapq.heappop(self._heap)[-1] if self._heap else None
-
-    def _wait_for_pipe(self, timeout_s: float) -> bool:
-        self._channels.busy_flags[self._process_index] = 0
-        spin_deadline = time.monotonic() + MAX_SPIN_S
-        while not self._poller.poll(0) and time.monotonic() < spin_deadline:
-            os.sched_yield()
-        is_readable = bool(self._poller.poll(timeout_s * 1000))
-        self._channels.busy_flags[self._process_index] = 1
-        return is_readable
 
     def _push(self, transfer: Transfer) -> None:
         rank = transfer.stage if transfer.is_forward else -transfer.stage

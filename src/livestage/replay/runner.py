@@ -26,7 +26,7 @@ from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE, write_snapshot
 ProgressCallback = Callable[[int, int], None]
 """Receives each verified step and the last step."""
 
-MIN_STATE_BYTES_PER_THREAD = 8 << 20
+MIN_STATE_BYTES_PER_THREAD = 32 << 20
 """A smaller stage loses more to thread hand-offs than it gains."""
 
 
@@ -105,8 +105,7 @@ def replay_states(
             last_step,
             channels=Channels.open(stack, process_count),
             image_descriptors=[file.fileno() for file in files],
-            core_count=core_count,
-            max_thread_count=max(1, useful_thread_count),
+            thread_count=max(1, min(core_count // process_count, useful_thread_count)),
             parent_pid=os.getpid(),
         )
         collector = _ReportCollector([_start_process(stack, plan, index) for index in range(process_count)])

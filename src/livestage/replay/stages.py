@@ -2,12 +2,10 @@
 
 A stage applies the total that the log records, and the parent checks that total afterwards. So no
 stage waits for it, and weight gradients and updates run whenever the process has no tensor to work on.
-The busy processes' threads use the cores of the idle ones. The thread count never changes the bits.
 """
 
 import contextlib
 import gc
-import math
 import os
 import signal
 import traceback
@@ -17,7 +15,7 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import NamedTuple
 
-from livestage.compute.numerics import activate_profile, get_core_count
+from livestage.compute.numerics import activate_profile
 from livestage.protocol.digests import Buffer, compute_digest
 from livestage.protocol.errors import LivestageError
 from livestage.protocol.records import Reduction
@@ -26,7 +24,6 @@ from livestage.replay.mailbox import Channels, Mailbox, Transfer
 from livestage.replay.origin import Origin
 from livestage.replay.verification import StageReport
 from livestage.storage.log import LogReader
-from livestage.storage.memory import retain_freed_memory
 
 PARENT_CHECK_INTERVAL_S = 1.0
 
@@ -52,9 +49,7 @@ class ReplayPlan:
     channels: Channels
     image_descriptors: Sequence[int]
     """One file descriptor per stage."""
-    core_count: int
-    """Of all processes together."""
-    max_thread_count: int
+    thread_count: int
     parent_pid: int
 
 
@@ -66,7 +61,6 @@ class _StageReplay:
         self.step = plan.origin.step
         self.has_ended = False
         self.needs_update = False
-        self._has_weight_gradients = False
         self._plan = plan
         self._log = log
         self._mailbox = mailbox
@@ -110,8 +104,8 @@ class _StageReplay:
         self.has_ended = True
 
     def handle_transfer(self, transfer: Transfer) -> None:
-        while self.needs_update:
-            self.advance_update()
+        if self.needs_update:
+            self.update()
         if transfer.is_forward:
             self._run_forward(transfer.microbatch, transfer.payload)
         else:
@@ -132,13 +126,9 @@ class _StageReplay:
             self._mailbox.send(Transfer(self.stage - 1, False, index, gradient))
         self.needs_update = len(self._report.gradients) == self._record.spec.microbatch_count
 
-    def advance_update(self) -> None:
-        """Run one half of the update, so that a tensor that arrives meanwhile waits for only that half."""
-        if not self._has_weight_gradients:
-            self._report.reduction = self._executor.finish_backward()
-            self._has_weight_gradients = True
-            return
-        self.needs_update = self._has_weight_gradients = False
+    def update(self) -> None:
+        self.needs_update = False
+        self._report.reduction = self._executor.finish_backward()
         self._apply(self._record.reduction)
         self._begin_next_step()
 
@@ -147,20 +137,11 @@ class _StageReplay:
         self._reports.send(self._report)
 
 
-def _adjust_thread_count(plan: ReplayPlan) -> None:
-    thread_count = min(
-        plan.max_thread_count, math.ceil(plan.core_count / plan.channels.count_busy_processes())
-    )
-    if thread_count != get_core_count():
-        activate_profile(thread_count)
-
-
 def run_stages(plan: ReplayPlan, process_index: int, reports: Connection) -> None:
     """Replay this process's stages until the parent kills the process or has exited."""
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent handles Ctrl-C.
     gc.freeze()  # A collection would copy every page of the objects that the parent has.
-    retain_freed_memory()
-    activate_profile()
+    activate_profile(plan.thread_count)
     log = LogReader.open_directory(plan.log_directory)
     indices = range(process_index, len(log.manifest.stages), len(plan.channels.pipes))
     mailbox = Mailbox(plan.channels, process_index)
@@ -172,11 +153,10 @@ def run_stages(plan: ReplayPlan, process_index: int, reports: Connection) -> Non
         # The lowest stage is the first that the next step needs.
         due = next((stage for stage in stages.values() if stage.needs_update), None)
         transfer = mailbox.receive(PARENT_CHECK_INTERVAL_S if due is None else 0)
-        _adjust_thread_count(plan)
         if transfer is not None:
             if not (stage := stages[transfer.stage]).has_ended:
                 with stage.report_failure():
                     stage.handle_transfer(transfer)
         elif due is not None:
             with due.report_failure():
-                due.advance_update()
+                due.update()
