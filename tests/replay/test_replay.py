@@ -1,6 +1,7 @@
 import json
 import math
 import multiprocessing
+import os
 import shutil
 from types import SimpleNamespace
 
@@ -15,6 +16,7 @@ from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.records import Reduction
 from livestage.protocol.state import describe_state
 from livestage.replay import ReplayMismatchError, replay_log, replay_states
+from livestage.replay.runner import choose_process_count
 from livestage.storage.log import BASE_SNAPSHOT_FILE, LogDamageError, LogEntry
 from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE
 from tests.compute.models import create_batch, create_job
@@ -72,6 +74,15 @@ def test_command_replays_between_a_snapshot_and_a_step(history, tmp_path, capsys
         )
     assert json.loads(capsys.readouterr().out)["origin_step"] == origin
     assert (tmp_path / "out").read_bytes() == (history.directory / f"{until_step}.full").read_bytes()
+
+
+@pytest.mark.parametrize(
+    ("stage_count", "core_count", "expected_count"),
+    [(24, 4, 4), (2, 4, 2), (7, 4, 4), (6, 4, 6), (4, 3, 3), (5, 1, 1)],
+)
+def test_process_count_on_four_cores(monkeypatch, stage_count, core_count, expected_count):
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: range(4))
+    assert choose_process_count(stage_count, core_count) == expected_count
 
 
 def write_changed_log(directory, history, step, payload=None, **changes):

@@ -1,6 +1,7 @@
-"""Replays a log in one process per core, and checks every step against its commit record."""
+"""Replays a log in several processes, and checks every step against its commit record."""
 
 import contextlib
+import math
 import mmap
 import multiprocessing
 import multiprocessing.connection
@@ -28,6 +29,8 @@ ProgressCallback = Callable[[int, int], None]
 
 MIN_STATE_BYTES_PER_THREAD = 32 << 20
 """A smaller stage loses more to thread hand-offs than it gains."""
+MAX_STAGE_IMBALANCE = 1.25
+"""The most stages of a process over the mean, up to which one process per core beats one per stage."""
 
 
 @dataclass(frozen=True)
@@ -95,7 +98,7 @@ def replay_states(
     if core_count < 1:
         raise InvalidInputError(f"core_count is {core_count}; expected at least 1")
     stages = log.manifest.stages
-    process_count = min(core_count, len(stages))
+    process_count = choose_process_count(len(stages), core_count)
     useful_thread_count = max(stage.state_bytes for stage in stages) // MIN_STATE_BYTES_PER_THREAD
     with _explain_failure_by_fingerprint(log.manifest), contextlib.ExitStack() as stack:
         files = [stack.enter_context(open(os.memfd_create("image"), "rb")) for _ in stages]
@@ -123,6 +126,16 @@ def replay_states(
             for descriptor, file in zip(descriptors, files, strict=True)
         ]
     return ReplayResult(origin.step, last_step, images)
+
+
+def choose_process_count(stage_count: int, core_count: int) -> int:
+    """If the stages divide unevenly, each gets a process, and the kernel balances those over the cores."""
+    process_count = min(stage_count, core_count)
+    imbalance = math.ceil(stage_count / process_count) * process_count / stage_count
+    # Only the affinity mask keeps more than `core_count` processes within `core_count` cores.
+    if imbalance > MAX_STAGE_IMBALANCE and core_count >= len(os.sched_getaffinity(0)):
+        return stage_count
+    return process_count
 
 
 @contextlib.contextmanager

@@ -141,6 +141,10 @@ def run_stages(plan: ReplayPlan, process_index: int, reports: Connection) -> Non
     """Replay this process's stages until the parent kills the process or has exited."""
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent handles Ctrl-C.
     gc.freeze()  # A collection would copy every page of the objects that the parent has.
+    with contextlib.suppress(OSError):
+        if os.sched_getscheduler(0) == os.SCHED_OTHER:
+            # On a shared core, the receiver of a tensor then does not preempt its sender.
+            os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
     activate_profile(plan.thread_count)
     log = LogReader.open_directory(plan.log_directory)
     indices = range(process_index, len(log.manifest.stages), len(plan.channels.pipes))
