@@ -3,7 +3,11 @@ from collections import Counter
 import pytest
 
 from livestage.coordinator.leader.drains import start_recovery
-from livestage.coordinator.placement.planner import plan_assignments
+from livestage.coordinator.placement.planner import (
+    LEARNER_START_INTERVAL_S,
+    can_start_learner,
+    plan_assignments,
+)
 from livestage.coordinator.schema import DrainKind
 from livestage.protocol.messages import Role
 from tests.coordinator.rosters import (
@@ -105,3 +109,14 @@ def test_donor_keeps_its_only_two_copies_of_the_head() -> None:
 def test_better_spare_is_chosen(fields: dict[str, object]) -> None:
     servers = [*create_holders(0, 1), create_server("a", **fields), create_server("b")]
     assert plan_assignments(create_roster(servers)) == {"b": 0}
+
+
+@pytest.mark.parametrize(
+    ("holder_count", "learner_age_s", "expected"),
+    [(3, 0.0, False), (3, LEARNER_START_INTERVAL_S, True), (3, -60.0, True), (2, 0.0, True)],
+)
+def test_learners_start_one_at_a_time_while_the_stage_has_a_holder_to_spare(
+    holder_count: int, learner_age_s: float, expected: bool
+) -> None:
+    learner = create_server("learner", Role.LEARNER, 0, migration_unix_s=-learner_age_s)
+    assert can_start_learner(create_roster([*create_holders(0, holder_count), learner]), 0) is expected

@@ -14,7 +14,7 @@ from livestage.coordinator.leader.head_history import HeadHistory
 from livestage.coordinator.leader.migrations import Migrations
 from livestage.coordinator.leader.release_timing import ReleaseTiming
 from livestage.coordinator.placement import promotion, retirement
-from livestage.coordinator.placement.planner import plan_assignments
+from livestage.coordinator.placement.planner import can_start_learner, plan_assignments
 from livestage.coordinator.placement.roster import Roster, Server
 from livestage.coordinator.schema import DrainKind, Member, StoredState, encode_value
 from livestage.coordinator.transactions import Draft
@@ -117,7 +117,8 @@ class Membership:
         if self._can_place(now_s) or roster.recovering_stages:
             self._placement_s = now_s
             for name, stage in plan_assignments(roster).items():
-                self._place_server(roster, roster.servers[name], stage)
+                if can_start_learner(roster, stage):
+                    self._place_server(roster, roster.servers[name], stage)
         self.release_timing.release_servers(roster)
         has_changed = self._add_roster(draft, roster)
         if edit_count := len(self._edits):

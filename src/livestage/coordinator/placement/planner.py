@@ -18,6 +18,7 @@ SHORT_GRACE_S = 3.0
 FRESH_HEARTBEAT_AGE_S = 0.7
 """After a mass crash, a spare heard within this time has survived it."""
 MAX_STALLED_LEARNERS = 2
+LEARNER_START_INTERVAL_S = 0.4
 
 
 class _StagePlan:
@@ -130,6 +131,19 @@ def plan_assignments(roster: Roster) -> dict[str, int]:
             plan.add_learner(chosen)
             heapq.heappush(queue, (plan.count, plan.source_count, plan.index))
     return assignments
+
+
+def can_start_learner(roster: Roster, stage_index: int) -> bool:
+    """Return false shortly after another learner's start, if the stage has a holder to spare.
+
+    Each start costs the stage and its neighbors a TLS handshake per holder, and the learner's machine the
+    page faults of three images. See journal/source-switching.md.
+    """
+    stage = roster.stages[stage_index]
+    if roster.head == 0 or len(stage.get_live_holders()) <= REQUIRED_VOTE_COUNT:
+        return True
+    ages_s = (roster.unix_s - learner.member.migration_unix_s for learner in stage.learners)
+    return not any(0 <= age_s < LEARNER_START_INTERVAL_S for age_s in ages_s)
 
 
 def _choose_spare(plan: _StagePlan, returning: list[Server], spares: dict[str, Server]) -> Server | None:
