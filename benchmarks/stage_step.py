@@ -28,7 +28,7 @@ WARM_UP_STEPS = 2
 def disable_optimization(name):
     """Restore the simpler design, to measure the optimization's own gain."""
     if name == "deferred-gradients":
-        gradients._is_deferrable = lambda layer: False
+        gradients._is_deferrable = lambda parameter: False
     elif name == "blockwise-adam":
         stage_state.is_blockwise_adam = lambda optimizer: False
     elif name == "image-pool":

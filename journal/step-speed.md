@@ -103,8 +103,9 @@ Milliseconds from `python -m benchmarks.stage_step` at width 1024, alternating o
 | The squared norm runs on the native threads, instead of one Python task per megabyte | W, 64 | 1 | 19, 21 | 16, 13 |
 | | | 4 | 16, 15 | 7.3, 6.8 |
 | GELU, SiLU and attention use all cores | F + B, 1,024 | 4 | 228, 187, 192 | 204, 162, 205 |
+| `nn.MultiheadAttention` defers its weight gradients too; an encoder layer of width 1472 | B + W + U, 288 | 1 | 473, 426, 370 | 353, 362, 360 |
 
-The last gain is near the noise of these runs. In a profile, those operators had been 13% of the main thread's time.
+The threaded operators' gain is near the noise of these runs. In a profile, those operators had been 13% of the main thread's time.
 [The matrix product](matrix-multiply.md) has five more changes.
 
 **Adam.** The kernel has the bits of PyTorch's fused one, except after a parameter's last whole vector, where PyTorch

@@ -239,6 +239,27 @@ class Recurrent(Regressor):
         )
 
 
+class Attention(Regressor):
+    """Uses one attention layer for self-attention, for cross-attention and under recomputation."""
+
+    class Block(nn.Module):
+        def __init__(self):
+            super().__init__()
+            self.shared = nn.MultiheadAttention(WIDTH, 2, batch_first=True)
+            self.narrow = nn.MultiheadAttention(WIDTH, 1, bias=False, kdim=3, vdim=3, batch_first=True)
+
+        def forward(self, values):
+            hidden = values + self.shared(values, values, values)[0]
+            hidden = hidden + self.shared(hidden, values, values, need_weights=False)[0]
+            hidden = hidden + self.narrow(hidden, key=values[..., :3], value=values[..., -3:])[0]
+            return torch.utils.checkpoint.checkpoint(
+                self.shared, hidden, hidden, hidden, use_reentrant=False
+            )[0]
+
+    def build_unsplit(self):
+        return nn.Sequential(nn.Linear(4, WIDTH), self.Block(), nn.Linear(WIDTH, 1))
+
+
 class SparseEmbedding(Regressor):
     class Lookup(nn.Embedding):
         def forward(self, values):

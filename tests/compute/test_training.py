@@ -66,7 +66,9 @@ def test_optimizers_schedulers_and_learning_rate_scale_match(tmp_path, optimizer
     )
 
 
-@pytest.mark.parametrize("model", ["TiedWithinStage", "Routed", "Frozen", "InnerGradient", "Recurrent"])
+@pytest.mark.parametrize(
+    "model", ["TiedWithinStage", "Routed", "Frozen", "InnerGradient", "Recurrent", "Attention"]
+)
 @pytest.mark.parametrize("optimizer", ["adamw", "sgd"])
 def test_model_structures_match(tmp_path, model, optimizer):
     job = create_job(model, max_gradient_norm=1, optimizer=optimizer)

@@ -5,24 +5,43 @@ over all rows also writes the gradient once, where autograd reads and writes it 
 """
 
 import functools
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any
 
 import torch
 from torch import nn
+from torch.overrides import TorchFunctionMode, redispatch_function
 
 from livestage.compute.numerics import compute_squared_norm, multiply_matrices
 from livestage.storage.files import allocate_buffer
 
 
 class StageGradients:
-    """Replaces the `forward` of each `nn.Linear` in `module`. Other layers use autograd's accumulation."""
+    """Replaces the `forward` of each `nn.Linear` and `nn.MultiheadAttention`. Other layers use autograd."""
 
     def __init__(self, module: nn.Module) -> None:
         self.is_deferring = False
         """True during the pipeline's backward pass, and false during one that model code starts."""
         self._parameters = list(module.parameters())
-        self._layers = [_DeferredLinear(layer, self) for layer in module.modules() if _is_deferrable(layer)]
+        self._layers: list[_DeferredLinear] = []
+        for layer in module.modules():
+            if "forward" in vars(layer):
+                continue
+            if type(layer) is nn.Linear and (deferred := self._add_layer(layer, "weight", "bias")):
+                vars(layer)["forward"] = functools.partial(_run_linear, layer, deferred)
+            elif type(layer) is nn.MultiheadAttention:
+                input_layer = self._add_layer(layer, "in_proj_weight", "in_proj_bias")
+                output_layer = self._add_layer(layer.out_proj, "weight", "bias")
+                mode = _DeferringMode([item for item in (input_layer, output_layer) if item is not None])
+                vars(layer)["forward"] = functools.partial(mode.run_function, layer.forward)
+
+    def _add_layer(self, module: nn.Module, weight_name: str, bias_name: str) -> "_DeferredLinear | None":
+        # Reading a parametrized attribute would compute it, which can advance a spectral norm's buffers.
+        weight, bias = module._parameters.get(weight_name), module._parameters.get(bias_name)
+        if weight is None or not all(_is_deferrable(item) for item in (weight, bias) if item is not None):
+            return None
+        self._layers.append(_DeferredLinear(weight, bias, self))
+        return self._layers[-1]
 
     def clear(self) -> None:
         for parameter in self._parameters:
@@ -48,41 +67,55 @@ class StageGradients:
         return squared_norm
 
 
-def _is_deferrable(layer: nn.Module) -> bool:
+def _is_deferrable(parameter: nn.Parameter) -> bool:
     return (
-        type(layer) is nn.Linear
-        and "forward" not in vars(layer)
-        and all(
-            isinstance(parameter, nn.Parameter)
-            and parameter.requires_grad
-            and parameter.dtype is torch.float32
-            and parameter.numel() > 0
-            and not parameter._backward_hooks
-            for parameter in (layer.weight, layer.bias)
-            if parameter is not None
-        )
+        parameter.requires_grad
+        and parameter.dtype is torch.float32
+        and parameter.numel() > 0
+        and not parameter._backward_hooks
     )
 
 
+def _run_linear(layer: nn.Linear, deferred: "_DeferredLinear", input: torch.Tensor) -> torch.Tensor:
+    return deferred.compute_output(input, layer.weight, layer.bias)
+
+
+class _DeferringMode(TorchFunctionMode):
+    """Finds the projections inside `multi_head_attention_forward`, which calls no module."""
+
+    def __init__(self, layers: "list[_DeferredLinear]") -> None:
+        self._layers = {layer.weight: layer for layer in layers}
+
+    def run_function(self, function: Callable[..., Any], /, *arguments: Any, **options: Any) -> Any:
+        with self:
+            return function(*arguments, **options)
+
+    def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        if func is nn.functional.multi_head_attention_forward:
+            return self.run_function(redispatch_function, func, types, args, kwargs)
+        if func is nn.functional.linear and len(args) == 3 and (layer := self._layers.get(args[1])):
+            return layer.compute_output(*args)
+        return func(*args, **(kwargs or {}))
+
+
 class _DeferredLinear:
-    def __init__(self, layer: Any, owner: StageGradients) -> None:
+    def __init__(self, weight: nn.Parameter, bias: nn.Parameter | None, owner: StageGradients) -> None:
         self.owner = owner
         self.inputs: list[torch.Tensor] = []
         self.output_gradients: list[torch.Tensor] = []
-        self._layer = layer
-        self._weight: nn.Parameter = layer.weight
-        self._bias: nn.Parameter | None = layer.bias
-        layer.forward = self.forward
+        self.weight = weight
+        self._bias = bias
 
     @functools.cached_property
     def _own_storage(self) -> torch.Tensor:
-        memory = allocate_buffer(self._weight.nbytes)
-        return torch.frombuffer(memory, dtype=torch.float32).view(self._weight.shape)
+        memory = allocate_buffer(self.weight.nbytes)
+        return torch.frombuffer(memory, dtype=torch.float32).view(self.weight.shape)
 
-    def forward(self, input: torch.Tensor) -> torch.Tensor:
-        weight, bias = self._layer.weight, self._layer.bias
+    def compute_output(
+        self, input: torch.Tensor, weight: torch.Tensor, bias: torch.Tensor | None
+    ) -> torch.Tensor:
         if (
-            weight is not self._weight
+            weight is not self.weight
             or bias is not self._bias
             or input.dtype is not torch.float32
             or input.layout != torch.strided
@@ -99,13 +132,13 @@ class _DeferredLinear:
         inputs, output_gradients = _concatenate_rows(self.inputs), _concatenate_rows(self.output_gradients)
         self.inputs.clear()
         self.output_gradients.clear()
-        if self._weight.grad is None:
-            target = storage.get(self._weight)
-            self._weight.grad = self._own_storage if target is None else target
-            multiply_matrices(output_gradients.T, inputs, out=self._weight.grad)
+        if self.weight.grad is None:
+            target = storage.get(self.weight)
+            self.weight.grad = self._own_storage if target is None else target
+            multiply_matrices(output_gradients.T, inputs, out=self.weight.grad)
         else:  # The weight is tied to another layer.
-            self._weight.grad = self._weight.grad.to_dense().contiguous()
-            multiply_matrices(output_gradients.T, inputs, out=self._weight.grad, accumulate=True)
+            self.weight.grad = self.weight.grad.to_dense().contiguous()
+            multiply_matrices(output_gradients.T, inputs, out=self.weight.grad, accumulate=True)
         if self._bias is not None:
             gradient = output_gradients.sum(0)
             self._bias.grad = gradient if self._bias.grad is None else gradient + self._bias.grad
