@@ -89,8 +89,11 @@ def test_download_replaces_a_pooled_image(monkeypatch):
     pipeline = run_undisturbed(create_job(), BATCHES[:2])
     pool = pipeline.executors[1]._state._pool
     assert len(pool._buffers) == 3
+    parent = pipeline.executors[1].capture()
+    pipeline.run_step(BATCHES[2])
     pipeline.executors[1].prepare()
     download = DownloadBuffer(4096)
+    del parent
     pipeline.run_step(BATCHES[2])
     assert len(pool._buffers) == 2
     del download

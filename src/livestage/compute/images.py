@@ -153,8 +153,8 @@ class ImagePool:
         if not self._foreign_images and not DownloadBuffer.instances:
             self.reserve(layout, size, MAX_POOLED_IMAGE_COUNT)
 
-    def trim(self, max_count: int) -> None:
-        """Free unreferenced buffers, except one, while the pool has more than `max_count`."""
+    def trim(self, max_count: int, min_spare_count: int = 1) -> None:
+        """Free unreferenced buffers, except `min_spare_count`, while the pool has more than `max_count`."""
         spares = [buffer for buffer in self._buffers if not buffer.is_referenced]
-        while len(spares) > 1 and len(self._buffers) > max_count:
+        while len(spares) > min_spare_count and len(self._buffers) > max_count:
             self._buffers.remove(spares.pop())

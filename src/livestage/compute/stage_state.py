@@ -67,7 +67,8 @@ class StageState:
         """Fault in the images that the first updates write, leaving room for a loaded one."""
         size = self._layout.trailer_offset + len(self._layout.encode_trailer(self._encode_values()))
         self._pool.reserve(self._layout, size, MAX_POOLED_IMAGE_COUNT - 1)
-        self._pool.trim(MAX_POOLED_IMAGE_COUNT - 1)
+        # If a step is applied, its parent becomes the spare.
+        self._pool.trim(MAX_POOLED_IMAGE_COUNT - 1, min_spare_count=0)
 
     def initialize(self, weights: SnapshotReader | None) -> None:
         """Make the newly built module the current version, with its `state_dict` read from `weights`."""
