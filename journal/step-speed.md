@@ -111,7 +111,7 @@ The threaded operators' gain is near the noise of these runs. In a profile, thos
 **Adam.** The kernel has the bits of PyTorch's fused one, except after a parameter's last whole vector, where PyTorch
 rounds differently. Non-temporal stores through a staging buffer (145 ms), software prefetch (168 to 186 ms) and a
 streaming hash of 4 KB pieces (205 ms) were no better than plain stores with a hash per chunk (145 ms), so the
-hash stays the library's.
+hash stays the library's. With six holders on one host, all three together do take 25% off U, which is 5% of a step.
 
 **Threaded operators.** PyTorch's threads change bits wherever they split a sum or move a vector loop's remainder. A
 fixed number of parts for every operator would make that independent of the cores, but operators such as `index_put_`
