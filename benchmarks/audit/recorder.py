@@ -205,6 +205,8 @@ class Recorder:
         has_failed = self.record_call("export", call, file=name).error is not None
         if has_failed and path.read_bytes() != OLD_FILE_CONTENTS:
             self.history.failures.append(f"the export of {name} failed, but changed the older file")
+        if leftovers := list(self._output_directory.glob(f".{name}.*")):
+            self.history.failures.append(f"the export of {name} left the temporary files {leftovers}")
 
     def _repeat_call(self, kind: str, function: Callable[[], Any], **request: Any) -> None:
         while self.record_call(kind, function, **request).error == "UnavailableError":

@@ -1,1 +1,1 @@
-"""Runs a scenario's job on separate machines, and judges it with the history checker."""
+"""Runs a scenario's job on separate machines, and checks it with the history checker."""

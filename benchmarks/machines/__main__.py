@@ -1,4 +1,4 @@
-"""Runs a scenario's job on separate machines, and judges it with the history checker.
+"""Runs a scenario's job on separate machines, and checks it with the history checker.
 
 The scenario gives the job, the fleet's size and the planned events: `leave` drains, `start` uncordons and
 `export` exports. Link limits, power losses and partitions come from whatever controls the machines.
@@ -8,7 +8,7 @@ The scenario gives the job, the fleet's size and the planned events: `leave` dra
     python -m benchmarks.machines node FLEET HOST --observer CLIENT      # on each other machine and boot
     python -m benchmarks.machines run SCENARIO FLEET OUTPUT              # on the client machine
     python -m benchmarks.machines report FLEET HOST --observer CLIENT    # on each, once its node is killed
-    python -m benchmarks.machines judge SCENARIO OUTPUT
+    python -m benchmarks.machines check SCENARIO OUTPUT
 
 `prepare` takes the coordinators' hosts first, then the servers'. Each new fleet needs a new observer,
 which lets each etcd member create its data only once.
@@ -234,8 +234,8 @@ def run_load(scenario_path: Path, directory: Path, output: Path, export: bool = 
     print("finished", flush=True)
 
 
-@app.command("judge")
-def judge_run(scenario_path: Path, output: Path, replay: bool = True) -> None:
+@app.command("check")
+def check_run(scenario_path: Path, output: Path, replay: bool = True) -> None:
     from livestage.testbed.checking.checker import check_history
     from livestage.testbed.checking.evidence import collect_evidence
     from livestage.testbed.checking.timeline import Timeline

@@ -20,7 +20,7 @@ REMAINING_BATCHES = [bytes(create_batch(sequence)) for sequence in range(3, 8)]
 
 def check_damage_and_conflicts(directories, snapshot):
     def load_batches():
-        return [bytes(load_batch()) for load_batch in find_remaining_batches(directories, snapshot)[1]]
+        return [bytes(load_batch()) for load_batch in find_remaining_batches(directories, snapshot).loaders]
 
     next(directories[0].glob("log/*.segment")).unlink()
     *other_paths, last_path = (path for item in directories for path in item.glob("pending/000000000006-*"))
@@ -40,16 +40,21 @@ def check_damage_and_conflicts(directories, snapshot):
 
 
 def test_successor_of_a_job_that_lost_its_store_trains_on_each_batch_once(tmp_path):
-    snapshot = tmp_path / "full.safetensors"
+    snapshot, later_snapshot = tmp_path / "full.safetensors", tmp_path / "later.safetensors"
     with LocalCluster(tmp_path / "old", create_job(), 2, coordinator_count=3) as cluster:
         commit_batches(cluster.client, 2)
         cluster.client.export_snapshot(snapshot, full_state=True)
         commit_batches(cluster.client, 2)
+        cluster.client.export_snapshot(later_snapshot, full_state=True)
         cluster.client.pause_training()
         for sequence in (5, 6, 7):
             cluster.client.submit_batch(create_batch(sequence), "test", sequence)
-        cluster.kill_nodes(cluster.node_names)
         directories = [cluster.get_data_directory(name) for name in cluster.coordinator_names]
+        command = ("log", "resubmit", *directories, "--after-snapshot")
+        assert (
+            "expected its successor" in run_command(*command, snapshot, cluster=cluster, exit_code=1).stderr
+        )
+        cluster.kill_nodes(cluster.node_names)
         producer = f"job-{cluster.manifest.job_id}"
     (tmp_path / "old" / "metadata.sqlite").unlink()
     copies = [shutil.copytree(path, tmp_path / f"copy-{index}") for index, path in enumerate(directories)]
@@ -57,8 +62,10 @@ def test_successor_of_a_job_that_lost_its_store_trains_on_each_batch_once(tmp_pa
 
     job = msgspec.structs.replace(create_job(), initial_snapshot=str(snapshot))
     with LocalCluster(tmp_path / "new", job, 2) as cluster:
-        client, command = cluster.client, ("log", "resubmit", *directories, "--after-snapshot")
+        client = cluster.client
         run_command("recover", cluster=cluster)
+        result = run_command(*command, later_snapshot, cluster=cluster, exit_code=1)
+        assert "did not start from the snapshot of step 4" in result.stderr
         client.submit_batch(REMAINING_BATCHES[0], producer, 1)  # An earlier run was interrupted here.
         for _ in range(2):
             assert read_json(*command, snapshot, cluster=cluster) == {"batch_count": 5}

@@ -25,7 +25,12 @@ def assert_equal_bits_on_any_core_count(function, *inputs):
         leaves = [tensor.detach().requires_grad_() for tensor in inputs]
         output = function(*leaves)
         gradients = torch.autograd.grad(output, leaves, output.detach() + 0.3)
-        results.add(b"".join(tensor.detach().numpy().tobytes() for tensor in (output, *gradients)))
+        results.add(
+            b"".join(
+                tensor.detach().contiguous().view(-1).view(torch.uint8).numpy().tobytes()
+                for tensor in (output, *gradients)
+            )
+        )
     assert len(results) == 1, [tensor.shape for tensor in inputs]
 
 
@@ -59,6 +64,15 @@ def test_attention(variant):
             enable_gqa=variant == "grouped",
         )
         assert_equal_bits_on_any_core_count(attend, query, key, value)
+
+
+@pytest.mark.parametrize("dtype", [torch.float16, torch.bfloat16])
+def test_half_precision_attention(dtype):
+    torch.manual_seed(3)
+    query, (key, value) = torch.randn(4, 4, 70, 17).to(dtype), torch.randn(2, 4, 4, 130, 17).to(dtype)
+    for query_length in (5, 70):
+        attend = functional.scaled_dot_product_attention
+        assert_equal_bits_on_any_core_count(attend, query[:, :, :query_length], key, value)
 
 
 def test_large_activation_starts_the_native_threads():

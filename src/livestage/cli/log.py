@@ -171,10 +171,11 @@ def resubmit_batches(
     """Submit a stopped job's batches after a snapshot to its successor. Repeating it submits none twice."""
     from livestage.client import resubmission
 
-    job_id, batches = resubmission.find_remaining_batches(data_directories, snapshot)
+    remaining = resubmission.find_remaining_batches(data_directories, snapshot)
+    batch_count = len(remaining.loaders)
     with create_client(config) as client, show_progress("Submitting batches") as update_progress:
-        resubmission.submit_batches(client, f"job-{job_id}", batches, update_progress)
+        resubmission.submit_batches(client, remaining, update_progress)
     if is_json:
-        print_json({"batch_count": len(batches)})
+        print_json({"batch_count": batch_count})
     else:
-        print(f"This job has accepted all {len(batches)} remaining batches of job {job_id}.")
+        print(f"This job has accepted all {batch_count} remaining batches of job {remaining.job_id}.")

@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
+from typing import NamedTuple
 
 from livestage.client.client import Client
 from livestage.protocol.digests import Buffer, compute_secure_digest
@@ -12,22 +13,28 @@ from livestage.protocol.errors import CorruptDataError, InvalidInputError
 from livestage.storage.files import LocalFileSystem
 from livestage.storage.log import LOG_DIRECTORY, LogDamageError, LogEntry, LogReader
 from livestage.storage.log_pending import list_pending_batches
-from livestage.storage.snapshot_check import verify_snapshot
+from livestage.storage.snapshot_check import SnapshotSummary, verify_snapshot
 
 BatchLoader = Callable[[], Buffer]
 
 
-def find_remaining_batches(data_directories: Sequence[Path], snapshot: Path) -> tuple[str, list[BatchLoader]]:
-    """Return the job's id, and its batches after the step of `snapshot`. Raise unless all are intact."""
+class RemainingBatches(NamedTuple):
+    job_id: str
+    snapshot: SnapshotSummary
+    loaders: list[BatchLoader]
+
+
+def find_remaining_batches(data_directories: Sequence[Path], snapshot: Path) -> RemainingBatches:
+    """Return the job's batches after the step of `snapshot`. Raise unless all are intact."""
     readers = [LogReader.open_directory(directory / LOG_DIRECTORY) for directory in data_directories]
     job_ids = sorted({reader.manifest.job_id for reader in readers})
     if len(job_ids) != 1:
         raise InvalidInputError(f"the data directories have job_id {job_ids}, expected one job")
-    snapshot_step = _find_snapshot_step(readers, snapshot)
+    summary = _verify_job_snapshot(readers, snapshot)
     last_logged_step = max(reader.last_step for reader in readers)
     loaders: list[BatchLoader] = [
         partial(_read_logged_batch, readers, step)
-        for step in range(snapshot_step + 1, last_logged_step + 1)
+        for step in range(summary.step + 1, last_logged_step + 1)
         if not _read_entry(readers, step).record.spec.is_skipped
     ]
     pending: dict[int, dict[bytes, list[Path]]] = defaultdict(lambda: defaultdict(list))
@@ -48,13 +55,15 @@ def find_remaining_batches(data_directories: Sequence[Path], snapshot: Path) -> 
             )
         loaders.append(partial(_read_pending_batch, *pending[step].popitem()))
         loaders[-1]()
-    return job_ids[0], loaders
+    return RemainingBatches(job_ids[0], summary, loaders)
 
 
 def submit_batches(
-    client: Client, producer: str, batches: Sequence[BatchLoader], on_progress: Callable[[int, int], None]
+    client: Client, remaining: RemainingBatches, on_progress: Callable[[int, int], None]
 ) -> None:
     """Continue an earlier call. Its last batch is submitted again, so the leader refuses a different list."""
+    _check_successor(client, remaining)
+    producer, batches = f"job-{remaining.job_id}", remaining.loaders
     last_sequence = client.get_last_sequence(producer)
     if last_sequence > len(batches):
         raise InvalidInputError(
@@ -65,7 +74,21 @@ def submit_batches(
         on_progress(sequence, len(batches))
 
 
-def _find_snapshot_step(readers: Sequence[LogReader], snapshot: Path) -> int:
+def _check_successor(client: Client, remaining: RemainingBatches) -> None:
+    """A job that started from any other state would miss batches, or train on them twice."""
+    manifest = client.get_manifest()
+    if manifest.job_id == remaining.job_id:
+        raise InvalidInputError(
+            f"the client configuration is for job {manifest.job_id}, expected its successor"
+        )
+    if [stage.initial_digest for stage in manifest.stages] != remaining.snapshot.state_digests:
+        raise InvalidInputError(
+            f"job {manifest.job_id} did not start from the snapshot of step {remaining.snapshot.step}: "
+            f"its initial_snapshot is {manifest.config.initial_snapshot!r}"
+        )
+
+
+def _verify_job_snapshot(readers: Sequence[LogReader], snapshot: Path) -> SnapshotSummary:
     summary, manifest = verify_snapshot(snapshot), readers[0].manifest
     if summary.step == 0:
         is_from_job = summary.state_digests == [stage.initial_digest for stage in manifest.stages]
@@ -75,7 +98,7 @@ def _find_snapshot_step(readers: Sequence[LogReader], snapshot: Path) -> int:
         raise InvalidInputError(
             f"snapshot {str(snapshot)!r} is not step {summary.step} of job {manifest.job_id}"
         )
-    return summary.step
+    return summary
 
 
 def _read_entry(readers: Sequence[LogReader], step: int) -> LogEntry:

@@ -30,9 +30,12 @@ def _count_elementwise_parts(*tensors: torch.Tensor) -> int:
     return 1
 
 
-def _count_attention_parts(*_arguments: object) -> int:
-    """The kernels divide their work by row, head and query block, and never sum across parts."""
-    return get_core_count()
+def _count_attention_parts(first: torch.Tensor, *_arguments: object) -> int:
+    """The kernels divide their work by row, head and query block, and never sum across parts.
+
+    Half-precision products are not the profile's own, and their bits change with the split.
+    """
+    return get_core_count() if first.dtype in (torch.float32, torch.float64) else 1
 
 
 _PART_COUNTERS: dict[str, Callable[..., int]] = {
