@@ -15,7 +15,7 @@ executor with the product, so it cannot find wrong tensor math.
 | No commit is lost or applied twice while any one holder per stage survives | P1 | All other disks are erased. Every commit that any client read, from a leader or follower, is in the final log |
 | The log is gap-free, ordered and equal on all coordinators | P2 | Step numbers, hash chain, and each coordinator's hashes |
 | Replay gives the same bits | P2 | The audit's own sequential loop matches every step's digests, and `livestage replay` matches that loop |
-| A snapshot is one committed step; a failed export leaves the older file | P3 | Every tensor of every export equals the loop's state at that step |
+| A snapshot is one committed step; a failed export leaves the older file | P3 | Every tensor of every export equals the loop's state at that step. No temporary file remains |
 | At most 5 s for a planned change, 30 s after a crash | P4 | The longest interval between commits as clients see them, which includes the step itself |
 | A lost stage halts, and status names it, the last step and the last holders | P5 | A stage's holders return with damaged disks. Either status says so, or a copy rolls forward and the replay agrees |
 | An acknowledged batch is in exactly one step | P6 | Bytes, step, sequence order and real-time order of every submission |
@@ -26,7 +26,8 @@ executor with the product, so it cannot find wrong tensor math.
 | An export, log copy, status or commit read is not older than the request | docs/guarantees.md, docs/api.md | Against the commits seen before the request |
 | One leader per term; only documented errors; no node exits | docs/architecture.md, docs/api.md | All statuses, errors and exit codes |
 
-Not audited here, and left to the tests that docs/guarantees.md names: log trims, `livestage recover`, the CSV feed,
+Not audited here, and left to the tests that docs/guarantees.md names: log trims and the repair of their base
+snapshot, a single coordinator's header repair, `livestage recover`, `livestage log resubmit`, the CSV feed,
 revocation, full-size states, other CPUs and the fingerprint, flipped bits in memory or in a chunk, the incident after
 a repair, batches accepted during a halt, the warning of a short drain notice, and F1 to F13. Damage to etcd's disks is
 outside the promises. SIGKILL keeps unsynced writes, so only the runs on separate machines test a power failure.
@@ -133,6 +134,42 @@ The stricter checks passed 400 `stage_loss` seeds from 700,000 and 500 mixed see
   The choice counted bytes and not compute. The [rule for slow replays](redundancy.md) fixes it: in the simulator, at a
   utilization of 0.7 and after 60 s away, promotion takes 8.2 s instead of 144 s. A rule that decided after three
   replayed steps took 1.2 s, but covered only restarts, so it was not added as a second one.
+
+Four more seeds at `9db1a7b` found no violation, but an author of the worker ran them.
+
+## Third audit
+
+A third model, which also wrote none of livestage, read the product and test changes after `4d31dde`.
+
+The default run has stages of 0.6 MB. It never starts the prefault thread, which needs 2 MB, or an export's download
+processes, which need 128 MB in all. So this audit also ran with `--state-mb 48 --link-mbps 1000 --step-period-s 0.4`.
+
+### Faults fixed
+
+1. **`log resubmit` did not check its destination.** With a later snapshot than the successor's own, which
+   `export --keep` makes easy to pick, it left out acknowledged batches and reported success. With the old job's
+   `client.toml`, it queued that job's batches a second time. It now compares the job ID and the initial digests.
+2. **Attention in float16 and bfloat16 had bits that depended on the core count.** 390 random cases of attention,
+   activations and products, some with NaN, infinite and denormal inputs, ran on 1 to 6 cores and both vector forms.
+   Four differed, all in half precision with a head width of 17. `livestage check` names those types as unportable, so
+   only a branch that its sample batch misses could reach them. They now run on one core.
+
+### Suspicions that did not hold
+
+| Suspicion | Why not |
+|---|---|
+| The prefault thread zeroes data | Every writer claims a prefix first, and the thread skips a block of which any byte is claimed |
+| A loaded image is reused while a pin or a checkpoint reads it | Every view references the exporter that the pool watches |
+| A download process writes an abandoned step into the snapshot | Each step has its own file, and the byte count must equal the file's size |
+| Header repair accepts a torn entry | The corrected header needs its checksum, and the record and the batch need theirs |
+| Deferred attention gradients are wrong for some options | 150 random `nn.MultiheadAttention` configurations were within 4e-7 of autograd |
+| The gradient norm depends on the core count | Its partial sums depend only on the element count |
+
+No change to an existing fault or simulation test lost strictness: they are renames, a shared command runner with the
+same timeout, and added assertions. `tests/fixtures/v1` was rewritten for the unreleased update kernel's bits.
+
+Two limits remain. `log resubmit` cannot tell that it got fewer than a majority of the old directories. A disk that
+hangs for longer than the export's timeout fails a multi-process export with a message about the stages' members.
 
 ### The repeat on the last commit
 
