@@ -35,7 +35,7 @@ learner needs a link slower than a quarter of the record rate, a small `max_disk
 |---|---|
 | Repeat until the leader counts 8 copies | 9 full rounds, incident after 56 s |
 | Keep records without a limit | Not built: a learner that slow never replays them, and the sources' disks fill |
-| Stop after two futile copies (chosen) | 2 full rounds, `copy_abandoned` in the worker's log, incident after 75 s |
+| Stop after two outdated copies (chosen) | 2 full rounds, `copy_abandoned` in the worker's log, incident after 75 s |
 
 The second copy is for a fault that has ended. The incident comes from the leader's timeout for an idle
 learner, so its text does not have the cause. The limit does not apply while the stage has fewer than two live

@@ -5,7 +5,7 @@ from livestage.protocol.replication import CoordinatorHeartbeat
 
 PEER_TIMEOUT_S = 0.8
 WORKER_TIMEOUT_S = 2.5
-MAX_WORKER_COUNT = 2048
+MAX_REGISTRATION_COUNT = 2048
 
 
 class Peers:
@@ -42,7 +42,7 @@ class Peers:
 
     def record_worker(self, name: str) -> None:
         self._worker_heard_s.pop(name, None)  # Keeps the dictionary in order of time.
-        if len(self._worker_heard_s) < MAX_WORKER_COUNT:
+        if len(self._worker_heard_s) < MAX_REGISTRATION_COUNT:
             self._worker_heard_s[name] = self._context.get_time()
 
     def count_workers(self) -> int:

@@ -22,7 +22,7 @@ _MAX_FAILED_ATTEMPTS = 5
 URGENT_RECORD_SHARE = 0.35
 """If new step records exceed this share of a learner's download, yielding costs more than it saves."""
 _MIN_RATE_SAMPLE_STEPS = 3
-MAX_FUTILE_COPY_COUNT = 2
+MAX_OUTDATED_COPY_COUNT = 2
 """Copies that end without the worker reaching the head. One can be due to a fault that has since ended."""
 ABANDONED_COPY_DELAY_S = 120.0
 """Outlasts the leader's timeout for an idle learner, so the leader reports it and uses another server."""
@@ -66,7 +66,7 @@ class StateSupplier:
         self._lag_sample: tuple[float, int] | None = None
         """The time, and the steps between the worker's version and the head."""
         self._is_replay_slow = False
-        self._futile_copy_count = 0
+        self._outdated_copy_count = 0
         self._abandoned_until_s: float | None = None
         self._may_have_old_partial_file = True
         self._initial_image: StateImage | None = None
@@ -128,7 +128,7 @@ class StateSupplier:
         view, reader = self._context.view, self._reader
         has_caught_up = self._context.is_holder or self._stepper.version >= view.head
         if has_caught_up:
-            self._futile_copy_count, self._abandoned_until_s = 0, None
+            self._outdated_copy_count, self._abandoned_until_s = 0, None
             self._context.report.disk_errors.pop(COPY_FILE_KIND, None)  # No later copy would clear it.
         if has_caught_up or reader.received_bytes == self._download_start[1]:
             self._download_start = (view.head, reader.received_bytes)
@@ -155,7 +155,7 @@ class StateSupplier:
         """Return whether a first copy would skip more compute than it costs. See journal/redundancy.md."""
         context, stepper = self._context, self._stepper
         holder_count = sum(peer.is_holder for peer in context.get_other_members())
-        if not self._is_replay_slow or self._futile_copy_count or holder_count < 2:
+        if not self._is_replay_slow or self._outdated_copy_count or holder_count < 2:
             return False
         copy_s = context.state_bytes / max(self._reader.meter.peak_bytes_per_s, _ASSUMED_BYTES_PER_S)
         replay_s = (context.view.head - stepper.version) * stepper.last_compute_s
@@ -261,14 +261,14 @@ class StateSupplier:
         """Return whether this worker has fallen behind too often to copy again while the head can move."""
         context = self._context
         holder_count = sum(peer.is_holder for peer in context.get_other_members())
-        if self._futile_copy_count < MAX_FUTILE_COPY_COUNT or holder_count < 2:
+        if self._outdated_copy_count < MAX_OUTDATED_COPY_COUNT or holder_count < 2:
             return False
         now_s = context.environment.get_time()
         if self._abandoned_until_s is None:
             self._abandoned_until_s = now_s + ABANDONED_COPY_DELAY_S
             context.environment.log_event(
                 "copy_abandoned",
-                reason=f"{self._futile_copy_count} copies fell behind the sources' step records",
+                reason=f"{self._outdated_copy_count} copies fell behind the sources' step records",
                 link_mbps=round(self._reader.meter.peak_bytes_per_s * 8e-6, 3),
                 record_bytes=self._records.record_bytes,
             )
@@ -294,9 +294,9 @@ class StateSupplier:
             self._checkpointer.replace_checkpoints(copy.version, stepper.settled_compute_s)
             stepper.load_version(copy.version, copy.take_image())
             self._is_catching_up = True
-            self._futile_copy_count += 1
+            self._outdated_copy_count += 1
         elif copy.phase is CopyPhase.EXPIRED:
-            self._futile_copy_count += 1
+            self._outdated_copy_count += 1
         elif copy.phase is CopyPhase.FAILED:
             self._copy_retry_s = context.environment.get_time() + _COPY_RETRY_DELAY_S
         elif copy.phase is not CopyPhase.PUBLISHING and not self._is_copy_needed():

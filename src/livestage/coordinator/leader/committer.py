@@ -11,7 +11,7 @@ from livestage.coordinator.leader.head_history import HeadHistory
 from livestage.coordinator.log.access import LogAccess
 from livestage.coordinator.schema import Progress, StoredState, encode_value, get_step_key
 from livestage.coordinator.transactions import Draft
-from livestage.protocol.messages import VERIFIED_GENERATION, Vote
+from livestage.protocol.messages import Vote
 from livestage.protocol.records import CommitRecord
 from livestage.storage.log import compute_genesis_hash
 
@@ -215,9 +215,7 @@ class Committer:
     def _handle_late_vote(self, worker: WorkerState, stage: int, vote: Vote) -> None:
         record = self._log.records.get(vote.step)
         # An earlier generation can have run the step with another specification.
-        if record is not None and (
-            vote.generation >= record.generation or vote.generation == VERIFIED_GENERATION
-        ):
+        if record is not None and vote.generation >= record.generation:
             self._check_vote(worker, stage, vote, record)
 
     def _check_vote(self, worker: WorkerState, stage: int, vote: Vote, record: CommitRecord) -> None:

@@ -8,7 +8,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from livestage.coordinator.context import Context
-from livestage.coordinator.peers import MAX_WORKER_COUNT
+from livestage.coordinator.peers import MAX_REGISTRATION_COUNT
 from livestage.coordinator.schema import Member, StoredState
 from livestage.protocol.messages import NO_VERSION, CopyProgress, Heartbeat, Role, View, Vote
 
@@ -261,8 +261,8 @@ class Fleet:
                 f"{sender} has address {heartbeat.address[:80]!r} and zone {heartbeat.zone[:80]!r}; "
                 f"the limits are {MAX_ADDRESS_LENGTH} and {MAX_ZONE_LENGTH} bytes"
             )
-        elif worker is None and len(self.workers) + len(self.registrations) >= MAX_WORKER_COUNT:
-            self._refuse_worker(f"{sender} exceeds the limit of {MAX_WORKER_COUNT} workers")
+        elif worker is None and len(self.workers) + len(self.registrations) >= MAX_REGISTRATION_COUNT:
+            self._refuse_worker(f"{sender} exceeds the limit of {MAX_REGISTRATION_COUNT} workers")
         else:
             self.registrations[sender] = heartbeat
 

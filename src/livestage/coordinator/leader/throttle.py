@@ -8,9 +8,9 @@ from livestage.protocol.messages import NO_VERSION
 
 ADJUSTMENT_INTERVAL_S = 1.0
 DELAY_INCREMENT_S = 0.04
-GENTLE_DELAY_S = 0.32
+SOFT_MAX_DELAY_S = 0.32
 MAX_DELAY_S = 2.0
-"""Delays beyond `GENTLE_DELAY_S` are used only while they can still save the deadline."""
+"""Delays beyond `SOFT_MAX_DELAY_S` are used only while they can still save the deadline."""
 SAFETY_FACTOR = 1.25
 DEADLINE_MARGIN_S = 2.0
 DEFAULT_TIME_LEFT_S = 120.0
@@ -30,9 +30,9 @@ def find_needed_delay(migration: Migration, time_left_s: float, delay_s: float) 
         return delay_s if 1.5 * migration.remaining_bytes > affordable_bytes else 0.0
     can_be_saved = migration.remaining_bytes < receive_rate * time_left_s
     is_pressing = 4 * migration.remaining_bytes > receive_rate * time_left_s
-    if can_be_saved and is_pressing and delay_s >= GENTLE_DELAY_S:
+    if can_be_saved and is_pressing and delay_s >= SOFT_MAX_DELAY_S:
         return min(MAX_DELAY_S, delay_s * 1.25)
-    return min(GENTLE_DELAY_S, delay_s + DELAY_INCREMENT_S)
+    return min(SOFT_MAX_DELAY_S, delay_s + DELAY_INCREMENT_S)
 
 
 def find_replay_delay(migration: Migration, time_left_s: float) -> float:
@@ -78,10 +78,10 @@ class Throttle:
         learners = [w for w in stage.learners if w.is_live and w.member.drain is None]
         if leavers and missing_count <= 0 and not learners:
             is_overdue = now_s - self._retirable_s.setdefault(index, now_s) > RETIREMENT_TIMEOUT_S
-            return min(GENTLE_DELAY_S, self.delay_s + DELAY_INCREMENT_S) if is_overdue else 0.0
+            return min(SOFT_MAX_DELAY_S, self.delay_s + DELAY_INCREMENT_S) if is_overdue else 0.0
         self._retirable_s.pop(index, None)
         if missing_count <= 0 and any(self._migrations.running[w.member.name].needs_slack for w in learners):
-            return min(GENTLE_DELAY_S, self.delay_s + DELAY_INCREMENT_S)
+            return min(SOFT_MAX_DELAY_S, self.delay_s + DELAY_INCREMENT_S)
         if not leavers and missing_count == 0:
             return self._find_replacement_delay(learners)
         if not leavers or missing_count <= 0 or not learners:
@@ -105,4 +105,4 @@ class Throttle:
         delays_s = [
             find_needed_delay(migration, DEFAULT_TIME_LEFT_S, self.delay_s) for migration in migrations
         ]
-        return min(GENTLE_DELAY_S, *delays_s) if delays_s else None
+        return min(SOFT_MAX_DELAY_S, *delays_s) if delays_s else None
