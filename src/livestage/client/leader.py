@@ -6,6 +6,7 @@ leader with open sockets delays a client by the election and one round trip.
 """
 
 import contextlib
+import math
 import ssl
 import threading
 import time
@@ -31,8 +32,9 @@ class LeaderTracker:
         self._leading_terms: dict[ConnectionPool, int] = {}
         self._problems: dict[ConnectionPool, str] = {}
         self._denying_pools: set[ConnectionPool] = set()
-        self._watched_pools: set[ConnectionPool] = set()
-        self._request_terms: dict[Connection, int] = {}
+        self._watchers: dict[ConnectionPool, threading.Thread] = {}
+        self._request_terms: dict[Connection, float] = {}
+        """Infinite for a watcher's connection, which only `close` aborts."""
         self._active_count = 0
         self._last_use_time = 0.0
         self.is_closed = False
@@ -52,11 +54,15 @@ class LeaderTracker:
             yield connection
 
     def close(self) -> None:
+        """Also end the watchers: a thread that uses OpenSSL after its exit handler crashes the process."""
         with self._condition:
             self.is_closed = True
             for connection in self._request_terms:
                 connection.abort()
             self._condition.notify_all()
+            watchers = list(self._watchers.values())
+        for watcher in watchers:
+            watcher.join(WATCH_TIMEOUT_S)  # A name lookup cannot be aborted.
         for pool in self._pools:
             pool.close_idle_connections()
 
@@ -70,10 +76,11 @@ class LeaderTracker:
             del self._request_terms[connection]
 
     def _start_watchers(self) -> None:
-        for pool in set(self._pools) - self._watched_pools:
-            self._watched_pools.add(pool)
+        for pool in set(self._pools) - set(self._watchers):
             name = f"livestage-watch-{pool.endpoint.name}"
-            threading.Thread(target=self._watch_coordinator, args=(pool,), name=name, daemon=True).start()
+            watcher = threading.Thread(target=self._watch_coordinator, args=(pool,), name=name, daemon=True)
+            watcher.start()
+            self._watchers[pool] = watcher
 
     def _wait_for_leader(self, deadline: float) -> tuple[ConnectionPool, int]:
         while not self.is_closed:
@@ -97,25 +104,39 @@ class LeaderTracker:
         known_term: int | None = None
         while self._should_watch(pool):
             try:
-                response = _poll_leadership(pool, known_term)
+                with self._connect_watcher(pool) as connection:
+                    response = _poll_leadership(connection, known_term)
             except (AccessDeniedError, msgspec.DecodeError, *CONNECTION_ERRORS) as error:
                 known_term = None
                 is_denied = isinstance(error, AccessDeniedError | ssl.SSLCertVerificationError)
                 pool.close_idle_connections()
                 self._record_result(pool, 0, str(error) or type(error).__name__, is_denied)
-                time.sleep(WATCH_RETRY_S)
+                with self._condition:
+                    self._condition.wait_for(lambda: self.is_closed, WATCH_RETRY_S)
             else:
                 known_term = response.leading_term
                 problem = response.problem or "running, but it needs a majority of coordinators and of etcd"
                 self._record_result(pool, known_term, problem, is_denied=False)
         pool.close_idle_connections()
 
+    @contextlib.contextmanager
+    def _connect_watcher(self, pool: ConnectionPool) -> Iterator[Connection]:
+        with pool.acquire_connection() as connection:
+            with self._condition:
+                if self.is_closed:
+                    raise ConnectionAbortedError("the client is closed")
+                self._request_terms[connection] = math.inf
+            try:
+                yield connection
+            finally:
+                self._forget_connection(connection)
+
     def _should_watch(self, pool: ConnectionPool) -> bool:
         with self._condition:
             is_idle = self._active_count == 0 and time.monotonic() - self._last_use_time > WATCH_IDLE_S
             if not (self.is_closed or is_idle):
                 return True
-            self._watched_pools.discard(pool)
+            del self._watchers[pool]
             self._denying_pools.discard(pool)
             self._leading_terms.pop(pool, None)
             self._problems.pop(pool, None)
@@ -135,11 +156,10 @@ class LeaderTracker:
             self._condition.notify_all()
 
 
-def _poll_leadership(pool: ConnectionPool, known_term: int | None) -> LeaderResponse:
+def _poll_leadership(connection: Connection, known_term: int | None) -> LeaderResponse:
     query = "" if known_term is None else f"?known_term={known_term}&wait_s={WATCH_WAIT_S}"
-    with pool.acquire_connection() as connection:
-        response = connection.send_request("GET", f"/v1/leader{query}", None, WATCH_TIMEOUT_S)
-        body = response.read()
+    response = connection.send_request("GET", f"/v1/leader{query}", None, WATCH_TIMEOUT_S)
+    body = response.read()
     if response.status == 200:
         return msgspec.json.decode(body, type=LeaderResponse)
     error = msgspec.json.decode(body, type=ErrorResponse)
