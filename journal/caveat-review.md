@@ -66,6 +66,13 @@ header's 480 bits against its 128-bit checksum. Wider damage needs a peer, as da
 It said only that the migration made no progress. The learner now reports that it gave up, and the incident says that
 its copies outlasted the step records.
 
+## Two failures of the fault tests
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A bit flipped during a backward pass gave a quarantine, but no corruption incident | Only the rollback would have found it, and the release ended the session 32 ms after the mismatch | The worker reports a wrong gradient at once, by the rule that the leader uses |
+| `livestage recover` printed its result and then crashed, once | The kernel logged a null lock in `pthread_rwlock_rdlock` on a secondary thread. Probably a thread that watched a coordinator used OpenSSL after its exit handler. 12 more runs did not reproduce it | `Client.close` aborts and joins those threads |
+
 ## Left as it is
 
 | Caveat | Why |

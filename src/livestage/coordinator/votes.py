@@ -79,12 +79,10 @@ def is_vote_faulty(vote: Vote, parent_digest: bytes, result: StageResult, reduct
     """Return whether an output of `vote` differs from `result` although all that determines it is equal."""
     if vote.parent_digest != parent_digest or vote.result.forward_input != result.forward_input:
         return False
-    if vote.result.forward_output != result.forward_output:
+    if vote.result.has_wrong_stream(result):
         return True
     if vote.result.backward_input != result.backward_input:
         return False
-    if vote.result.backward_output != result.backward_output:
-        return True
     return vote.reduction.encode() == reduction.encode() and vote.result.state_digest != result.state_digest
 
 

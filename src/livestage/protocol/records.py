@@ -78,6 +78,16 @@ class StageResult(Struct, frozen=True, array_like=True):
     backward_output: bytes
     state_digest: bytes
 
+    def has_wrong_stream(self, expected: "StageResult") -> bool:
+        """Return whether an output stream differs from `expected` although its inputs are equal."""
+        return self.forward_input == expected.forward_input and (
+            self.forward_output != expected.forward_output
+            or (
+                self.backward_input == expected.backward_input
+                and self.backward_output != expected.backward_output
+            )
+        )
+
 
 class ControlKind(enum.Enum):
     PAUSE = "pause"

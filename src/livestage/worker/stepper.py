@@ -210,11 +210,9 @@ class Stepper:
         step, result = run.spec.step, run.result
         self._context.environment.log_event("commit_mismatch", step=step)
         if result is not None and run.spec == commit.spec:
-            is_forward_wrong = (
-                result.forward_input == commit.result.forward_input
-                and result.forward_output != commit.result.forward_output
-            )
-            if is_forward_wrong or run.create_record().matches_commit(commit):
+            # The rollback also finds damage, but a quarantine can end this session first.
+            is_stream_wrong = result.has_wrong_stream(commit.result)
+            if is_stream_wrong or run.create_record().matches_commit(commit):
                 self._context.report_corruption(f"the committed inputs of step {step} gave another result")
         self._delay_retry(step)
         self.roll_back()
