@@ -173,6 +173,46 @@ hangs for longer than the export's timeout fails a multi-process export with a m
 
 ### The repeat on the last commit
 
-The first auditor's recorder and checker, with those two checks, ran on four new seeds at `9db1a7b`, and found no violation.
-The runs on separate machines used the testbed's checker. An author of the worker started all of these, so the checks
-are independent but their operator was not. `docs/testing.md` has the results.
+The third auditor ran all of these at `39cf15a`, each once. None had a violation, and each run of `benchmarks.audit`
+detected its 27 mutations. Seeds 101 to 103 had passed during the review.
+
+On one machine of 8 cores. Seeds 207 to 209 have the stages of 48 MB:
+
+| Seed | Steps | Calls | Faults | Terms | Exports checked | Longest planned stall, s | Longest other stall, s |
+|---|---|---|---|---|---|---|---|
+| 201 | 1080 | 5565 | 61 | 7 | 29 | 0.54 | 8.65 |
+| 202 | 858 | 4416 | 70 | 10 | 29 | 0.18 | 8.54 |
+| 203 | 1180 | 5854 | 63 | 9 | 33 | 0.54 | 7.52 |
+| 204 | 972 | 5025 | 67 | 9 | 25 | 0.54 | 8.96 |
+| 205 | 1241 | 6012 | 78 | 12 | 25 | 0.74 | 6.85 |
+| 206 | 1009 | 5214 | 82 | 12 | 28 | 0.52 | 7.48 |
+| 207 | 282 | 2919 | 53 | 10 | 33 | 2.23 | 7.23 |
+| 208 | 288 | 3028 | 60 | 8 | 30 | 1.21 | 4.88 |
+| 209 | 285 | 2959 | 51 | 8 | 34 | 1.96 | 5.31 |
+
+On separate virtual machines: 24 servers of one core and 3 coordinators of two, in three sites, with round trips of 5, 12
+and 20 ms, 2 ms of jitter and 0.1% loss. The client's links had no added delay. A power loss dropped unsynced writes. The
+faults had fixed times, and about half of the single servers were drawn at random. Such machines differ in speed by up
+to a factor of two, and their traffic uses their cores.
+
+| Run | Seed | Size | Result |
+|---|---|---|---|
+| `no_faults.toml` | 211 | 310 steps | One term, no demotion, and a longest stall of 0.03 s |
+| `random_faults.toml` | 212 | 490 steps, 3 exports, 39 disks read after a power loss | The stalls below |
+| `benchmarks.audit record`, with 23 servers and 4 stages of 36 MB | 213 | 536 steps, 5354 calls, 8 terms, 22 exports, 21 drains. Power losses of 6 servers, each coordinator, each site and, twice, everything. 3 partitions and a destroyed server | Commits were 12.4 and 14.1 s apart when everything lost power for 3 s, 6.7 s when the client was on a minority side for 6 s, and at most 3.4 s otherwise |
+
+| Fault in `random_faults.toml` | Stall, s |
+|---|---|
+| Power loss of one server, 8 times. 7 were holders, 5 of them in a leading replica, and one was cut off first | 0.01 to 0.04 |
+| A destroyed holder | 0.06 |
+| Power loss of a follower, twice | 0.01, 0.04 |
+| Power loss of the leader | 0.86 |
+| Power loss of a site: 8 servers and a follower | 0.48 |
+| Partition of the leader's site, and a one-way partition | 0.96, 0.78 |
+| Power loss of everything | 9.6 after the return, 13.3 in all |
+
+Steps ran for 0.24 s of every 0.5 s, and the fault times were multiples of that period. So the single power losses
+all fell at the same phase, about when a step starts, and their stalls are not the worst case.
+
+The recorded run logged `worker_ahead_of_store` twice, which can mean that etcd lost commits. Both came from a deposed
+leader at the end of its partition, and it stepped down within 14 ms.
