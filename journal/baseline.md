@@ -75,3 +75,6 @@ measured step had a single microbatch.
 A crash as a step starts can miss the target, in the simulator too. For the first second no view reports the dead
 holders, so a replica spends at least 0.16 s on a probe at each dead source, one after another. Probing all
 sources when the step starts, or treating a connection reset as silence, would overlap these waits. Neither was tried.
+
+Five full runs of `39cf15a` stalled 0.37 to 0.67 s. In the three that were inspected, 6 of 25 migrations were incomplete.
+Those sampled began as the crashed servers returned with their disks, fetched no chunk, and ended within 8 s.

@@ -122,3 +122,9 @@ Their OpenMP regions run on the native pool, because two pools would spin on the
 let W merge into U and save a quarter of their traffic. That costs 8% of W at width 1024 and 64 tokens, 17% at width
 2048 and 256 tokens, and gains about 40 ms of 600 at best. Computing part of W in the bubble gains at most
 (S - 1) B / m, 4% at 16 microbatches, and passes over the gradient twice.
+
+## Result
+
+On Zen 5, eight of fourteen cases reach twice the peer's speed, and the others 1.5 to 1.9 times. On Zen 3 one stage's
+update fell from 32 to 21 ms and its products did not change, so the peer stays ahead there. Spinning threads cost CPU
+time: a series of one- and four-core runs used 20% more than with `baseline`.
