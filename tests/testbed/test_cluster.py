@@ -35,7 +35,8 @@ def start_command(*arguments, cwd=None):
         "text": True,
         "start_new_session": True,
     }
-    with subprocess.Popen(command, cwd=cwd, **options) as process:
+    # A shell starts background jobs with SIGINT ignored, which the command would inherit.
+    with subprocess.Popen(["env", "--default-signal=INT", *command], cwd=cwd, **options) as process:
         try:
             yield process
         finally:
