@@ -73,8 +73,6 @@ def test_imports_point_up_the_package_table() -> None:
         ("coordinator/placement/*.py", r"coordinator\.(?!placement\.|schema\.|votes\.)"),
         ("coordinator/log/*.py", r"coordinator\.(placement|leader|node|machine|api)\b"),
         ("coordinator/leader/*.py", r"coordinator\.(node|machine|api|stores)\b"),
-        ("forecasting/csv_reader/*.py", r"forecasting\.(?!csv_reader\.|series\.)"),
-        ("forecasting/*.py", r"forecasting\.feed\b"),
         ("testbed/*.py", r"testbed\.(checking|scenarios)\b"),
         ("testbed/checking/*.py", r"(testbed\.scenarios|testbed\.cluster|coordinator|worker)\b"),
     ],

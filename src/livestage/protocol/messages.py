@@ -11,7 +11,7 @@ from msgspec import Struct
 from livestage.protocol.records import Reduction, StageCommit, StageResult, StepSpec
 from livestage.protocol.state import StateDescriptor
 
-PROTOCOL_VERSION = 1
+PROTOCOL_VERSION = 2
 NO_VERSION = -1
 VERIFIED_GENERATION = -1
 """The generation of a tensor that matches a commit record, and so is valid in every generation."""

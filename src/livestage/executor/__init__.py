@@ -1,0 +1,1 @@
+"""The process that runs user code for a worker, and the worker's handle to it."""

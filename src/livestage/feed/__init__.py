@@ -1,0 +1,1 @@
+"""CSV input and exactly-once submission, for any model."""

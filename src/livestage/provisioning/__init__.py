@@ -1,0 +1,1 @@
+"""The certificates and configuration files that `livestage init` writes."""
