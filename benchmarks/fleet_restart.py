@@ -20,8 +20,8 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from livestage.client import UnavailableError
-from livestage.client.fleet import WorkerSettings
 from livestage.forecasting.jobs import create_sized_job, iterate_batches
+from livestage.provisioning.fleet import WorkerSettings
 from livestage.storage.files import TEMPORARY_SUFFIX
 from livestage.testbed.checking.checker import RECOVERY_LIMIT_S
 from livestage.testbed.cluster import LocalCluster

@@ -30,8 +30,10 @@ import typer
 
 from benchmarks.machines import observation
 from livestage.client import Client
-from livestage.client.etcd_config import ETCD_CONFIG_NAME, ETCD_NEW_CONFIG_NAME
-from livestage.client.fleet import (
+from livestage.protocol.config_files import load_config, load_manifest
+from livestage.protocol.errors import LivestageError
+from livestage.provisioning.etcd_config import ETCD_CONFIG_NAME, ETCD_NEW_CONFIG_NAME
+from livestage.provisioning.fleet import (
     FLEET_NAME,
     FleetConfig,
     FleetCoordinator,
@@ -39,8 +41,6 @@ from livestage.client.fleet import (
     WorkerSettings,
     create_fleet,
 )
-from livestage.protocol.config_files import load_config, load_manifest
-from livestage.protocol.errors import LivestageError
 from livestage.testbed.checking.disk_inspection import inspect_coordinator_log, inspect_worker_disk
 from livestage.testbed.checking.history import Export, load_history, save_history
 from livestage.testbed.scenarios.schema import Scenario, load_scenario

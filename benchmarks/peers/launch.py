@@ -9,8 +9,8 @@ from pathlib import Path
 
 import livestage
 from benchmarks.peers.workload import create_batch
-from livestage.client.fleet import WorkerSettings
 from livestage.protocol.job import JobConfig
+from livestage.provisioning.fleet import WorkerSettings
 from livestage.testbed.cluster import LocalCluster
 
 QUEUED_BATCH_COUNT = 4

@@ -8,11 +8,11 @@ import pytest
 from safetensors.torch import save_file
 
 from livestage.client import AccessDeniedError, BackpressureError, Client, ConflictError, UnavailableError
-from livestage.client.fleet import FleetConfig, update_fleet
 from livestage.protocol.config_files import load_config, save_config
 from livestage.protocol.messages import Role
 from livestage.protocol.nodes import CoordinatorConfig
 from livestage.protocol.status import HaltReason, JobState
+from livestage.provisioning.fleet import FleetConfig, update_fleet
 from livestage.replay import replay_log
 from livestage.storage.log import LogReader
 from livestage.storage.log_format import TRIM_MARGIN_STEPS

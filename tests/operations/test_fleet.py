@@ -14,14 +14,6 @@ import typer.main
 
 from livestage.cli.main import COMMANDS, main
 from livestage.cli.output import escape_text
-from livestage.client.fleet import (
-    FleetConfig,
-    FleetCoordinator,
-    FleetWorker,
-    WorkerSettings,
-    create_fleet,
-    update_fleet,
-)
 from livestage.coordinator.process import run_coordinator
 from livestage.protocol.config_files import (
     convert_document,
@@ -34,6 +26,14 @@ from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobManifest, StageManifest
 from livestage.protocol.nodes import CoordinatorConfig, WorkerConfig
 from livestage.protocol.status import HaltReason
+from livestage.provisioning.fleet import (
+    FleetConfig,
+    FleetCoordinator,
+    FleetWorker,
+    WorkerSettings,
+    create_fleet,
+    update_fleet,
+)
 from livestage.transport.identity import create_server_context
 from tests.commands import ROOT
 from tests.operations.helpers import create_job

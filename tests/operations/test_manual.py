@@ -14,8 +14,8 @@ from pathlib import Path
 import pytest
 
 from livestage.client import Client
-from livestage.client.fleet import FleetConfig, create_fleet
 from livestage.protocol.config_files import load_config, save_config
+from livestage.provisioning.fleet import FleetConfig, create_fleet
 from tests.commands import ROOT
 from tests.operations.helpers import Producer, create_job, send_request
 from tests.operations.test_fleet import MANIFEST

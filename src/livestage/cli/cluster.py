@@ -46,9 +46,9 @@ def start_cluster(
     """Run a cluster on loopback until Ctrl-C. Its data stays, so the same command continues the job."""
     import msgspec
 
-    from livestage.client.fleet import WorkerSettings
     from livestage.protocol.config_files import load_config
     from livestage.protocol.job import JobConfig
+    from livestage.provisioning.fleet import WorkerSettings
     from livestage.testbed.cluster import LocalCluster
 
     job = load_config(job_file, JobConfig)

@@ -31,9 +31,9 @@ def initialize_fleet(
     ] = None,
 ) -> None:
     """Write certificates and configuration: one directory for each node and one for each operator."""
-    from livestage.client.fleet import FleetConfig, check_new_fleet, create_fleet, update_fleet
     from livestage.protocol.config_files import load_config
     from livestage.protocol.job import JobConfig
+    from livestage.provisioning.fleet import FleetConfig, check_new_fleet, create_fleet, update_fleet
 
     fleet = load_config(fleet_file, FleetConfig)
     hosts = sorted({coordinator.host for coordinator in fleet.coordinators})

@@ -1,4 +1,4 @@
-"""Submit, status, drain, export, and the files that `init` writes. This package imports no PyTorch."""
+"""Submit, status, drain and export. This package imports no PyTorch."""
 
 from livestage.client.client import Client
 from livestage.client.errors import (

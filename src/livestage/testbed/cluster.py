@@ -20,14 +20,14 @@ from typing import Any, Literal, Self, TypeVar
 import msgspec
 
 from livestage.client import Client, UnavailableError
-from livestage.client import fleet as fleet_files
-from livestage.client.etcd_config import ETCD_CONFIG_NAME, ETCD_NEW_CONFIG_NAME
-from livestage.client.fleet import FleetConfig, FleetCoordinator, FleetWorker, WorkerSettings
 from livestage.protocol.config_files import load_config, load_manifest, save_config
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig, JobManifest
 from livestage.protocol.nodes import WorkerConfig
 from livestage.protocol.status import ClusterStatus
+from livestage.provisioning import fleet as fleet_files
+from livestage.provisioning.etcd_config import ETCD_CONFIG_NAME, ETCD_NEW_CONFIG_NAME
+from livestage.provisioning.fleet import FleetConfig, FleetCoordinator, FleetWorker, WorkerSettings
 from livestage.storage.files import lock_directory
 from livestage.testbed import disks, linux
 from livestage.testbed.etcd import find_etcd

@@ -12,10 +12,10 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Self
 
-from livestage.client.etcd_config import ETCD_CONFIG_NAME, ETCD_NEW_CONFIG_NAME, write_etcd_member
-from livestage.client.fleet_config import FleetCoordinator
 from livestage.protocol.errors import LivestageError
 from livestage.protocol.nodes import StoreConfig, TlsConfig
+from livestage.provisioning.etcd_config import ETCD_CONFIG_NAME, ETCD_NEW_CONFIG_NAME, write_etcd_member
+from livestage.provisioning.fleet_config import FleetCoordinator
 from livestage.transport.certificates import CertificateAuthority
 from livestage.transport.identity import CertificateRole, create_client_context
 

@@ -14,11 +14,11 @@ from typing import Any
 
 import msgspec
 
-from livestage.client.fleet import WorkerSettings
 from livestage.forecasting.jobs import create_sized_job, iterate_batches
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.job import JobConfig
 from livestage.protocol.status import JobState
+from livestage.provisioning.fleet import WorkerSettings
 from livestage.storage.files import lock_directory
 from livestage.storage.log_format import LOG_DIRECTORY
 from livestage.testbed import disks

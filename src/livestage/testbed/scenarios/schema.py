@@ -7,10 +7,10 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
-from livestage.client.fleet_config import MAX_COORDINATOR_COUNT, MAX_WORKER_COUNT
 from livestage.protocol.config_files import format_value, load_config
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import MAX_STAGE_COUNT
+from livestage.provisioning.fleet_config import MAX_COORDINATOR_COUNT, MAX_WORKER_COUNT
 from livestage.testbed.disks import DiskMode
 from livestage.testbed.network import DropDirection
 

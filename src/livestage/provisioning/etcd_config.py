@@ -5,8 +5,8 @@ import json
 from collections.abc import Sequence
 from pathlib import Path
 
-from livestage.client.fleet_config import FleetCoordinator, get_relative_tls, join_address
 from livestage.protocol.nodes import StoreConfig
+from livestage.provisioning.fleet_config import FleetCoordinator, get_relative_tls, join_address
 from livestage.transport.certificates import CertificateAuthority
 from livestage.transport.identity import CertificateRole
 

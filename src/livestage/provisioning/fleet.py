@@ -11,8 +11,12 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from livestage.client.etcd_config import ETCD_CONFIG_NAME, write_etcd_member
-from livestage.client.fleet_config import (
+from livestage.protocol.config_files import load_config, load_manifest, save_config, save_manifest
+from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.job import JobManifest
+from livestage.protocol.nodes import ClientConfig, CoordinatorConfig, StoreConfig, TlsConfig, WorkerConfig
+from livestage.provisioning.etcd_config import ETCD_CONFIG_NAME, write_etcd_member
+from livestage.provisioning.fleet_config import (
     FleetConfig,
     FleetCoordinator,
     FleetWorker,
@@ -21,10 +25,6 @@ from livestage.client.fleet_config import (
     join_address,
     validate_fleet,
 )
-from livestage.protocol.config_files import load_config, load_manifest, save_config, save_manifest
-from livestage.protocol.errors import InvalidInputError
-from livestage.protocol.job import JobManifest
-from livestage.protocol.nodes import ClientConfig, CoordinatorConfig, StoreConfig, TlsConfig, WorkerConfig
 from livestage.storage.files import LocalFileSystem, sync_paths
 from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE
 from livestage.transport.certificates import CertificateAuthority
