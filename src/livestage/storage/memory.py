@@ -6,6 +6,7 @@ faults ahead of time, and the memory of loaded images and freed tensors is reuse
 
 import ctypes
 import math
+import os
 import threading
 import weakref
 from typing import ClassVar
@@ -15,6 +16,7 @@ from livestage.storage.files import allocate_buffer
 
 _DONATION_KEY = "donated_memory"
 _HUGE_PAGE_SIZE = 2 << 20
+_MFD_CLOEXEC = 1
 _MIN_UNLOCKED_COPY_SIZE = 64 << 10
 _FirstByte = ctypes.c_ubyte * 1
 _M_TRIM_THRESHOLD, _M_TOP_PAD, _M_MMAP_THRESHOLD = -1, -2, -3
@@ -25,6 +27,17 @@ _MALLOC_OPTIONS = {
 }
 _prefault_lock = threading.Lock()
 """Page faults do not get faster in parallel, and the first buffer is the one needed first."""
+
+
+def create_memory_file(name: str) -> int:
+    """Return the descriptor of a new, empty, anonymous shared-memory file. `name` appears only in /proc.
+
+    This calls the C library, because Pythons built against an old one lack `os.memfd_create`.
+    """
+    descriptor: int = ctypes.CDLL(None, use_errno=True).memfd_create(name.encode(), _MFD_CLOEXEC)
+    if descriptor < 0:
+        raise OSError(ctypes.get_errno(), f"memfd_create: {os.strerror(ctypes.get_errno())}")
+    return descriptor
 
 
 def retain_freed_memory() -> None:

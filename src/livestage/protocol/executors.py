@@ -1,0 +1,30 @@
+"""The worker's interface to an executor that runs user code in another process."""
+
+from typing import Protocol
+
+from livestage.protocol.state import StageExecutor
+
+
+class ModelError(Exception):
+    """A call raised an exception in the executor process. The message is that process's traceback."""
+
+
+class ExecutorExitError(Exception):
+    """The executor process is gone. The message names the signal or the exit status."""
+
+
+class SupervisedExecutor(StageExecutor, Protocol):
+    """A `StageExecutor` whose process can exit at any time. Its images stay valid when it does.
+
+    An `InvariantError` or a `CorruptDataError` of the executor process arrives as the same type, and any
+    other exception as `ModelError`. After an exit, every call raises `ExecutorExitError` until `load` or
+    `initialize`, which start a new process.
+
+    The protocol thread may call the two methods below at any time. They do not block.
+    """
+
+    def interrupt(self) -> None:
+        """Kill the process, so that the running call raises `ExecutorExitError` with the process's stack."""
+
+    def close(self) -> None:
+        """Kill the process and free its memory. The running and all later calls raise `ExecutorExitError`."""
