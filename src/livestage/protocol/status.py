@@ -24,6 +24,10 @@ class HaltReason(enum.Enum):
     BATCH_UNAVAILABLE = "batch_unavailable"
 
 
+SKIPPABLE_HALT_REASONS = frozenset({HaltReason.MODEL_ERROR, HaltReason.VOTES_DISAGREE})
+"""The halts that end if their step is skipped."""
+
+
 class Halt(Struct, frozen=True, kw_only=True):
     reason: HaltReason
     stages: tuple[int, ...]
@@ -57,6 +61,17 @@ class StageStatus(Struct, frozen=True, kw_only=True):
     """Live learners."""
     offline: tuple[str, ...]
     """Members that the leader does not hear."""
+
+
+class CoordinatorStatus(Struct, frozen=True, kw_only=True):
+    name: str
+    is_live: bool
+    last_log_step: int = 0
+    is_refilling: bool = False
+    """Its log or queue lacks what was committed or acknowledged more than a few seconds ago."""
+    damaged_step_count: int = 0
+    disk_problem: str | None = None
+    """A fault that persists, such as a full disk."""
 
 
 class MigrationStatus(Struct, frozen=True, kw_only=True):
