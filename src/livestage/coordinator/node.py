@@ -9,7 +9,7 @@ from livestage.coordinator.leader.term import Leader
 from livestage.coordinator.log.access import LogAccess, read_recent_records
 from livestage.coordinator.log.base_snapshot import BaseSnapshot, SnapshotVerifier
 from livestage.coordinator.log.pending_batches import PendingBatches
-from livestage.coordinator.log.replica import LogReplica
+from livestage.coordinator.log.replica import ARCHIVED_BATCH_SLACK, LogReplica
 from livestage.coordinator.peers import Peers
 from livestage.coordinator.schema import StoredState
 from livestage.protocol import messages, replication
@@ -18,6 +18,7 @@ from livestage.protocol.errors import LivestageError
 from livestage.protocol.job import JobManifest
 from livestage.protocol.metadata import MetadataStore
 from livestage.protocol.records import CommitRecord
+from livestage.protocol.status import CoordinatorStatus
 from livestage.storage.log import LogWriter
 from livestage.storage.log_pending import load_pending_batches
 
@@ -120,6 +121,29 @@ class Node:
         )
         for peer in context.peer_names:
             context.environment.send(peer, heartbeat)
+
+    def get_coordinator_statuses(self) -> tuple[CoordinatorStatus, ...]:
+        """Return what is known of every configured coordinator, this one included."""
+        context, archived_step = self._context, self.election.known.archived_step
+        steps = {name: peer.last_log_step for name, peer in self.peers.heartbeats.items()}
+        steps[context.name] = self.log.last_step
+        return tuple(
+            CoordinatorStatus(
+                name=name,
+                is_live=name == context.name or name in self.peers.get_live_peers(),
+                last_log_step=steps.get(name, 0),
+                is_refilling=steps.get(name, 0) < archived_step - ARCHIVED_BATCH_SLACK,
+                damaged_step_count=len(self.log.damaged_steps) if name == context.name else 0,
+                disk_problem=None,
+            )
+            for name in sorted((context.name, *context.peer_names))
+        )
+
+    def find_unavailable_step(self) -> int | None:
+        """Return the first archived step that is in the log of no live coordinator."""
+        steps = [peer.last_log_step for peer in self.peers.get_live_peers().values()]
+        last_step = max([self.log.last_step, *steps])
+        return last_step + 1 if last_step < self.election.known.archived_step else None
 
     def _handle_peer_message(self, sender: str, message: messages.Message) -> None:
         match message:

@@ -7,6 +7,7 @@ from typing import TypeVar
 import msgspec
 from msgspec import Struct
 
+from livestage.protocol.commands import CommandHistory
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.messages import NO_VERSION, Role
 from livestage.protocol.records import BatchRecord, CommitRecord, ControlRecord
@@ -96,6 +97,8 @@ class Settings(Struct, frozen=True):
     pause_step: int | None = None
     """The first step that may not run."""
     revoked: tuple[str, ...] = ()
+    commands: CommandHistory = CommandHistory()
+    """The receipts by which a repeated or delayed command is recognized."""
 
 
 class Progress(Struct, frozen=True):

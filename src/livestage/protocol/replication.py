@@ -1,4 +1,4 @@
-"""Messages between coordinators."""
+"""Messages by which coordinators replicate batches, the log and the metadata store."""
 
 from collections.abc import Sequence
 from itertools import accumulate, pairwise
@@ -7,6 +7,7 @@ from typing import Self
 from livestage.protocol.digests import Buffer
 from livestage.protocol.messages import BulkMessage, Message
 from livestage.protocol.records import CommitRecord
+from livestage.protocol.witness import Witness
 
 
 class CoordinatorHeartbeat(Message, frozen=True, kw_only=True):
@@ -31,6 +32,12 @@ class CoordinatorHeartbeat(Message, frozen=True, kw_only=True):
     revoked: tuple[str, ...]
     disk_problem_count: int
     last_disk_problem: str
+
+
+class StoreWitness(Message, frozen=True):
+    """Asks a worker to store `witness` if it is its highest, and then to report it in a heartbeat."""
+
+    witness: Witness
 
 
 class StoreBatch(BulkMessage, frozen=True):
