@@ -21,7 +21,7 @@ import safetensors.torch
 import torch
 
 from livestage.compute.model import load_model
-from livestage.forecasting.csv_reader.options import CsvOptions
+from livestage.feed.csv_reader.options import CsvOptions
 from livestage.forecasting.dataset import load_series
 from livestage.forecasting.evaluation import Forecaster, evaluate_forecaster
 from livestage.forecasting.jobs import create_forecaster_job, iterate_series_batches

@@ -7,7 +7,7 @@ from typing import Annotated, Any
 
 import typer
 
-from livestage.forecasting.csv_reader.options import NO_ID_COLUMN, CsvOptions, DateOrder, DecimalMark
+from livestage.feed.csv_reader.options import NO_ID_COLUMN, CsvOptions, DateOrder, DecimalMark
 
 DEFAULT_CSV_OPTIONS = CsvOptions()
 

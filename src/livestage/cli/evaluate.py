@@ -8,7 +8,7 @@ import typer
 from livestage.cli.csv_options import DEFAULT_CSV_OPTIONS, add_csv_options
 from livestage.cli.options import JsonOption
 from livestage.cli.output import print_json
-from livestage.forecasting.csv_reader.options import CsvOptions
+from livestage.feed.csv_reader.options import CsvOptions
 
 MAX_LISTED_SERIES = 40
 

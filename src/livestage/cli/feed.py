@@ -15,12 +15,12 @@ import typer
 from livestage.cli.csv_options import DEFAULT_CSV_OPTIONS, add_csv_options
 from livestage.cli.options import ConfigOption, JsonOption, create_client
 from livestage.cli.output import print_json
-from livestage.forecasting.csv_reader.options import CsvOptions
+from livestage.feed.csv_reader.options import CsvOptions
 from livestage.protocol.api import PRODUCER_PATTERN
 from livestage.protocol.errors import InvalidInputError
 
 if TYPE_CHECKING:
-    from livestage.forecasting.feed.submission import FeedProgress
+    from livestage.feed.submission import FeedProgress
 
 PROGRESS_INTERVAL_S = 2.0
 
@@ -110,10 +110,10 @@ def feed_batches(
     is_json: JsonOption = False,
 ) -> None:
     """Submit batches made from CSV rows. Run it again to resume, with no batch repeated or skipped."""
-    from livestage.forecasting.csv_reader.sources import open_source
-    from livestage.forecasting.feed.batchers import create_batcher
-    from livestage.forecasting.feed.read_log import ReadLog
-    from livestage.forecasting.feed.submission import BatchReceiver, StreamFeed, Submitter, feed_steps
+    from livestage.feed.csv_reader.sources import open_source
+    from livestage.feed.read_log import ReadLog
+    from livestage.feed.submission import BatchReceiver, StreamFeed, Submitter, feed_steps
+    from livestage.forecasting.batcher import create_batcher
     from livestage.protocol.config_files import load_config
     from livestage.protocol.job import JobConfig
 

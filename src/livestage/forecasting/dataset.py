@@ -9,12 +9,12 @@ from pathlib import Path, PurePosixPath
 import numpy as np
 import pandas as pd
 
-from livestage.forecasting.csv_reader.options import NO_ID_COLUMN, CsvOptions
-from livestage.forecasting.csv_reader.records import Header
-from livestage.forecasting.csv_reader.series_columns import SeriesColumns, choose_series_columns
-from livestage.forecasting.csv_reader.sources import Extent, read_all_extents
-from livestage.forecasting.csv_reader.tables import Column, ColumnKind, TableReader
+from livestage.feed.csv_reader.options import NO_ID_COLUMN, CsvOptions
+from livestage.feed.csv_reader.records import Header
+from livestage.feed.csv_reader.sources import Extent, read_all_extents
+from livestage.feed.csv_reader.tables import Column, ColumnKind, TableReader
 from livestage.forecasting.series import FloatArray, Series, build_series
+from livestage.forecasting.series_columns import SeriesColumns, choose_series_columns
 from livestage.forecasting.windows import MIN_OBSERVATION_COUNT
 from livestage.protocol.errors import InvalidInputError
 

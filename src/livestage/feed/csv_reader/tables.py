@@ -9,10 +9,10 @@ from typing import Any
 import numpy as np
 import pandas as pd
 
-from livestage.forecasting.csv_reader import cells
-from livestage.forecasting.csv_reader.options import CsvOptions, normalize_name
-from livestage.forecasting.csv_reader.records import Header, Record, RecordReader
-from livestage.forecasting.series import FloatArray
+from livestage.feed.csv_reader import cells
+from livestage.feed.csv_reader.cells import FloatArray
+from livestage.feed.csv_reader.options import CsvOptions, normalize_name
+from livestage.feed.csv_reader.records import Header, Record, RecordReader
 from livestage.protocol.errors import InvalidInputError
 
 MAX_AMBIGUOUS_RECORDS = 500_000

@@ -15,9 +15,9 @@ from typing import Protocol
 import pandas as pd
 
 from livestage.client.errors import BackpressureError, ConflictError, UnavailableError
-from livestage.forecasting.csv_reader.sources import Extent, Source, SourceChangedError
-from livestage.forecasting.feed.batchers import BatchBuilder, Batcher
-from livestage.forecasting.feed.read_log import ReadEntry, ReadLog, describe_rows
+from livestage.feed.batchers import BatchBuilder, Batcher
+from livestage.feed.csv_reader.sources import Extent, Source, SourceChangedError
+from livestage.feed.read_log import ReadEntry, ReadLog, describe_rows
 from livestage.protocol.errors import InvalidInputError
 
 SUBMIT_ATTEMPT_TIMEOUT_S = 5.0

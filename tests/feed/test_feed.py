@@ -9,20 +9,21 @@ import pytest
 
 from livestage.client.errors import BackpressureError, UnavailableError
 from livestage.compute.model import PipelineModel
-from livestage.forecasting.csv_reader import sources
-from livestage.forecasting.csv_reader.options import CsvOptions
-from livestage.forecasting.csv_reader.sources import (
+from livestage.feed.batchers import RowBatcher
+from livestage.feed.csv_reader import sources
+from livestage.feed.csv_reader.options import CsvOptions
+from livestage.feed.csv_reader.sources import (
     FileSource,
     SourceChangedError,
     StreamSource,
     read_all_extents,
 )
-from livestage.forecasting.feed.batchers import RowBatcher, create_batcher
-from livestage.forecasting.feed.read_log import ReadLog
-from livestage.forecasting.feed.submission import StreamFeed, Submitter, feed_steps
+from livestage.feed.read_log import ReadLog
+from livestage.feed.submission import StreamFeed, Submitter, feed_steps
+from livestage.forecasting.batcher import create_batcher
 from livestage.forecasting.jobs import create_forecaster_job
 from livestage.protocol.errors import InvalidInputError
-from tests.forecasting.receivers import CrashError, FakeCluster
+from tests.feed.receivers import CrashError, FakeCluster
 
 HEADER = "time,value\n"
 ROWS_PER_BATCH = 4

@@ -10,8 +10,8 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from livestage.forecasting.csv_reader.cells import is_date, is_number
-from livestage.forecasting.csv_reader.options import CsvOptions, normalize_name
+from livestage.feed.csv_reader.cells import is_date, is_number
+from livestage.feed.csv_reader.options import CsvOptions, normalize_name
 from livestage.protocol.errors import InvalidInputError
 
 DELIMITERS = "\t;|,"

@@ -11,10 +11,11 @@ from typing import Generic, TypeVar
 
 import numpy as np
 import pandas as pd
+from numpy.typing import NDArray
 
-from livestage.forecasting.csv_reader.options import DateOrder, DecimalMark
-from livestage.forecasting.series import FloatArray
+from livestage.feed.csv_reader.options import DateOrder, DecimalMark
 
+FloatArray = NDArray[np.float64]
 Notation = TypeVar("Notation")
 
 MISSING_CELLS = frozenset({"", "-", "na", "n/a", "#n/a", "nan", "null", "none", "\\n"})

@@ -3,10 +3,10 @@
 import re
 from dataclasses import dataclass, field, replace
 
-from livestage.forecasting.csv_reader.cells import CLOCK_TIME
-from livestage.forecasting.csv_reader.options import NO_ID_COLUMN, CsvOptions
-from livestage.forecasting.csv_reader.records import Header
-from livestage.forecasting.csv_reader.tables import (
+from livestage.feed.csv_reader.cells import CLOCK_TIME
+from livestage.feed.csv_reader.options import NO_ID_COLUMN, CsvOptions
+from livestage.feed.csv_reader.records import Header
+from livestage.feed.csv_reader.tables import (
     COMMENT_NAME,
     TIME_NAME,
     Column,

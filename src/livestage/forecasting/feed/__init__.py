@@ -1,1 +1,0 @@
-"""Turns CSV rows into batches, and submits each exactly once."""
