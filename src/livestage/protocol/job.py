@@ -2,7 +2,7 @@
 
 from typing import Annotated, Any
 
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 
 MAX_STAGE_COUNT = 256
 MAX_MICROBATCH_COUNT = 256
@@ -57,3 +57,5 @@ class JobManifest(Struct, frozen=True, kw_only=True):
     """Probe name (an operator, the PyTorch build, the model code) to the value that a worker must match."""
     batch_schema: dict[str, TensorSchema]
     stages: tuple[StageManifest, ...]
+    microbatch_count: int | UnsetType = UNSET
+    """`config.microbatch_count`, or 1 if the model needs the whole batch at once. Version 0.1 wrote none."""

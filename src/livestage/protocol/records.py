@@ -23,16 +23,47 @@ class BatchRecord(Struct, frozen=True, array_like=True):
     sequence: int
 
 
+class LossMode(enum.Enum):
+    MICROBATCH_MEAN = 0
+    """Steps that version 0.1 committed: the mean of the microbatches' losses, weighted by their rows.
+
+    Such a step also has none of the executor's later corrections and guards, so that it keeps its bits.
+    """
+    WHOLE_BATCH = 1
+    """The loss of the whole batch, as in the unsplit model."""
+    WHOLE_BATCH_IF_JOINABLE = 2
+    """New steps of a job that version 0.1 started, which chose its microbatch count without a trial.
+
+    If the microbatches' outputs cannot be joined, their losses are weighted by their rows, as before.
+    """
+
+
+class StepPlan(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    """How a batch is computed. Give a new field a default, so that stored records keep their bytes."""
+
+    microbatch_count: int = msgspec.field(name="microbatches")
+    loss_mode: LossMode = msgspec.field(name="loss")
+
+
 class StepSpec(Struct, frozen=True, array_like=True):
     """Everything besides the parent state and the batch's bytes that determines a step's result."""
 
     step: int
     batch_digest: bytes
     row_count: int
-    microbatch_count: int
-    """0 for a skipped step, which exchanges no tensors and leaves the state unchanged."""
+    plan: StepPlan | int
+    """Version 0.1 stored the microbatch count alone."""
     learning_rate_scale: float = 1.0
     """Multiplies the learning rate that the model's schedule gives for this step."""
+
+    @property
+    def microbatch_count(self) -> int:
+        """0 for a skipped step, which exchanges no tensors and leaves the state unchanged."""
+        return self.plan if isinstance(self.plan, int) else self.plan.microbatch_count
+
+    @property
+    def loss_mode(self) -> LossMode:
+        return LossMode.MICROBATCH_MEAN if isinstance(self.plan, int) else self.plan.loss_mode
 
     @property
     def is_skipped(self) -> bool:

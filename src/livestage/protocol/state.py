@@ -77,9 +77,8 @@ class StateImage:
 class StageExecutor(Protocol):
     """One stage's tensor math. All methods block, and one thread calls them.
 
-    A step is `begin_step`; `forward` and `backward` for each microbatch, each in index order, with
-    `backward(i)` at any point after `forward(i)`; `finish_backward`; `apply`. The bits do not depend on
-    how the two sequences interleave. Payloads at the ends of the pipeline are empty, and a returned
+    A step is `begin_step`; `forward` and `backward` in the order of `schedule.iterate_passes`;
+    `finish_backward`; `apply`. Payloads at the ends of the pipeline are empty, and a returned
     payload is never modified later. A skipped step is `begin_step`, then `apply(Reduction())`.
     Exceptions of model code propagate, after which the caller uses `abort_step` or `load`.
     """

@@ -15,6 +15,7 @@ from typing import NamedTuple, Self
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import check_invariant
 from livestage.protocol.job import MAX_MICROBATCH_COUNT
+from livestage.storage.memory import create_memory_file
 
 _HEADER = struct.Struct("<H?HI")  # Stage, is_forward, microbatch, payload size.
 _SLOT_SIZE = 1 << 32
@@ -37,7 +38,7 @@ class Channels:
 
     @classmethod
     def open(cls, stack: contextlib.ExitStack, process_count: int) -> Self:
-        channels = cls(os.memfd_create("payloads"), [os.pipe() for _ in range(process_count)])
+        channels = cls(create_memory_file("payloads"), [os.pipe() for _ in range(process_count)])
         for descriptor in (channels.slots, *(end for pipe in channels.pipes for end in pipe)):
             stack.callback(os.close, descriptor)
         return channels

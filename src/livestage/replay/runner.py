@@ -22,6 +22,7 @@ from livestage.replay.stages import ReplayPlan, StageFailure, StageFinished, run
 from livestage.replay.verification import StageReport, verify_step
 from livestage.storage.log import LogDamageError, LogReader
 from livestage.storage.log_format import BASE_SNAPSHOT_FILE, MANIFEST_FILE, TRIM_FILE
+from livestage.storage.memory import create_memory_file
 from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE, write_snapshot
 
 ProgressCallback = Callable[[int, int], None]
@@ -101,7 +102,7 @@ def replay_states(
     process_count = choose_process_count(len(stages), core_count)
     useful_thread_count = max(stage.state_bytes for stage in stages) // MIN_STATE_BYTES_PER_THREAD
     with _explain_failure_by_fingerprint(log.manifest), contextlib.ExitStack() as stack:
-        files = [stack.enter_context(open(os.memfd_create("image"), "rb")) for _ in stages]
+        files = [stack.enter_context(open(create_memory_file("image"), "rb")) for _ in stages]
         plan = ReplayPlan(
             log_directory,
             origin,

@@ -19,6 +19,7 @@ from livestage.compute.numerics import activate_profile
 from livestage.protocol.digests import Buffer, compute_digest
 from livestage.protocol.errors import LivestageError
 from livestage.protocol.records import Reduction
+from livestage.protocol.schedule import get_pass
 from livestage.protocol.state import StateDescriptor
 from livestage.replay.mailbox import Channels, Mailbox, Transfer
 from livestage.replay.origin import Origin
@@ -91,8 +92,7 @@ class _StageReplay:
             self._report = StageReport(self.step, self.stage)
             self._executor.begin_step(self._record.spec, batch)
             if not self._record.spec.is_skipped:
-                for index in range(self._record.spec.microbatch_count if self.stage == 0 else 0):
-                    self._mailbox.send(Transfer(0, True, index, b""))
+                self._schedule_next_pass()
                 return
             self._apply(Reduction())
         image = self._executor.capture()
@@ -110,13 +110,20 @@ class _StageReplay:
             self._run_forward(transfer.microbatch, transfer.payload)
         else:
             self._run_backward(transfer.microbatch, transfer.payload)
+        self._schedule_next_pass()
+
+    def _schedule_next_pass(self) -> None:
+        """A pass at an end of the pipeline has no input. Any other starts when its input arrives."""
+        position = len(self._report.activations) + len(self._report.gradients)
+        if (stage_pass := get_pass(self._record.spec, position)) is None:
+            self.needs_update = True
+        elif self.stage == 0 if stage_pass.is_forward else self._is_last:
+            self._mailbox.send(Transfer(self.stage, *stage_pass, b""))
 
     def _run_forward(self, index: int, payload: Buffer) -> None:
         activation = self._executor.forward(index, payload)
         self._report.activations.append(compute_digest(activation))
-        if self._is_last:
-            self._mailbox.send(Transfer(self.stage, False, index, b""))
-        else:
+        if not self._is_last:
             self._mailbox.send(Transfer(self.stage + 1, True, index, activation))
 
     def _run_backward(self, index: int, payload: Buffer) -> None:
@@ -124,7 +131,6 @@ class _StageReplay:
         self._report.gradients.append(compute_digest(gradient))
         if self.stage > 0:
             self._mailbox.send(Transfer(self.stage - 1, False, index, gradient))
-        self.needs_update = len(self._report.gradients) == self._record.spec.microbatch_count
 
     def update(self) -> None:
         self.needs_update = False
