@@ -50,6 +50,8 @@ ERROR_LOG_INTERVAL_S = 10.0
 MAX_UNESTABLISHED_CONNECTIONS = 4096
 MAX_CONNECTIONS_PER_LINK = 2
 MAX_ACCEPTS_PER_TURN = 16
+SESSION_SEPARATOR = "/"
+"""An operator's peer name is `name/session`. No certificate's name has this character."""
 
 
 @dataclass(eq=False, slots=True)
@@ -248,7 +250,7 @@ class Network:
         self._unestablished.discard(connection)
         self._errors.pop(name, None)
         if state.link is None:
-            peer = f"{name}/{hello.session}" if role is CertificateRole.OPERATOR else name
+            peer = f"{name}{SESSION_SEPARATOR}{hello.session}" if role is CertificateRole.OPERATOR else name
             connection.channel = hello.channel
             sockets.tune_socket(connection.socket, hello.channel)
             state.link = self._get_link(peer, hello.channel)
