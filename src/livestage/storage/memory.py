@@ -19,6 +19,10 @@ _HUGE_PAGE_SIZE = 2 << 20
 _MFD_CLOEXEC = 1
 _MIN_UNLOCKED_COPY_SIZE = 64 << 10
 _FirstByte = ctypes.c_ubyte * 1
+_PyBuffer = ctypes.c_size_t * 10
+"""`Py_buffer` of the stable ABI. Its first field is the address."""
+_LIBC = ctypes.CDLL(None, use_errno=True)
+_LIBC.mmap.restype = ctypes.c_ssize_t
 _M_TRIM_THRESHOLD, _M_TOP_PAD, _M_MMAP_THRESHOLD = -1, -2, -3
 _MALLOC_OPTIONS = {
     _M_TRIM_THRESHOLD: 256 << 20,
@@ -29,15 +33,30 @@ _prefault_lock = threading.Lock()
 """Page faults do not get faster in parallel, and the first buffer is the one needed first."""
 
 
+def call_libc(name: str, *arguments: int | bytes) -> int:
+    """Call a system call's wrapper in the C library, without the GIL. Raises `OSError`."""
+    values = (ctypes.c_ssize_t(value) if isinstance(value, int) else value for value in arguments)
+    result: int = getattr(_LIBC, name)(*values)
+    if result == -1:
+        raise OSError(ctypes.get_errno(), f"{name}: {os.strerror(ctypes.get_errno())}")
+    return result
+
+
 def create_memory_file(name: str) -> int:
     """Return the descriptor of a new, empty, anonymous shared-memory file. `name` appears only in /proc.
 
     This calls the C library, because Pythons built against an old one lack `os.memfd_create`.
     """
-    descriptor: int = ctypes.CDLL(None, use_errno=True).memfd_create(name.encode(), _MFD_CLOEXEC)
-    if descriptor < 0:
-        raise OSError(ctypes.get_errno(), f"memfd_create: {os.strerror(ctypes.get_errno())}")
-    return descriptor
+    return call_libc("memfd_create", name.encode(), _MFD_CLOEXEC)
+
+
+def get_address(data: Buffer) -> int:
+    """Return the address of the first byte. Unlike `from_buffer` of ctypes, this accepts read-only memory."""
+    buffer = _PyBuffer()
+    ctypes.pythonapi.PyObject_GetBuffer(ctypes.py_object(data), buffer, 0)
+    address: int = buffer[0]
+    ctypes.pythonapi.PyBuffer_Release(buffer)
+    return address
 
 
 def retain_freed_memory() -> None:
@@ -54,12 +73,12 @@ def release_freed_memory() -> None:
 
 
 def copy_bytes(target: memoryview, source: Buffer) -> None:
-    """Copy a large, writable `source` without the GIL, so that page faults do not stop other threads."""
+    """Copy a large `source` without the GIL, so that page faults do not stop other threads."""
     size = len(source)
-    if size < _MIN_UNLOCKED_COPY_SIZE or size != len(target) or memoryview(source).readonly:
+    if size < _MIN_UNLOCKED_COPY_SIZE or size != len(target) or target.readonly:
         target[:] = source
     else:
-        ctypes.memmove(_FirstByte.from_buffer(target), _FirstByte.from_buffer(source), size)
+        ctypes.memmove(get_address(target), get_address(source), size)
 
 
 def _write_zeros(target: memoryview) -> None:

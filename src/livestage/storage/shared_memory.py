@@ -1,0 +1,104 @@
+"""State images in memory that a worker shares with its executors. See journal/executor-process.md.
+
+On a virtual machine, the first write to a page can cost 50 times a copy of it. So a thread allocates the
+pages ahead of time. That never changes their contents, so a writer need not wait for it.
+"""
+
+import mmap
+import os
+import threading
+import weakref
+from typing import ClassVar, Self
+
+from livestage.protocol.digests import compute_digest
+from livestage.storage.memory import call_libc, create_memory_file, get_address
+
+HUGE_PAGE_SIZE = 2 << 20
+_PREFAULT_BLOCK_SIZE = 32 << 20
+"""Each `MADV_COLLAPSE` call waits 2 ms for all CPUs."""
+_MAP_FIXED = 0x10
+_MADV_COLLAPSE = 25
+_prefault_lock = threading.Lock()
+"""One prefault thread runs at a time, because the first image is the one needed first."""
+
+
+class SharedMemory(mmap.mmap):
+    """A mapping of a memory file, aligned for huge pages. It is its views' `obj`, and dies with them."""
+
+    instances: ClassVar[weakref.WeakSet["SharedMemory"]] = weakref.WeakSet()
+
+    def __new__(cls, descriptor: int) -> Self:
+        # `mmap.mmap` takes no address, so it reserves a range in which `__init__` maps the file.
+        return super().__new__(cls, -1, os.fstat(descriptor).st_size + HUGE_PAGE_SIZE, mmap.MAP_PRIVATE)
+
+    def __init__(self, descriptor: int) -> None:
+        """Take ownership of the file `descriptor`."""
+        weakref.finalize(self, os.close, descriptor)
+        self.descriptor = descriptor
+        self.is_pooled = False
+        """Whether an executor reuses this memory for a later version, once it is unreferenced."""
+        self._size = len(self) - HUGE_PAGE_SIZE
+        reserved_address = get_address(memoryview(self))
+        self._start = -reserved_address % HUGE_PAGE_SIZE
+        self.address = reserved_address + self._start
+        self._prefault_offset = self._size
+        self._block_lock = threading.Lock()
+        protection, flags = mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED | _MAP_FIXED
+        call_libc("mmap", self.address, self._size, protection, flags, descriptor, 0)
+        self.instances.add(self)
+
+    @classmethod
+    def allocate(cls, size: int) -> Self:
+        """Return `size` zero bytes, and start to prefault them."""
+        descriptor = create_memory_file("livestage-image")
+        os.ftruncate(descriptor, size)
+        memory = cls(descriptor)
+        if size >= HUGE_PAGE_SIZE:
+            memory._prefault_offset = 0
+            arguments = (weakref.ref(memory),)
+            threading.Thread(target=_run_prefault, args=arguments, name="prefault", daemon=True).start()
+        return memory
+
+    def create_view(self) -> memoryview:
+        return memoryview(self)[self._start : self._start + self._size]
+
+    def set_writable(self, is_writable: bool) -> None:
+        """While it is false, a write by this process raises SIGSEGV."""
+        call_libc("mprotect", self.address, self._size, mmap.PROT_READ | is_writable * mmap.PROT_WRITE)
+
+    def finish_prefault(self) -> None:
+        while self.prefault_next_block():
+            pass
+
+    def prefault_next_block(self) -> bool:
+        """Return whether a block was left."""
+        with self._block_lock:
+            start = self._prefault_offset
+            stop = self._prefault_offset = min(self._size, start + _PREFAULT_BLOCK_SIZE)
+            if start == stop:
+                return False
+            # A read allocates a page of a memory file, and hashing reads without the GIL.
+            block = self.create_view()[start:stop]
+            bytes(block[::HUGE_PAGE_SIZE])  # A collapse refuses a range that has no page.
+            try:
+                call_libc("madvise", self.address + start, len(block), _MADV_COLLAPSE)
+            except OSError:  # Linux is older than 6.1, or has no free huge page.
+                compute_digest(block)
+            return True
+
+
+def allocate_image_memory(size: int) -> memoryview:
+    """Return `size` zero bytes for an image that the worker fills.
+
+    An executor loads them, or a prefix of them, without a copy, and reuses them after their last view dies.
+    A small image is cheaper to copy than to give a file.
+    """
+    if size < HUGE_PAGE_SIZE:
+        return memoryview(bytearray(size))
+    return SharedMemory.allocate(size).create_view()
+
+
+def _run_prefault(reference: weakref.ref[SharedMemory]) -> None:
+    with _prefault_lock:
+        while (memory := reference()) is not None and memory.prefault_next_block():
+            del memory
