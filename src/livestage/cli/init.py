@@ -25,9 +25,7 @@ def initialize_fleet(
     ] = False,
     reissued_names: Annotated[
         list[str] | None,
-        typer.Option(
-            "--reissue", metavar="NAME", help="Update, and replace this worker's or operator's key."
-        ),
+        typer.Option("--reissue", metavar="NAME", help="Update, and replace this node's or operator's keys."),
     ] = None,
 ) -> None:
     """Write certificates and configuration: one directory for each node and one for each operator."""

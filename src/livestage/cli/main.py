@@ -44,6 +44,7 @@ COMMAND_GROUPS: dict[str, dict[str, str]] = {
         "drain": "Move stages off servers, and wait until they are safe to take.",
         "uncordon": "Return drained or quarantined servers to service.",
         "revoke": "Refuse a certificate from now on.",
+        "renew": "Replace every certificate and key of a running fleet.",
         "skip-step": "Commit the next step without an update.",
         "recover": "Rebuild lost stages from the log.",
         "log": "Show, verify, copy or trim the step log, or resubmit its batches.",

@@ -43,7 +43,7 @@ def load_config(path: Path | str, config_type: type[T]) -> T:
 
 def save_config(path: Path | str, value: object) -> None:
     """Write `value` as TOML. Fields that are `None` are omitted, since TOML has no null."""
-    _write_file(Path(path), tomli_w.dumps(_remove_nulls(msgspec.to_builtins(value))).encode())
+    replace_file(Path(path), tomli_w.dumps(_remove_nulls(msgspec.to_builtins(value))).encode())
 
 
 def load_manifest(path: Path | str) -> JobManifest:
@@ -59,7 +59,18 @@ def load_manifest(path: Path | str) -> JobManifest:
 
 
 def save_manifest(path: Path | str, manifest: JobManifest) -> None:
-    _write_file(Path(path), msgspec.json.format(msgspec.json.encode(manifest)) + b"\n")
+    replace_file(Path(path), msgspec.json.format(msgspec.json.encode(manifest)) + b"\n")
+
+
+def replace_file(path: Path, content: bytes, mode: int = 0o666) -> None:
+    """Write `path` atomically, since a running node can read it. The file is not synced."""
+    temporary_path = path.with_name(f".{path.name}.{os.getpid()}.tmp")
+    try:
+        temporary_path.touch(mode)
+        temporary_path.write_bytes(content)
+        temporary_path.replace(path)
+    finally:
+        temporary_path.unlink(missing_ok=True)
 
 
 def convert_document(document: object, target_type: type[T], source: str) -> T:
@@ -131,12 +142,3 @@ def _remove_nulls(value: Any) -> Any:
     if isinstance(value, list | tuple):
         return [_remove_nulls(item) for item in value]
     return value
-
-
-def _write_file(path: Path, content: bytes) -> None:
-    temporary_path = path.with_name(f".{path.name}.{os.getpid()}.tmp")
-    try:
-        temporary_path.write_bytes(content)
-        temporary_path.replace(path)
-    finally:
-        temporary_path.unlink(missing_ok=True)

@@ -1,33 +1,28 @@
-"""Writes the certificates and the configuration files of the etcd member on a coordinator's host."""
+"""Writes the configuration files of the etcd member on a coordinator's host."""
 
-import ipaddress
 import json
 from collections.abc import Sequence
 from pathlib import Path
 
 from livestage.protocol.nodes import StoreConfig
-from livestage.provisioning.fleet_config import FleetCoordinator, get_relative_tls, join_address
-from livestage.transport.certificates import CertificateAuthority
-from livestage.transport.identity import CertificateRole
+from livestage.provisioning.credentials import ETCD_CLIENT_PREFIX, ETCD_MEMBER_PREFIX
+from livestage.provisioning.fleet_config import FleetCoordinator, join_address
+from livestage.transport.certificates import get_tls_paths
+from livestage.transport.sockets import parse_ip_address
 
 ETCD_CONFIG_NAME = "etcd.yaml"
 ETCD_NEW_CONFIG_NAME = "etcd-new.yaml"
 ETCD_JOIN_CONFIG_NAME = "etcd-join.yaml"
 
 
-def write_etcd_member(
+def write_etcd_config(
     directory: Path,
     member: FleetCoordinator,
     members: Sequence[FleetCoordinator],
-    authority: CertificateAuthority,
     cluster_token: str,
     data_directory: str,
 ) -> StoreConfig:
     """Return the store of the coordinator `member`, with paths that are relative to `directory`."""
-    # etcd checks a peer's source address against its certificate, and all of 127/8 sends from 127.0.0.1.
-    hosts = [member.host, *(["127.0.0.1"] if member.host.startswith("127.") else [])]
-    authority.issue_certificate(member.name, CertificateRole.STORE_SERVER, directory, hosts, "etcd-")
-    authority.issue_certificate(member.name, CertificateRole.STORE_CLIENT, directory, (), "etcd-client-")
     settings = _create_etcd_settings(member, members, cluster_token) | {"data-dir": data_directory}
     join_settings = settings | {"initial-cluster-state": "existing"}
     # A member that restarts with an empty disk can elect a leader that lacks committed writes. etcd reads
@@ -41,7 +36,7 @@ def write_etcd_member(
         (directory / name).write_text(json.dumps(contents, indent=2) + "\n")  # JSON is a subset of YAML.
     nearest_first = sorted(members, key=lambda other: other is not member)
     endpoints = tuple(_format_url(other.host, other.etcd_client_port) for other in nearest_first)
-    return StoreConfig(kind="etcd", endpoints=endpoints, tls=get_relative_tls("etcd-client-"))
+    return StoreConfig(kind="etcd", endpoints=endpoints, tls=get_tls_paths(Path(), ETCD_CLIENT_PREFIX))
 
 
 def _format_url(host: str, port: int) -> str:
@@ -51,13 +46,9 @@ def _format_url(host: str, port: int) -> str:
 def _create_etcd_settings(
     member: FleetCoordinator, members: Sequence[FleetCoordinator], cluster_token: str
 ) -> dict[str, object]:
-    listen_host = member.listen_host or member.host
-    try:
-        ipaddress.ip_address(listen_host)
-    except ValueError:
-        # etcd binds only IP addresses.
-        listen_host = "127.0.0.1" if listen_host == "localhost" else "0.0.0.0"
-    tls = get_relative_tls("etcd-")
+    # etcd binds only IP addresses. For Go, 0.0.0.0 means all interfaces, with IPv4 and IPv6.
+    listen_host = parse_ip_address(member.listen_host or member.host) or "0.0.0.0"
+    tls = get_tls_paths(Path(), ETCD_MEMBER_PREFIX)
     security = {
         "cert-file": tls.certificate,
         "key-file": tls.key,

@@ -6,29 +6,34 @@ operator/client.toml          for the `livestage` commands and `Client`
 nodes/<name>/                 all that one node needs, with relative paths
 """
 
+import functools
 import shutil
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
 from livestage.protocol.config_files import load_config, load_manifest, save_config, save_manifest
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobManifest
-from livestage.protocol.nodes import ClientConfig, CoordinatorConfig, StoreConfig, TlsConfig, WorkerConfig
-from livestage.provisioning.etcd_config import ETCD_CONFIG_NAME, write_etcd_member
+from livestage.protocol.nodes import ClientConfig, CoordinatorConfig, StoreConfig, WorkerConfig
+from livestage.provisioning.credentials import (
+    AUTHORITY_DIRECTORY,
+    ETCD_AUTHORITY_DIRECTORY,
+    list_authority_names,
+    list_credentials,
+)
+from livestage.provisioning.etcd_config import ETCD_CONFIG_NAME, write_etcd_config
 from livestage.provisioning.fleet_config import (
     FleetConfig,
     FleetCoordinator,
     FleetWorker,
     WorkerSettings,
-    get_relative_tls,
     join_address,
     validate_fleet,
 )
-from livestage.storage.files import LocalFileSystem, sync_paths
+from livestage.storage.files import LocalFileSystem, lock_directory, sync_paths
 from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE
-from livestage.transport.certificates import CertificateAuthority
-from livestage.transport.identity import CertificateRole
+from livestage.transport.certificates import CertificateAuthority, get_tls_paths
 
 __all__ = [
     "Fleet",
@@ -43,8 +48,7 @@ __all__ = [
 
 MANIFEST_NAME = "manifest.json"
 FLEET_NAME = "fleet.toml"
-_AUTHORITY_DIRECTORY = "authority"
-_ETCD_AUTHORITY_DIRECTORY = "etcd-authority"
+_RELATIVE_TLS = get_tls_paths(Path())
 
 
 @dataclass(frozen=True)
@@ -63,8 +67,8 @@ def check_new_fleet(directory: Path, fleet: FleetConfig) -> None:
     """Raise unless `create_fleet` can write `fleet` into `directory` without replacing a file."""
     validate_fleet(fleet)
     for name in (
-        _AUTHORITY_DIRECTORY,
-        _ETCD_AUTHORITY_DIRECTORY,
+        AUTHORITY_DIRECTORY,
+        ETCD_AUTHORITY_DIRECTORY,
         MANIFEST_NAME,
         FLEET_NAME,
         *fleet.operators,
@@ -83,25 +87,23 @@ def create_fleet(directory: Path, manifest: JobManifest, fleet: FleetConfig) -> 
     directory = directory.absolute()
     check_new_fleet(directory, fleet)
     LocalFileSystem(directory)  # Creates it durably, with mode 0700.
-    writer = _NodeWriter(
-        directory, manifest, fleet, CertificateAuthority.create(directory / _AUTHORITY_DIRECTORY)
-    )
+    authorities = {
+        name: CertificateAuthority.create(directory / name) for name in list_authority_names(fleet)
+    }
+    writer = _NodeWriter(directory, manifest, fleet)
     save_manifest(directory / MANIFEST_NAME, manifest)
-    etcd_authority = (
-        CertificateAuthority.create(directory / _ETCD_AUTHORITY_DIRECTORY) if fleet.has_own_etcd else None
-    )
     for coordinator in fleet.coordinators:
-        writer.write_coordinator(coordinator, etcd_authority)
+        writer.write_coordinator(coordinator)
     for worker in fleet.workers:
         writer.write_worker(worker)
     for name in fleet.operators:
         writer.write_operator(name)
-    paths = _get_paths(directory, fleet)
-    node_names = [f"nodes/{name}" for name in (*paths.coordinator_config_paths, *paths.worker_config_paths)]
-    _publish_fleet(
-        directory, fleet, [_AUTHORITY_DIRECTORY, _ETCD_AUTHORITY_DIRECTORY, *node_names, *fleet.operators]
-    )
-    return paths
+    credentials = list_credentials(directory, fleet)
+    for credential in credentials:
+        credential.issue_certificate(authorities[credential.authority_name])
+    authority_directories = [directory / name for name in authorities]
+    _publish_fleet(directory, fleet, [*authority_directories, *(item.directory for item in credentials)])
+    return _get_paths(directory, fleet)
 
 
 def update_fleet(directory: Path, fleet: FleetConfig, reissued_names: Sequence[str] = ()) -> list[str]:
@@ -117,33 +119,40 @@ def update_fleet(directory: Path, fleet: FleetConfig, reissued_names: Sequence[s
             raise InvalidInputError(
                 f"{field} differs from {directory / FLEET_NAME}: an update changes only workers and operators"
             )
-    if unknown_names := set(reissued_names) - {*fleet.operators, *(worker.name for worker in fleet.workers)}:
-        raise InvalidInputError(f"reissue = {sorted(unknown_names)}: not a worker or operator of the fleet")
-    manifest = load_manifest(directory / MANIFEST_NAME)
-    writer = _NodeWriter(
-        directory, manifest, fleet, CertificateAuthority.load(directory / _AUTHORITY_DIRECTORY)
-    )
-    writer.reissued_names = set(reissued_names)
+    credentials = list_credentials(directory, fleet)
+    if unknown_names := set(reissued_names) - {credential.name for credential in credentials}:
+        raise InvalidInputError(f"reissue = {sorted(unknown_names)}: not a node or operator of the fleet")
+    writer = _NodeWriter(directory, load_manifest(directory / MANIFEST_NAME), fleet)
     unchanged_workers = set(previous.workers) if fleet.worker_defaults == previous.worker_defaults else set()
-    workers = [
-        worker for worker in fleet.workers if worker not in unchanged_workers or worker.name in reissued_names
-    ]
-    operators = [name for name in fleet.operators if name not in previous.operators or name in reissued_names]
-    for worker in workers:
-        writer.write_worker(worker)
-    for name in operators:
-        writer.write_operator(name)
-    _publish_fleet(directory, fleet, [*(f"nodes/{worker.name}" for worker in workers), *operators])
-    return [*(worker.name for worker in workers), *operators]
+    names = {worker.name for worker in fleet.workers if worker not in unchanged_workers}
+    names |= set(fleet.operators) - set(previous.operators) | set(reissued_names)
+    credentials = [credential for credential in credentials if credential.name in names]
+    with lock_directory(directory / AUTHORITY_DIRECTORY):  # Excludes a step of a renewal.
+        load_authority = functools.cache(CertificateAuthority.load)
+        for credential in credentials:
+            authority = load_authority(directory / credential.authority_name)
+            if credential.name in reissued_names:
+                credential.issue_certificate(authority)
+            else:
+                credential.update_files(authority)
+        for worker in fleet.workers:
+            if worker.name in names:
+                writer.write_worker(worker)
+        for name in names.intersection(fleet.operators):
+            writer.write_operator(name)
+        _publish_fleet(directory, fleet, [credential.directory for credential in credentials])
+    return list(dict.fromkeys(credential.name for credential in credentials))
 
 
-def _publish_fleet(directory: Path, fleet: FleetConfig, written_directories: Sequence[str]) -> None:
+def sync_directories(directories: Iterable[Path]) -> None:
+    """Sync these directories, their files and their entries in their parents."""
+    sync_paths({path for item in set(directories) for path in (item.parent, item, *item.iterdir())})
+
+
+def _publish_fleet(directory: Path, fleet: FleetConfig, written_directories: Sequence[Path]) -> None:
     """Sync the written files, then the fleet file. A job cannot restart without its keys and manifest."""
-    paths = {directory / MANIFEST_NAME}
-    for name in written_directories:
-        for path in (directory / name).glob("*"):
-            paths |= {path, path.parent, path.parent.parent}
-    sync_paths(paths)
+    sync_directories(written_directories)
+    sync_paths([directory / MANIFEST_NAME])
     save_config(directory / FLEET_NAME, fleet)
     sync_paths([directory / FLEET_NAME, directory])
 
@@ -163,20 +172,16 @@ def _get_paths(directory: Path, fleet: FleetConfig) -> Fleet:
 
 
 class _NodeWriter:
-    def __init__(
-        self, directory: Path, manifest: JobManifest, fleet: FleetConfig, authority: CertificateAuthority
-    ) -> None:
+    def __init__(self, directory: Path, manifest: JobManifest, fleet: FleetConfig) -> None:
         self._directory = directory
         self._manifest = manifest
         self._fleet = fleet
-        self._authority = authority
         self._endpoints = tuple(coordinator.get_endpoint() for coordinator in fleet.coordinators)
-        self.reissued_names: set[str] = set()
 
     def write_operator(self, name: str) -> None:
         directory = self._directory / name
-        tls = self._issue_certificate(name, CertificateRole.OPERATOR, directory)
-        save_config(directory / "client.toml", ClientConfig(tls=tls, coordinators=self._endpoints))
+        directory.mkdir(exist_ok=True)
+        save_config(directory / "client.toml", ClientConfig(tls=_RELATIVE_TLS, coordinators=self._endpoints))
 
     def write_worker(self, worker: FleetWorker) -> None:
         directory = self._create_node_directory(worker.name)
@@ -191,29 +196,20 @@ class _NodeWriter:
             address=join_address(worker.host, worker.port),
             manifest=MANIFEST_NAME,
             data_directory=self._get_data_directory(worker.name),
-            tls=self._issue_certificate(worker.name, CertificateRole.WORKER, directory),
+            tls=_RELATIVE_TLS,
             coordinators=self._endpoints,
             **settings,
         )
         save_config(directory / "worker.toml", config)
 
-    def write_coordinator(
-        self, coordinator: FleetCoordinator, etcd_authority: CertificateAuthority | None
-    ) -> None:
+    def write_coordinator(self, coordinator: FleetCoordinator) -> None:
         name = coordinator.name
         directory = self._create_node_directory(name)
         if (initial_snapshot := self._manifest.config.initial_snapshot) is not None:
             shutil.copyfile(initial_snapshot, directory / INITIAL_SNAPSHOT_FILE)  # Replay needs it.
-        if etcd_authority is not None:
-            data_directory = f"{self._get_data_directory(name)}-etcd"
-            store = write_etcd_member(
-                directory,
-                coordinator,
-                self._fleet.coordinators,
-                etcd_authority,
-                self._manifest.job_id,
-                data_directory,
-            )
+        if self._fleet.has_own_etcd:
+            members, data_directory = self._fleet.coordinators, f"{self._get_data_directory(name)}-etcd"
+            store = write_etcd_config(directory, coordinator, members, self._manifest.job_id, data_directory)
         else:
             store = self._fleet.external_store or self._get_sqlite_store()
         config = CoordinatorConfig(
@@ -222,7 +218,7 @@ class _NodeWriter:
             data_directory=self._get_data_directory(name),
             listen_host=coordinator.listen_host,
             max_pending_batches=self._fleet.max_pending_batches,
-            tls=self._issue_certificate(name, CertificateRole.COORDINATOR, directory, [coordinator.host]),
+            tls=_RELATIVE_TLS,
             coordinators=self._endpoints,
             store=store,
         )
@@ -242,11 +238,3 @@ class _NodeWriter:
 
     def _get_data_directory(self, name: str) -> str:
         return "data" if self._fleet.data_root is None else f"{self._fleet.data_root.rstrip('/')}/{name}"
-
-    def _issue_certificate(
-        self, name: str, role: CertificateRole, directory: Path, hosts: Sequence[str] = ()
-    ) -> TlsConfig:
-        tls = get_relative_tls()
-        if name in self.reissued_names or not (directory / tls.key).exists():
-            self._authority.issue_certificate(name, role, directory, hosts)
-        return tls

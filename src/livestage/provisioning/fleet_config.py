@@ -7,7 +7,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from livestage.protocol.errors import InvalidInputError
-from livestage.protocol.nodes import CoordinatorEndpoint, NodeName, StoreConfig, TlsConfig
+from livestage.protocol.nodes import CoordinatorEndpoint, NodeName, StoreConfig
 
 MAX_COORDINATOR_COUNT = 7
 MAX_WORKER_COUNT = 2000
@@ -20,15 +20,6 @@ Port = Annotated[int, Meta(ge=1, le=65535)]
 
 def join_address(host: str, port: int) -> str:
     return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
-
-
-def get_relative_tls(file_prefix: str = "") -> TlsConfig:
-    """Return the names of the files that `CertificateAuthority.issue_certificate` writes."""
-    return TlsConfig(
-        authority=f"{file_prefix}authority.crt",
-        certificate=f"{file_prefix}node.crt",
-        key=f"{file_prefix}node.key",
-    )
 
 
 class _Table(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -14,7 +14,8 @@ from typing import Any, Self
 
 from livestage.protocol.errors import LivestageError
 from livestage.protocol.nodes import StoreConfig, TlsConfig
-from livestage.provisioning.etcd_config import ETCD_CONFIG_NAME, ETCD_NEW_CONFIG_NAME, write_etcd_member
+from livestage.provisioning.credentials import list_etcd_credentials
+from livestage.provisioning.etcd_config import ETCD_CONFIG_NAME, ETCD_NEW_CONFIG_NAME, write_etcd_config
 from livestage.provisioning.fleet_config import FleetCoordinator
 from livestage.transport.certificates import CertificateAuthority
 from livestage.transport.identity import CertificateRole, create_client_context
@@ -84,7 +85,9 @@ class LocalEtcd:
         ]
         self.members: list[EtcdMember] = []
         for host in hosts:
-            store = write_etcd_member(directory / host.name, host, hosts, self.authority, "local", "data")
+            for credential in list_etcd_credentials(directory / host.name, host):
+                credential.issue_certificate(self.authority)
+            store = write_etcd_config(directory / host.name, host, hosts, "local", "data")
             self.members.append(EtcdMember(store.endpoints[0], directory / host.name))
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.store_config = StoreConfig(

@@ -5,9 +5,9 @@
 
 import datetime
 import ipaddress
-import os
 import secrets
 from collections.abc import Sequence
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Self
 
@@ -17,8 +17,9 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
+from livestage.protocol.config_files import replace_file
 from livestage.protocol.errors import InvalidInputError
-from livestage.protocol.nodes import NodeName, TlsConfig
+from livestage.protocol.nodes import CoordinatorConfig, NodeName, TlsConfig
 from livestage.transport.identity import CertificateRole, get_server_hostname
 
 VALIDITY = datetime.timedelta(days=3650)
@@ -26,15 +27,20 @@ MAX_CLOCK_SKEW = datetime.timedelta(days=1)
 AUTHORITY_CERTIFICATE_NAME = "authority.crt"
 AUTHORITY_KEY_NAME = "authority.key"
 
+_KEY_MODE = 0o600
 _CLIENT_ONLY_ROLES = (CertificateRole.OPERATOR, CertificateRole.STORE_CLIENT)
 
 
+@dataclass(frozen=True)
 class CertificateAuthority:
-    """Issues P-256 certificates whose subject has a name and a role."""
+    """Issues P-256 certificates whose subject has a name and a role. They expire with the authority.
 
-    def __init__(self, certificate: x509.Certificate, key: ec.EllipticCurvePrivateKey) -> None:
-        self._certificate = certificate
-        self._key = key
+    `trusted` is the contents of every `authority.crt`: its certificate and, during a renewal, one more.
+    """
+
+    certificate: x509.Certificate
+    key: ec.EllipticCurvePrivateKey
+    trusted: tuple[x509.Certificate, ...]
 
     @classmethod
     def create(cls, directory: Path) -> Self:
@@ -46,26 +52,47 @@ class CertificateAuthority:
         name = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, f"livestage {secrets.token_hex(8)}")])
         certificate = (
             _start_certificate(name, name, key, is_authority=True)
+            .not_valid_after(datetime.datetime.now(datetime.UTC) + VALIDITY)
             .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
             .sign(key, hashes.SHA256())
         )
         directory.mkdir(parents=True, exist_ok=True)
-        _write_key(key_path, key)
-        _write_certificate(directory / AUTHORITY_CERTIFICATE_NAME, certificate)
-        return cls(certificate, key)
+        authority = cls(certificate, key, (certificate,))
+        replace_file(key_path, authority.encode_key(), _KEY_MODE)
+        replace_file(directory / AUTHORITY_CERTIFICATE_NAME, authority.encode_trusted())
+        return authority
 
     @classmethod
     def load(cls, directory: Path) -> Self:
         try:
-            certificate = x509.load_pem_x509_certificate(
-                (directory / AUTHORITY_CERTIFICATE_NAME).read_bytes()
-            )
             key = serialization.load_pem_private_key((directory / AUTHORITY_KEY_NAME).read_bytes(), None)
         except (OSError, ValueError) as error:
             raise InvalidInputError(f"directory = {str(directory)!r}: no valid authority: {error}") from None
-        if not isinstance(key, ec.EllipticCurvePrivateKey):
-            raise InvalidInputError(f"{directory / AUTHORITY_KEY_NAME}: expected an elliptic-curve key")
-        return cls(certificate, key)
+        trusted = tuple(read_certificates(directory / AUTHORITY_CERTIFICATE_NAME))
+        for certificate in trusted:
+            if isinstance(key, ec.EllipticCurvePrivateKey) and certificate.public_key() == key.public_key():
+                return cls(certificate, key, trusted)
+        raise InvalidInputError(
+            f"{directory / AUTHORITY_KEY_NAME}: expected the P-256 key of {AUTHORITY_CERTIFICATE_NAME}"
+        )
+
+    def encode_key(self) -> bytes:
+        return _encode_key(self.key)
+
+    def encode_trusted(self) -> bytes:
+        return b"".join(certificate.public_bytes(serialization.Encoding.PEM) for certificate in self.trusted)
+
+    def has_issued(self, tls: TlsConfig) -> bool:
+        """Return whether `tls` has a certificate of this authority, and its key."""
+        try:
+            certificate = read_certificates(tls.certificate)[0]
+            key = serialization.load_pem_private_key(Path(tls.key).read_bytes(), None)
+        except (OSError, ValueError, InvalidInputError):
+            return False
+        return certificate.issuer == self.certificate.subject and certificate.public_key() == key.public_key()
+
+    def has_expired(self) -> bool:
+        return self.certificate.not_valid_after_utc <= datetime.datetime.now(datetime.UTC)
 
     def issue_certificate(
         self,
@@ -86,6 +113,9 @@ class CertificateAuthority:
             raise InvalidInputError(
                 f"name = {name!r}: expected 1 to 63 lowercase letters, digits and inner hyphens"
             ) from None
+        expiry = self.certificate.not_valid_after_utc
+        if self.has_expired():
+            raise InvalidInputError(f"the authority expired on {expiry:%Y-%m-%d}: run `livestage renew`")
         key = ec.generate_private_key(ec.SECP256R1())
         subject = x509.Name(
             [
@@ -97,24 +127,46 @@ class CertificateAuthority:
         if role not in _CLIENT_ONLY_ROLES:
             usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
         host_names = [_parse_host(host) for host in (get_server_hostname(name, role), *hosts)]
-        authority_id = x509.AuthorityKeyIdentifier.from_issuer_public_key(self._key.public_key())
+        authority_id = x509.AuthorityKeyIdentifier.from_issuer_public_key(self.key.public_key())
         certificate = (
-            _start_certificate(subject, self._certificate.subject, key, is_authority=False)
+            _start_certificate(subject, self.certificate.subject, key, is_authority=False)
+            .not_valid_after(expiry)
             .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
             .add_extension(x509.SubjectAlternativeName(host_names), critical=False)
             .add_extension(authority_id, critical=False)
-            .sign(self._key, hashes.SHA256())
+            .sign(self.key, hashes.SHA256())
         )
         directory.mkdir(parents=True, exist_ok=True)
-        tls = TlsConfig(
-            authority=str(directory / f"{file_prefix}{AUTHORITY_CERTIFICATE_NAME}"),
-            certificate=str(directory / f"{file_prefix}node.crt"),
-            key=str(directory / f"{file_prefix}node.key"),
-        )
-        _write_certificate(Path(tls.authority), self._certificate)
-        _write_certificate(Path(tls.certificate), certificate)
-        _write_key(Path(tls.key), key)
+        tls = get_tls_paths(directory, file_prefix)
+        replace_file(Path(tls.authority), self.encode_trusted())
+        replace_file(Path(tls.certificate), certificate.public_bytes(serialization.Encoding.PEM))
+        replace_file(Path(tls.key), _encode_key(key), _KEY_MODE)
         return tls
+
+
+def get_tls_paths(directory: Path, file_prefix: str = "") -> TlsConfig:
+    return TlsConfig(
+        authority=str(directory / f"{file_prefix}{AUTHORITY_CERTIFICATE_NAME}"),
+        certificate=str(directory / f"{file_prefix}node.crt"),
+        key=str(directory / f"{file_prefix}node.key"),
+    )
+
+
+def read_certificates(path: Path | str) -> list[x509.Certificate]:
+    try:
+        return x509.load_pem_x509_certificates(Path(path).read_bytes())
+    except (OSError, ValueError) as error:
+        raise InvalidInputError(f"{path}: expected PEM certificates: {error}") from None
+
+
+def read_expiry_time(config: CoordinatorConfig) -> float:
+    """Return the Unix time at which the first certificate of this coordinator's fleet expires.
+
+    No certificate that an authority issues expires before it, so the coordinator's files cover the workers,
+    the operators and etcd. The old authority counts until the last step of a renewal removes it.
+    """
+    paths = [config.tls.authority, *(tls.certificate for tls in (config.tls, config.store.tls) if tls)]
+    return min(item.not_valid_after_utc for path in paths for item in read_certificates(path)).timestamp()
 
 
 def _start_certificate(
@@ -139,7 +191,6 @@ def _start_certificate(
         .public_key(key.public_key())
         .serial_number(x509.random_serial_number())
         .not_valid_before(now - MAX_CLOCK_SKEW)
-        .not_valid_after(now + VALIDITY)
         .add_extension(x509.BasicConstraints(is_authority, 0 if is_authority else None), critical=True)
         .add_extension(key_usage, critical=True)
     )
@@ -152,14 +203,7 @@ def _parse_host(host: str) -> x509.GeneralName:
         return x509.DNSName(host)
 
 
-def _write_certificate(path: Path, certificate: x509.Certificate) -> None:
-    path.write_bytes(certificate.public_bytes(serialization.Encoding.PEM))
-
-
-def _write_key(path: Path, key: ec.EllipticCurvePrivateKey) -> None:
-    content = key.private_bytes(
+def _encode_key(key: ec.EllipticCurvePrivateKey) -> bytes:
+    return key.private_bytes(
         serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
     )
-    path.unlink(missing_ok=True)
-    with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
-        file.write(content)

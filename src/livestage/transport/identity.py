@@ -1,8 +1,11 @@
 """The name and role in a peer's certificate, and the TLS contexts that verify them."""
 
+import contextlib
 import enum
+import os
 import ssl
 from collections.abc import Mapping
+from pathlib import Path
 from typing import Any, NamedTuple
 
 from livestage.protocol.errors import InvalidInputError
@@ -38,16 +41,81 @@ def parse_identity(peer_certificate: Mapping[str, Any] | None) -> Identity:
         raise InvalidInputError(f"certificate subject = {subject!r}: expected a name and a role") from None
 
 
-def create_server_context(tls: TlsConfig) -> ssl.SSLContext:
+class TlsContext(ssl.SSLContext):
+    """Gives each new connection the current contents of the `tls` files, so a renewal needs no restart.
+
+    OpenSSL cannot remove an authority from a context, so connections use an inner context that is replaced.
+    Of this object's own settings, only `check_hostname` applies to them.
+    """
+
+    def __init__(self, protocol: int, tls: TlsConfig) -> None:
+        self._tls = tls
+        self._file_versions = _read_file_versions(tls)
+        self._context = _create_context(protocol, tls)
+        self._first_certificate = Path(tls.certificate).read_bytes()
+        self._authority_names = _list_authority_names(self._context)
+
+    def reload_files(self) -> bool:
+        """Return whether the files changed. Invalid files raise `InvalidInputError`, and change nothing."""
+        file_versions = _read_file_versions(self._tls)
+        if file_versions == self._file_versions:
+            return False
+        context = _create_context(self.protocol, self._tls)
+        _check_same_subject(self._tls.certificate, self._first_certificate)
+        self._context, self._authority_names = context, _list_authority_names(context)
+        self._file_versions = file_versions
+        return True
+
+    def is_trusted(self, peer_certificate: Mapping[str, Any]) -> bool:
+        """Return whether the issuer of a certificate that a handshake verified is still an authority."""
+        return peer_certificate["issuer"] in self._authority_names
+
+    def wrap_socket(self, *arguments: Any, **options: Any) -> ssl.SSLSocket:
+        return self._get_current_context().wrap_socket(*arguments, **options)
+
+    def wrap_bio(self, *arguments: Any, **options: Any) -> ssl.SSLObject:
+        return self._get_current_context().wrap_bio(*arguments, **options)
+
+    def _get_current_context(self) -> ssl.SSLContext:
+        with contextlib.suppress(InvalidInputError):  # A copy is in progress, or `Network` logs the error.
+            self.reload_files()
+        context = self._context
+        context.check_hostname = self.check_hostname
+        return context
+
+
+def create_server_context(tls: TlsConfig) -> TlsContext:
     """Return a TLS 1.3 context that requires a client certificate from `tls.authority`."""
-    context = _create_context(ssl.PROTOCOL_TLS_SERVER, tls)
-    context.num_tickets = 0
-    return context
+    return TlsContext(ssl.PROTOCOL_TLS_SERVER, tls)
 
 
-def create_client_context(tls: TlsConfig) -> ssl.SSLContext:
+def create_client_context(tls: TlsConfig) -> TlsContext:
     """Return a TLS 1.3 context that verifies the server's host name: see `get_server_hostname`."""
-    return _create_context(ssl.PROTOCOL_TLS_CLIENT, tls)
+    return TlsContext(ssl.PROTOCOL_TLS_CLIENT, tls)
+
+
+def _read_file_versions(tls: TlsConfig) -> list[tuple[int, int, int]]:
+    """Return a value that every write, rename or change of owner changes."""
+    try:
+        results = [os.stat(path) for path in (tls.authority, tls.certificate, tls.key)]
+    except OSError:
+        return []  # `_create_context` names the file.
+    return [(result.st_ino, result.st_size, result.st_ctime_ns) for result in results]
+
+
+def _list_authority_names(context: ssl.SSLContext) -> list[object]:
+    return [certificate["subject"] for certificate in context.get_ca_certs()]
+
+
+def _check_same_subject(path: str, first_certificate: bytes) -> None:
+    from cryptography import x509  # The import takes longer than a short command.
+
+    try:
+        subject = x509.load_pem_x509_certificate(Path(path).read_bytes()).subject.rfc4514_string()
+    except (OSError, ValueError) as error:
+        raise InvalidInputError(f"tls.certificate = {path!r}: {error}") from None
+    if subject != (expected := x509.load_pem_x509_certificate(first_certificate).subject.rfc4514_string()):
+        raise InvalidInputError(f"tls.certificate = {path!r}: subject = {subject!r}, expected {expected!r}")
 
 
 def _create_context(protocol: int, tls: TlsConfig) -> ssl.SSLContext:
@@ -55,6 +123,8 @@ def _create_context(protocol: int, tls: TlsConfig) -> ssl.SSLContext:
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.verify_mode = ssl.CERT_REQUIRED
     context.hostname_checks_common_name = False
+    if protocol == ssl.PROTOCOL_TLS_SERVER:
+        context.num_tickets = 0
     try:
         context.load_verify_locations(tls.authority)
     except OSError as error:

@@ -11,8 +11,9 @@ import socket
 import ssl
 import time
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
+from typing import Any
 
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.messages import PROTOCOL_VERSION, BulkMessage, Message
@@ -85,6 +86,7 @@ class _ConnectionState:
     handshake_ended: asyncio.Event | None = None
     """Set on the dialing side."""
     identity: Identity | None = None
+    certificate: Mapping[str, Any] | None = None
     permitted_types: frozenset[type[Message]] | None = None
     """Set once the connection is established."""
 
@@ -191,7 +193,8 @@ class Network:
 
     def handle_handshake(self, connection: Connection) -> None:
         state = self._states[connection]
-        identity = parse_identity(connection.socket.getpeercert())
+        state.certificate = connection.socket.getpeercert()
+        identity = parse_identity(state.certificate)
         if identity.name in self._revoked_names:
             raise InvalidInputError(f"certificate name = {identity.name!r}: revoked")
         if identity.role not in PERMITTED_TYPES:
@@ -354,9 +357,16 @@ class Network:
         self._sweep_timer = self._loop.call_later(
             SWEEP_INTERVAL_S, self.run_callback, self._sweep_connections
         )
+        try:
+            if self._client_context.reload_files():
+                self._log_event("certificates_reloaded")
+        except InvalidInputError as error:
+            self._log_problem("certificates_invalid", "", error)
         now = time.monotonic()
         for connection, state in list(self._states.items()):
-            if state.permitted_types is None and now - state.open_time > HANDSHAKE_TIMEOUT_S:
+            if state.certificate is not None and not self._client_context.is_trusted(state.certificate):
+                connection.close()
+            elif state.permitted_types is None and now - state.open_time > HANDSHAKE_TIMEOUT_S:
                 connection.close(TimeoutError(f"no handshake within {HANDSHAKE_TIMEOUT_S} s"))
             elif now - max(connection.receive_time, connection.send_time) > IDLE_TIMEOUT_S:
                 connection.close()

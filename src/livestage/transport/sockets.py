@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import ipaddress
 import os
 import socket
@@ -62,27 +63,69 @@ def restart_bbr(tcp_socket: socket.socket) -> None:
 
 
 def create_listener(address: str, listen_host: str | None) -> socket.socket:
-    """Port 0 selects a free port."""
+    """Listen where other nodes reach `address`, or else on `listen_host`. Port 0 selects a free port."""
     host, port = (address.removesuffix(":0"), 0) if address.endswith(":0") else split_address(address)
-    host = listen_host or host
-    family = socket.AF_INET6 if ":" in host else socket.AF_INET
     try:
-        listener = socket.create_server((host, port), family=family, backlog=LISTEN_BACKLOG)
+        *preferred_hosts, last_host = _list_listen_hosts(host, listen_host)
+        for preferred_host in preferred_hosts:
+            try:
+                return _bind_listener(preferred_host, port)
+            except OSError as error:
+                if error.errno not in (errno.EADDRNOTAVAIL, errno.EAFNOSUPPORT):
+                    raise
+        return _bind_listener(last_host, port)
     except OSError as error:
-        raise LivestageError(f"address = {address!r}: cannot listen on {host}: {error}") from None
-    listener.setblocking(False)
-    return listener
+        raise LivestageError(
+            f"address = {address!r}, listen_host = {listen_host!r}: cannot listen: {error}"
+        ) from None
+
+
+def parse_ip_address(host: str) -> str | None:
+    """Return the IP address that `host` means on every machine, or `None` if it is a DNS name."""
+    try:
+        return str(ipaddress.ip_address("127.0.0.1" if host.lower() == "localhost" else host))
+    except ValueError:
+        return None
+
+
+def _list_listen_hosts(host: str, listen_host: str | None) -> list[str]:
+    """Return IP addresses, of which the listener binds the first that this machine has.
+
+    A machine's own resolver does not say where others reach it: Debian maps the machine's name to
+    127.0.1.1. So a DNS name means all interfaces, as does an IP address that a NAT router has.
+    """
+    if listen_host is None:
+        return [*filter(None, [parse_ip_address(host)]), "::", "0.0.0.0"]
+    if ip_address := parse_ip_address(listen_host):
+        return [ip_address]
+    resolved = [str(result[4][0]) for result in socket.getaddrinfo(listen_host, 0, type=socket.SOCK_STREAM)]
+    if reachable := [item for item in resolved if not ipaddress.ip_address(item).is_loopback]:
+        return reachable
+    raise OSError(f"listen_host resolves only to loopback, {resolved}: omit it, or give an IP address")
+
+
+def _bind_listener(host: str, port: int) -> socket.socket:
+    with socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET) as listener:
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        if listener.family == socket.AF_INET6:
+            listener.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 0)
+        listener.bind((host, port))
+        listener.listen(LISTEN_BACKLOG)
+        listener.setblocking(False)
+        return listener.dup()
 
 
 async def connect_socket(address: str) -> socket.socket:
     """Return a connected socket, or raise `OSError`.
 
     The kernel repeats a lost SYN after a second or more. A new attempt every `DIAL_INTERVAL_S`, beside
-    the earlier ones, finds a restored link sooner and still succeeds over a long round trip.
+    the earlier ones, finds a restored link sooner and still succeeds over a long round trip. The attempts
+    take the addresses of a DNS name in turn.
     """
     targets = await _resolve_address(address)
     loop = asyncio.get_running_loop()
     attempts: list[socket.socket] = []
+    errors: list[OSError] = []
     finished: asyncio.Queue[socket.socket] = asyncio.Queue()
 
     def finish_attempt(attempt: socket.socket) -> None:
@@ -90,27 +133,26 @@ async def connect_socket(address: str) -> socket.socket:
         finished.put_nowait(attempt)
 
     try:
-        for index in range(MAX_CONNECT_ATTEMPTS):
+        for index in range(max(MAX_CONNECT_ATTEMPTS, len(targets))):
             family, target = targets[index % len(targets)]
-            attempt = socket.socket(family, socket.SOCK_STREAM)
-            attempts.append(attempt)
-            configure_socket(attempt)
             try:
+                attempts.append(attempt := socket.socket(family, socket.SOCK_STREAM))
+                configure_socket(attempt)
                 with contextlib.suppress(BlockingIOError):
                     attempt.connect(target)
                 loop.add_writer(attempt.fileno(), finish_attempt, attempt)
+            except OSError as error:
+                errors.append(error)
+            with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(DIAL_INTERVAL_S):
-                    attempt = await finished.get()
-                if error_number := attempt.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
-                    raise OSError(error_number, os.strerror(error_number))
-            except TimeoutError:
-                continue
-            except OSError:
-                if index + 1 < len(targets):
-                    continue
-                raise
-            attempts.remove(attempt)
-            return attempt
+                    while len(errors) <= index:  # An attempt is in progress.
+                        attempt = await finished.get()
+                        if not (error_number := attempt.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)):
+                            attempts.remove(attempt)
+                            return attempt
+                        errors.append(OSError(error_number, os.strerror(error_number)))
+            if len(errors) == index + 1 >= len(targets):
+                raise errors[-1]
         raise TimeoutError(f"no answer within {MAX_CONNECT_ATTEMPTS * DIAL_INTERVAL_S} s")
     finally:
         for attempt in attempts:
