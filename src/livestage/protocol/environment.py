@@ -26,8 +26,13 @@ class Lane(enum.Enum):
     DISK_READ = "disk_read"
 
 
-class Environment(Protocol):
-    """Callbacks run on the protocol thread, and never inside the call that registered them."""
+def is_operator(peer: str) -> bool:
+    """Return whether `peer` has an operator's certificate. Only those are named `name/session`."""
+    return "/" in peer
+
+
+class Messenger(Protocol):
+    """Time, randomness and messages. Callbacks run on the protocol thread, after the registering call."""
 
     @property
     def random(self) -> random.Random: ...
@@ -35,19 +40,24 @@ class Environment(Protocol):
     def get_time(self) -> float:
         """Return monotonic seconds. Only liveness may depend on it."""
 
+    def call_later(self, delay_s: float, callback: Callable[[], None]) -> None: ...
+
+    def send(self, peer: str, message: Message) -> None:
+        """Send without blocking. The message can be lost, delayed, reordered or duplicated."""
+
+    def log_event(self, event: str, **fields: object) -> None:
+        """Write a structured log line. The simulator counts these to report rare paths."""
+
+
+class Environment(Messenger, Protocol):
     def get_unix_time(self) -> float:
         """Return wall-clock seconds, which can jump."""
-
-    def call_later(self, delay_s: float, callback: Callable[[], None]) -> None: ...
 
     def set_address(self, peer: str, address: str) -> None:
         """Record the `host:port` of `peer`. A peer that has connected to this node needs none."""
 
     def set_revoked(self, names: Sequence[str]) -> None:
         """Close and refuse the connections of these certificate names."""
-
-    def send(self, peer: str, message: Message) -> None:
-        """Send without blocking. The message can be lost, delayed, reordered or duplicated."""
 
     def get_receive_time(self, peer: str) -> float:
         """Return the `get_time()` of the last live-channel bytes from `peer`, partial frames included."""
@@ -60,9 +70,6 @@ class Environment(Protocol):
         on_error: Callable[[Exception], None],
     ) -> None:
         """Run `function` on `lane`. Callbacks of one lane run in submission order."""
-
-    def log_event(self, event: str, **fields: object) -> None:
-        """Write a structured log line. The simulator counts these to report rare paths."""
 
 
 class FileSystem(Protocol):
