@@ -4,9 +4,9 @@ import random
 import time
 from collections.abc import Callable
 
+from livestage.coordinator.members import DrainKind, Member
 from livestage.coordinator.placement.planner import plan_assignments
 from livestage.coordinator.placement.roster import Roster, Server
-from livestage.coordinator.schema import DrainKind, Member
 from livestage.protocol.messages import Role
 
 SERVER_COUNT = 1000

@@ -2,8 +2,8 @@
 
 from typing import Any
 
+from livestage.coordinator.members import Member
 from livestage.coordinator.placement.roster import Roster, Server
-from livestage.coordinator.schema import Member
 from livestage.protocol.messages import Role
 
 HEAD = 100

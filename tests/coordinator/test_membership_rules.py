@@ -2,10 +2,10 @@ from typing import Any
 
 import pytest
 
+from livestage.coordinator.members import DrainKind
 from livestage.coordinator.placement.promotion import VersionLimits, demote_holders, promote_learners
 from livestage.coordinator.placement.retirement import release_servers, trim_surplus
 from livestage.coordinator.placement.roster import Server
-from livestage.coordinator.schema import DrainKind
 from livestage.protocol.messages import Role
 from tests.coordinator.rosters import HEAD, create_holder, create_holders, create_roster, create_server
 

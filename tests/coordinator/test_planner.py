@@ -3,12 +3,12 @@ from collections import Counter
 import pytest
 
 from livestage.coordinator.leader.drains import start_recovery
+from livestage.coordinator.members import DrainKind
 from livestage.coordinator.placement.planner import (
     LEARNER_START_INTERVAL_S,
     can_start_learner,
     plan_assignments,
 )
-from livestage.coordinator.schema import DrainKind
 from livestage.protocol.messages import Role
 from tests.coordinator.rosters import (
     create_holder,

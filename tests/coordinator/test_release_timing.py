@@ -5,8 +5,8 @@ from types import SimpleNamespace
 import pytest
 
 from livestage.coordinator.leader.release_timing import MAX_DEFERRAL_S, STEP_BOUNDARY_S, ReleaseTiming
+from livestage.coordinator.members import DrainKind
 from livestage.coordinator.placement.retirement import release_servers
-from livestage.coordinator.schema import DrainKind
 from livestage.protocol.messages import Role
 from tests.coordinator.rosters import HEAD, create_holder, create_holders, create_roster
 

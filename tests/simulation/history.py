@@ -5,7 +5,7 @@ from collections.abc import Callable
 import msgspec
 
 from livestage.coordinator import schema
-from livestage.coordinator.schema import Member
+from livestage.coordinator.members import Member
 from livestage.protocol.messages import Role
 from livestage.protocol.metadata import Transaction
 from livestage.protocol.records import BatchRecord, CommitRecord

@@ -4,9 +4,9 @@ import math
 from collections.abc import Mapping, Sequence
 
 from livestage.coordinator.leader.migrations import Migration
+from livestage.coordinator.members import DrainKind, Member
 from livestage.coordinator.placement.planner import plan_assignments
 from livestage.coordinator.placement.roster import Roster, Server
-from livestage.coordinator.schema import DrainKind, Member
 from livestage.coordinator.votes import REQUIRED_VOTE_COUNT
 from livestage.protocol.job import JobManifest
 from livestage.protocol.messages import Role

@@ -8,8 +8,9 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from livestage.coordinator.context import Context
+from livestage.coordinator.members import Member
 from livestage.coordinator.peers import MAX_REGISTRATION_COUNT
-from livestage.coordinator.schema import Member, StoredState
+from livestage.coordinator.schema import StoredState
 from livestage.protocol.messages import NO_VERSION, CopyProgress, Heartbeat, Role, View, Vote
 
 MEMBER_TIMEOUT_S = 1.0

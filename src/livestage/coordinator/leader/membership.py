@@ -13,10 +13,11 @@ from livestage.coordinator.leader.fleet import MEMBER_TIMEOUT_S, Fleet, WorkerSt
 from livestage.coordinator.leader.head_history import HeadHistory
 from livestage.coordinator.leader.migrations import Migrations
 from livestage.coordinator.leader.release_timing import ReleaseTiming
+from livestage.coordinator.members import DrainKind, Member
 from livestage.coordinator.placement import promotion, retirement
 from livestage.coordinator.placement.planner import can_start_learner, plan_assignments
 from livestage.coordinator.placement.roster import Roster, Server
-from livestage.coordinator.schema import DrainKind, Member, StoredState, encode_value
+from livestage.coordinator.schema import StoredState, encode_value
 from livestage.coordinator.transactions import Draft
 from livestage.protocol.messages import NO_VERSION, Heartbeat, Role
 

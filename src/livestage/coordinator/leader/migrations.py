@@ -6,7 +6,8 @@ from dataclasses import dataclass, field
 
 from livestage.coordinator.context import Context
 from livestage.coordinator.leader.fleet import Fleet, WorkerState
-from livestage.coordinator.schema import Member, StoredState
+from livestage.coordinator.members import Member
+from livestage.coordinator.schema import StoredState
 from livestage.protocol.messages import NO_VERSION, CopyProgress, Role
 from livestage.protocol.status import MigrationStatus
 

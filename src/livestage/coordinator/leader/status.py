@@ -6,7 +6,7 @@ from livestage.coordinator.leader.committer import MAX_UNARCHIVED_STEPS
 from livestage.coordinator.leader.controls import get_learning_rate_scale
 from livestage.coordinator.leader.fleet import WorkerState
 from livestage.coordinator.leader.term import Leader
-from livestage.coordinator.schema import DrainKind
+from livestage.coordinator.members import DrainKind
 from livestage.coordinator.votes import REQUIRED_VOTE_COUNT
 from livestage.protocol.messages import Role, WorkerCounters
 from livestage.protocol.status import ClusterStatus, Halt, HaltReason, JobState, StageStatus, WorkerStatus

@@ -4,8 +4,8 @@ import heapq
 import math
 from collections import Counter
 
+from livestage.coordinator.members import DrainKind
 from livestage.coordinator.placement.roster import Roster, Server
-from livestage.coordinator.schema import DrainKind
 from livestage.coordinator.votes import REQUIRED_VOTE_COUNT
 from livestage.protocol.messages import Role
 

@@ -3,8 +3,8 @@
 from collections import Counter
 from collections.abc import Callable
 
+from livestage.coordinator.members import DrainKind
 from livestage.coordinator.placement.roster import Roster, Server, StageServers
-from livestage.coordinator.schema import DrainKind
 from livestage.coordinator.votes import REQUIRED_VOTE_COUNT
 from livestage.protocol.messages import NO_VERSION, Role
 

@@ -9,7 +9,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from livestage.coordinator.schema import Member
+from livestage.coordinator.members import Member
 from livestage.coordinator.votes import REQUIRED_VOTE_COUNT
 from livestage.protocol.messages import NO_VERSION, Role
 

@@ -1,0 +1,43 @@
+"""The stored record of each registered worker."""
+
+import enum
+
+from msgspec import Struct
+
+from livestage.protocol.messages import NO_VERSION, Role
+
+
+class DrainKind(enum.Enum):
+    OPERATOR = "operator"
+    SIGNAL = "signal"
+    """SIGTERM, which is often a restart, so the stage waits a little for the server's return."""
+    QUARANTINE = "quarantine"
+
+
+class Member(Struct, frozen=True, kw_only=True, array_like=True):
+    """A registered worker."""
+
+    name: str
+    address: str = ""
+    zone: str = ""
+    is_permanent: bool = False
+    incarnation: int = 0
+    role: Role = Role.SPARE
+    stage: int | None = None
+    """For a released worker, the stage that it returns to after a restart."""
+    epoch: int = 0
+    replica_index: int = 0
+    base_version: int = 0
+    """A holder's base version at its promotion."""
+    last_version: int = NO_VERSION
+    """The durable version with which the worker stopped being a holder of `stage`."""
+    drain: DrainKind | None = None
+    drain_deadline_unix_s: float | None = None
+    failure_count: int = 0
+    """Crashes, silences, reclaims and failed migrations."""
+    link_mbps: float | None = None
+    migration_version: int = 0
+    """The membership version at which the worker last became a learner."""
+    migration_unix_s: float = 0.0
+    restart_head: int = NO_VERSION
+    """The head when a restart or a demotion last made this worker a learner instead of a holder."""
