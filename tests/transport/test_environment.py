@@ -108,17 +108,6 @@ async def test_clients_that_share_a_certificate_get_their_own_answers(fleet, _):
     assert [client.received for client in clients] == [[("w", PinRequest(index, 0))] for index in range(2)]
 
 
-@run_with_fleet
-async def test_only_the_certificate_role_makes_a_sender_an_operator(fleet, _):
-    receiver = fleet.add_node("receiver")
-    for count, (name, role) in enumerate([("operator", "worker"), ("worker", "operator")], 1):
-        sender = fleet.add_node(name, role)
-        sender.set_address("receiver", receiver.address)
-        sender.send("receiver", PinRelease())
-        await wait_until(lambda count=count: len(receiver.received) == count)
-    assert [receiver.is_operator(sender) for sender, _ in receiver.received] == [False, True]
-
-
 def test_permissions_cover_every_type_and_separate_the_roles():
     worker, coordinator, operator = (
         PERMITTED_TYPES[CertificateRole(role)] for role in ("worker", "coordinator", "operator")

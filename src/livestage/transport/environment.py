@@ -29,7 +29,7 @@ from livestage.protocol.environment import Lane
 from livestage.protocol.messages import Message
 from livestage.protocol.nodes import TlsConfig
 from livestage.transport.event_log import EventLog, abort_process
-from livestage.transport.network import SESSION_SEPARATOR, Network
+from livestage.transport.network import Network
 
 T = TypeVar("T")
 
@@ -136,9 +136,6 @@ class AsyncioEnvironment:
 
     def send(self, peer: str, message: Message) -> None:
         self._network.send(peer, message)
-
-    def is_operator(self, peer: str) -> bool:
-        return SESSION_SEPARATOR in peer
 
     def get_receive_time(self, peer: str) -> float:
         """Return minus infinity for a peer that has sent nothing, or nothing for over a minute."""

@@ -53,7 +53,8 @@ class TlsContext(ssl.SSLContext):
         self._file_versions = _read_file_versions(tls)
         self._context = _create_context(protocol, tls)
         self._first_certificate = Path(tls.certificate).read_bytes()
-        self._authority_names = _list_authority_names(self._context)
+        self.authority_names = _list_authority_names(self._context)
+        """As of the last reload, in the form of `getpeercert()["issuer"]`."""
 
     def reload_files(self) -> bool:
         """Return whether the files changed. Invalid files raise `InvalidInputError`, and change nothing."""
@@ -62,13 +63,14 @@ class TlsContext(ssl.SSLContext):
             return False
         context = _create_context(self.protocol, self._tls)
         _check_same_subject(self._tls.certificate, self._first_certificate)
-        self._context, self._authority_names = context, _list_authority_names(context)
+        self._context, self.authority_names = context, _list_authority_names(context)
         self._file_versions = file_versions
         return True
 
-    def is_trusted(self, peer_certificate: Mapping[str, Any]) -> bool:
+    def is_trusted(self, peer_certificate: Mapping[str, Any] | None) -> bool:
         """Return whether the issuer of a certificate that a handshake verified is still an authority."""
-        return peer_certificate["issuer"] in self._authority_names
+        self._get_current_context()
+        return peer_certificate is not None and peer_certificate["issuer"] in self.authority_names
 
     def wrap_socket(self, *arguments: Any, **options: Any) -> ssl.SSLSocket:
         return self._get_current_context().wrap_socket(*arguments, **options)

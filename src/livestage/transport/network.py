@@ -11,9 +11,8 @@ import socket
 import ssl
 import time
 from collections import deque
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
-from typing import Any
 
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.messages import PROTOCOL_VERSION, BulkMessage, Message
@@ -51,8 +50,6 @@ ERROR_LOG_INTERVAL_S = 10.0
 MAX_UNESTABLISHED_CONNECTIONS = 4096
 MAX_CONNECTIONS_PER_LINK = 2
 MAX_ACCEPTS_PER_TURN = 16
-SESSION_SEPARATOR = "/"
-"""An operator's peer name is `name/session`. No certificate's name has this character."""
 
 
 @dataclass(eq=False, slots=True)
@@ -86,7 +83,7 @@ class _ConnectionState:
     handshake_ended: asyncio.Event | None = None
     """Set on the dialing side."""
     identity: Identity | None = None
-    certificate: Mapping[str, Any] | None = None
+    issuer: object = None
     permitted_types: frozenset[type[Message]] | None = None
     """Set once the connection is established."""
 
@@ -193,8 +190,8 @@ class Network:
 
     def handle_handshake(self, connection: Connection) -> None:
         state = self._states[connection]
-        state.certificate = connection.socket.getpeercert()
-        identity = parse_identity(state.certificate)
+        certificate = connection.socket.getpeercert() or {}
+        identity = parse_identity(certificate)
         if identity.name in self._revoked_names:
             raise InvalidInputError(f"certificate name = {identity.name!r}: revoked")
         if identity.role not in PERMITTED_TYPES:
@@ -205,7 +202,7 @@ class Network:
                 f"certificate name = {identity.name!r}, role = {identity.role.value!r}: "
                 f"expected the node {link.peer!r}"
             )
-        state.identity, state.label = identity, identity.name
+        state.identity, state.label, state.issuer = identity, identity.name, certificate["issuer"]
         hello = Hello(
             protocol_version=PROTOCOL_VERSION,
             job_id=self._job_id,
@@ -253,7 +250,7 @@ class Network:
         self._unestablished.discard(connection)
         self._errors.pop(name, None)
         if state.link is None:
-            peer = f"{name}{SESSION_SEPARATOR}{hello.session}" if role is CertificateRole.OPERATOR else name
+            peer = f"{name}/{hello.session}" if role is CertificateRole.OPERATOR else name
             connection.channel = hello.channel
             sockets.tune_socket(connection.socket, hello.channel)
             state.link = self._get_link(peer, hello.channel)
@@ -364,7 +361,7 @@ class Network:
             self._log_problem("certificates_invalid", "", error)
         now = time.monotonic()
         for connection, state in list(self._states.items()):
-            if state.certificate is not None and not self._client_context.is_trusted(state.certificate):
+            if state.issuer is not None and state.issuer not in self._client_context.authority_names:
                 connection.close()
             elif state.permitted_types is None and now - state.open_time > HANDSHAKE_TIMEOUT_S:
                 connection.close(TimeoutError(f"no handshake within {HANDSHAKE_TIMEOUT_S} s"))

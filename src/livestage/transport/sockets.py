@@ -19,6 +19,7 @@ DIAL_INTERVAL_S = 0.25
 MAX_CONNECT_ATTEMPTS = 8
 BBR_RESTART_INTERVAL_S = 7.0
 LISTEN_BACKLOG = 4096
+_ALL_INTERFACES = ["::", "0.0.0.0"]
 
 # Linux 6.15 added these options, and the `socket` module has no names for them.
 _TCP_RTO_MAX_MS = 44
@@ -95,13 +96,19 @@ def _list_listen_hosts(host: str, listen_host: str | None) -> list[str]:
     127.0.1.1. So a DNS name means all interfaces, as does an IP address that a NAT router has.
     """
     if listen_host is None:
-        return [*filter(None, [parse_ip_address(host)]), "::", "0.0.0.0"]
+        if (ip_address := parse_ip_address(host)) is None:
+            return _ALL_INTERFACES
+        return [ip_address] if _is_loopback(ip_address) else [ip_address, *_ALL_INTERFACES]
     if ip_address := parse_ip_address(listen_host):
         return [ip_address]
     resolved = [str(result[4][0]) for result in socket.getaddrinfo(listen_host, 0, type=socket.SOCK_STREAM)]
-    if reachable := [item for item in resolved if not ipaddress.ip_address(item).is_loopback]:
+    if reachable := [item for item in resolved if not _is_loopback(item)]:
         return reachable
     raise OSError(f"listen_host resolves only to loopback, {resolved}: omit it, or give an IP address")
+
+
+def _is_loopback(ip_address: str) -> bool:
+    return ipaddress.ip_address(ip_address).is_loopback
 
 
 def _bind_listener(host: str, port: int) -> socket.socket:
