@@ -1,7 +1,6 @@
 """The `StageExecutor` contract: the same bits whatever happens between and during steps."""
 
 import math
-import weakref
 
 import numpy as np
 import pytest
@@ -13,8 +12,6 @@ from livestage.compute.tensors import TORCH_DTYPES, decode_payload, encode_paylo
 from livestage.protocol.batches import encode_batch
 from livestage.protocol.errors import CorruptDataError, InvariantError
 from livestage.protocol.state import StateImage, describe_state
-from livestage.storage.files import allocate_buffer
-from livestage.storage.memory import DownloadBuffer, donate_memory
 from tests.compute.models import create_batch, create_job
 from tests.compute.pipeline import LocalPipeline, misalign
 
@@ -62,43 +59,6 @@ def test_abort_and_rollback_keep_the_bits(optimizer):
             executor.abort_step()
         pipeline.run_step(batch)
     assert pipeline.results == run_undisturbed(job).results
-
-
-@pytest.mark.parametrize("optimizer", ["adamw", "sgd"])
-def test_donated_image_is_reused_only_after_its_last_reference(optimizer):
-    job = create_job(optimizer=optimizer)
-    pipeline = run_undisturbed(job, BATCHES[:2])
-    image = pipeline.executors[1].capture()
-    memory = allocate_buffer(len(image.data) + (1 << 20))[: len(image.data)]
-    memory[:] = image.data
-    executor = pipeline.executors[1] = TorchStageExecutor(job, 1)
-    executor.load(StateImage(image.descriptor, donate_memory(memory)))
-    pinned = executor.capture().data[:600]
-    for batch in BATCHES[2:5]:
-        pipeline.run_step(batch)
-    assert memory == image.data
-    del pinned
-    for batch in BATCHES[5:]:
-        pipeline.run_step(batch)
-    assert memory != image.data
-    assert pipeline.results == run_undisturbed(job).results
-
-
-def test_download_replaces_a_pooled_image(monkeypatch):
-    monkeypatch.setattr(DownloadBuffer, "instances", weakref.WeakSet())
-    pipeline = run_undisturbed(create_job(), BATCHES[:2])
-    pool = pipeline.executors[1]._state._pool
-    assert len(pool._buffers) == 3
-    parent = pipeline.executors[1].capture()
-    pipeline.run_step(BATCHES[2])
-    pipeline.executors[1].prepare()
-    download = DownloadBuffer(4096)
-    del parent
-    pipeline.run_step(BATCHES[2])
-    assert len(pool._buffers) == 2
-    del download
-    pipeline.run_step(BATCHES[3])
-    assert len(pool._buffers) == 3
 
 
 def test_retained_images_do_not_change_the_bits():

@@ -11,6 +11,7 @@ import torch
 from torch import nn
 
 from livestage.compute.gradients import StageGradients
+from livestage.compute.images import ImagePool
 from livestage.compute.model import PipelineModel, load_model
 from livestage.compute.numerics import activate_profile, get_core_count
 from livestage.compute.stage_state import StageState
@@ -63,13 +64,20 @@ class TorchStageExecutor:
     _gradients: StageGradients
 
     def __init__(
-        self, config: JobConfig, stage: int, model: PipelineModel | None = None, *, expects_pins: bool = True
+        self,
+        config: JobConfig,
+        stage: int,
+        model: PipelineModel | None = None,
+        *,
+        expects_pins: bool = True,
+        image_pool: ImagePool | None = None,
     ) -> None:
         """With `expects_pins`, memory for one more image is kept ready."""
         check_invariant(0 <= stage < config.stage_count, f"stage {stage} is not below {config.stage_count}")
         self._config = config
         self._stage = stage
         self._expects_pins = expects_pins
+        self._image_pool = image_pool
         self._is_first = stage == 0
         self._is_last = stage == config.stage_count - 1
         activate_profile(get_core_count())
@@ -88,7 +96,7 @@ class TorchStageExecutor:
             self.module = self._model.build_stage(self._stage, self._config.stage_count)
             if not isinstance(self.module, nn.Module):
                 raise InvalidInputError(f"build_stage returned {self.module!r}; expected an nn.Module")
-            self._state = StageState(self._model, self.module, self._expects_pins)
+            self._state = StageState(self._model, self.module, self._expects_pins, self._image_pool)
         self._gradients = StageGradients(self.module)
         self._is_built, self._has_version, self._step = True, False, None
 

@@ -25,12 +25,14 @@ class StageState:
 
     image: StateImage
 
-    def __init__(self, model: PipelineModel, module: nn.Module, fills_pool: bool) -> None:
+    def __init__(
+        self, model: PipelineModel, module: nn.Module, fills_pool: bool, image_pool: ImagePool | None
+    ) -> None:
         self._model = model
         self._module = module
         self.module_state = ModuleState(module)
         self._entries = {parameter: entry for entry, parameter in self.module_state.parameters.items()}
-        self._pool = ImagePool()
+        self._pool = image_pool or ImagePool()
         self._fills_pool = fills_pool
         self._create_optimizer()
         self._layout = StateLayout(self.module_state.entries)
