@@ -293,3 +293,16 @@ def test_sqlite_checkpoints_only_while_no_connection_can_write(connect, tmp_path
     assert 2 <= len(is_locked) <= 5 and all(is_locked)
     assert stores[0].read_all() == {f"key{index}": bytes([index]) * 400_000 for index in range(40)}
     assert {file.stat().st_mode & 0o777 for file in tmp_path.iterdir()} == {0o600}
+
+
+@pytest.mark.parametrize("pattern", ["metadata.db", "metadata.db*"])
+def test_open_sqlite_store_shares_the_file_that_replaces_a_deleted_one(connect, tmp_path, pattern):
+    config = StoreConfig(kind="sqlite", path=str(tmp_path / "metadata.db"))
+    running = connect(config)
+    running.execute(puts={"old": b"1"})
+    for path in tmp_path.glob(pattern):
+        path.unlink()
+    restarted = connect(config)
+    running.execute(puts={"running": b"1"})
+    restarted.execute(puts={"restarted": b"1"})
+    assert running.read_all() == restarted.read_all() == {"running": b"1", "restarted": b"1"}

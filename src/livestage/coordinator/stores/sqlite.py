@@ -32,11 +32,9 @@ class SqliteStore(AsyncioStore):
         self._path = Path(config.path).resolve()
         self._wal_path = Path(f"{self._path}-wal")
         self._connection: sqlite3.Connection | None = None
+        self._inode: int | None = None
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="sqlite")
         try:
-            self._path.parent.mkdir(parents=True, exist_ok=True)
-            with contextlib.suppress(FileExistsError):
-                self._path.touch(0o600, exist_ok=False)  # SQLite gives its other files the same mode.
             self._executor.submit(self._open_connection).result()
         except (sqlite3.Error, OSError) as error:
             # Coordinators start together. One that finds the file locked opens it on its first attempt.
@@ -55,6 +53,10 @@ class SqliteStore(AsyncioStore):
             raise StoreUnavailableError(f"{self._path}: {error}") from None
 
     def _open_connection(self) -> sqlite3.Connection:
+        self._path.parent.mkdir(parents=True, exist_ok=True)
+        with contextlib.suppress(FileExistsError):
+            self._path.touch(0o600, exist_ok=False)  # SQLite gives its other files the same mode.
+        self._inode = _read_inode(self._path)
         connection = sqlite3.connect(self._path, timeout=BUSY_TIMEOUT_S, isolation_level=None)
         with contextlib.ExitStack() as cleanup:
             cleanup.callback(connection.close)
@@ -80,8 +82,11 @@ class SqliteStore(AsyncioStore):
     def _close_connection(self) -> None:
         if self._connection is not None:
             self._connection.close()
+            self._connection = None
 
     def _run_transaction(self, transaction: Transaction) -> TransactionResult:
+        if _read_inode(self._path) != self._inode:
+            self._close_connection()  # A coordinator that starts now would use another file.
         connection = self._connection or self._open_connection()
         is_write = bool(transaction.puts or transaction.deletes)
         if is_write and self._wal_path.stat().st_size > CHECKPOINT_BYTES:
@@ -116,6 +121,13 @@ class SqliteStore(AsyncioStore):
         connection.execute("BEGIN IMMEDIATE")
         with connection, contextlib.closing(sqlite3.connect(self._path, timeout=BUSY_TIMEOUT_S)) as other:
             other.execute("PRAGMA wal_checkpoint(PASSIVE)").fetchone()
+
+
+def _read_inode(path: Path) -> int | None:
+    try:
+        return path.stat().st_ino
+    except FileNotFoundError:
+        return None
 
 
 def _sync_path(path: Path) -> None:
