@@ -4,7 +4,7 @@ import random
 from collections.abc import Callable
 from typing import Any
 
-from livestage.coordinator.errors import NotLeaderError, SequenceConflictError
+from livestage.coordinator.errors import ConflictError, NotLeaderError
 from livestage.coordinator.machine import Coordinator
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from tests.simulation.cluster import Cluster
@@ -14,6 +14,7 @@ from tests.simulation.scheduler import Violation
 REQUEST_TIMEOUT_S = 2.0
 RETRY_DELAY_S = 0.2
 LATENCY_S = 0.001
+MAX_DELAY_S = 15.0
 
 Request = Callable[[Coordinator, Callable[[Any], None]], None]
 
@@ -22,6 +23,8 @@ class ApiClient:
     def __init__(self, cluster: Cluster, generator: random.Random) -> None:
         self.loss_probability = 0.0
         """Of each response."""
+        self.delay_probability = 0.0
+        """That a request reaches the leader of a much later time, in half of the cases as a duplicate."""
         self._cluster = cluster
         self._random = generator
         self._target = cluster.coordinators[0]
@@ -37,7 +40,7 @@ class ApiClient:
             if is_settled:
                 return
             is_settled = True
-            if isinstance(result, InvalidInputError | SequenceConflictError) or not isinstance(
+            if isinstance(result, InvalidInputError | ConflictError) or not isinstance(
                 result, LivestageError
             ):
                 on_result(result)
@@ -55,9 +58,17 @@ class ApiClient:
             if self._random.random() >= self.loss_probability:
                 scheduler.call_later(LATENCY_S, settle, result)
 
-        if process is not None:
+        is_delayed = self.delay_probability > 0 and self._random.random() < self.delay_probability
+        if is_delayed:
+            scheduler.call_later(self._random.uniform(0, MAX_DELAY_S), self._deliver_late, request)
+        if process is not None and not (is_delayed and self._random.random() < 0.5):
             process.call_later(LATENCY_S, request, process.machine, respond)
         scheduler.call_later(REQUEST_TIMEOUT_S if process else LATENCY_S, settle, NotLeaderError(None))
+
+    def _deliver_late(self, request: Request) -> None:
+        if (leader := self._cluster.get_leader()) is not None:
+            leader.process.log_event("simulator.late_request")
+            leader.process.call_later(0, request, leader.process.machine, lambda result: None)
 
 
 class Producer:

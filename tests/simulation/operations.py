@@ -7,6 +7,7 @@ import msgspec
 from livestage.protocol.records import ControlKind
 from livestage.storage.files import write_file_atomically
 from livestage.storage.log import BASE_SNAPSHOT_FILE, LOG_DIRECTORY
+from tests.simulation.commands import FAULT_PROBABILITY
 from tests.simulation.executor import NON_FINITE_BATCH, RAISING_BATCH
 from tests.simulation.node import Node
 from tests.simulation.simulation import Simulation
@@ -21,24 +22,21 @@ class Operations:
         self._random = simulation.cluster.create_generator("operations")
 
     def list_operations(self) -> list[Callable[[], None]]:
+        """Return the operations, whose requests are delayed, duplicated and lost until the faults heal."""
+        self._simulation.operator.set_fault_probability(FAULT_PROBABILITY)
         return [getattr(self, name) for name in dir(self) if name.startswith("perform_")]
 
     def drain_worker(self, node: Node, timeout_s: float, is_signal: bool) -> None:
         """Drain by SIGTERM or through the API."""
         self._cluster.scheduler.log_event(node.name, "simulator.drain", timeout_s=timeout_s, signal=is_signal)
         if not is_signal:
-            self._simulation.api.call(
-                lambda machine, respond: machine.drain_workers([node.name], timeout_s, False, respond),
-                lambda result: None,
-            )
+            self._simulation.operator.drain_workers([node.name], timeout_s)
         elif node.process is not None:
             node.process.run(node.process.machine.start_drain, (timeout_s,))
 
     def uncordon_workers(self, nodes: list[Node]) -> None:
         names = [node.name for node in nodes if node.name in self._cluster.history.members]
-        self._simulation.api.call(
-            lambda machine, respond: machine.uncordon_workers(names, respond), lambda result: None
-        )
+        self._simulation.operator.uncordon_workers(names)
 
     def perform_drain(self) -> None:
         workers = self._cluster.workers

@@ -152,13 +152,24 @@ def hold_votes(simulation: Simulation) -> LinkFault:
 
 
 def run_votes_of_old_generation(simulation: Simulation) -> None:
-    """Every holder has voted for a step that the operator then skips."""
-    network = simulation.cluster.network
+    """Every holder has voted correctly for a halted step, which the operator then skips."""
+    cluster, network, history = simulation.cluster, simulation.cluster.network, simulation.history
     simulation.warm_up()
+    for node in cluster.workers:
+        node.has_faulty_processor = True
+    wait_for_setup(simulation, lambda: cluster.get_status().halt, "a halt")
+    generation = history.generation + 1
+    assert simulation.scheduler.run_until(lambda: history.generation == generation, TIMEOUT_S, poll_s=0.001)
+    for executor in cluster.executors.values():
+        executor.output_fault = b""
+    for node in cluster.workers:
+        node.has_faulty_processor = False
     fault = hold_votes(simulation)
-    simulation.apply_control(ControlKind.SKIP_STEP, simulation.history.head + 1)
-    wait_for_setup(simulation, lambda: simulation.history.generation == 1, "a new generation")
-    new_votes = LinkFault(matches=lambda message: isinstance(message, Vote) and message.generation == 1)
+    simulation.apply_control(ControlKind.SKIP_STEP, history.head + 1)
+    wait_for_setup(simulation, lambda: history.generation > generation, "a new generation")
+    new_votes = LinkFault(
+        matches=lambda message: isinstance(message, Vote) and message.generation > generation
+    )
     new_votes.is_holding = True
     network.add_fault(new_votes)
     network.remove_fault(fault)

@@ -8,6 +8,7 @@ from livestage.protocol.status import HaltReason
 from tests.simulation.checkers import BatchChecker, ControlChecker, CopyChecker, LogChecker
 from tests.simulation.clients import ApiClient, Producer
 from tests.simulation.cluster import Cluster
+from tests.simulation.commands import CommandChecker, Operator
 from tests.simulation.executor import RAISING_BATCH
 from tests.simulation.exports import ExportClient
 from tests.simulation.faults import FaultInjector
@@ -35,6 +36,8 @@ class Simulation:
         self.log = LogChecker(cluster, self.batches)
         self.copies = CopyChecker(cluster)
         self.controls = ControlChecker(cluster)
+        self.commands = CommandChecker(cluster)
+        self.operator = Operator(cluster, "commands", self.commands)
         self.producers = [
             Producer(cluster, f"p{index}", self.batches.record_submission, self.batches.check_acknowledgement)
             for index in range(settings.producer_count)
@@ -114,6 +117,7 @@ class Simulation:
     def heal(self) -> None:
         """End all faults, and undo the operator's commands."""
         self.faults.heal()
+        self.operator.set_fault_probability(0.0)
         for producer in self.producers:
             producer.api.loss_probability = 0.0
         self.wait_until(lambda: not self.is_control_pending, RESUME_LIMIT_S, "P4", "an answer to a command")
@@ -154,9 +158,7 @@ class Simulation:
             self.is_control_pending = True
             if kind in (ControlKind.PAUSE, ControlKind.RESUME):
                 self.is_paused = kind is ControlKind.PAUSE
-            self.api.call(
-                lambda machine, respond: machine.apply_control(kind, value, respond), finish_control
-            )
+            self.operator.apply_control(kind, value, finish_control)
 
     def record_duration(self, name: str, duration_s: float) -> None:
         self.durations[name] = max(duration_s, self.durations.get(name, 0.0))

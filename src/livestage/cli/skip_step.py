@@ -14,20 +14,20 @@ app = typer.Typer()
 @app.command()
 def skip_step(
     step: Annotated[
-        int | None, typer.Argument(min=1, help="The next step. It may be omitted while the job is halted.")
+        int | None, typer.Argument(min=1, help="The halted step. Default: the one after the last commit.")
     ] = None,
     config: ConfigOption = None,
     is_json: JsonOption = False,
 ) -> None:
-    """Commit the next step without an update, to pass a batch that the model fails on."""
+    """Commit a halted step without an update, to pass a batch that the model fails on.
+
+    It is refused unless that step is halted for a reason that a skip removes.
+    """
     with create_client(config) as client:
         if step is None:
             status = client.get_status()
             if status.halt is None:
-                raise InvalidInputError(
-                    f"the job is {status.state.value}, not halted. To skip a step anyway, name it: "
-                    f"livestage skip-step {status.head + 1}"
-                )
+                raise InvalidInputError(f"no step was skipped: the job is {status.state.value}, not halted")
             step = status.head + 1
         client.skip_step(step)
     if is_json:

@@ -26,7 +26,11 @@ class BackpressureError(LivestageError):
     """A queue is at its limit. Retry after steps have committed."""
 
 
-class SequenceConflictError(LivestageError):
+class ConflictError(LivestageError):
+    """The request contradicts the stored state, and a retry would be refused too."""
+
+
+class SequenceConflictError(ConflictError):
     """The sequence number skips ahead, or was accepted before with a different batch."""
 
     def __init__(self, message: str, last_sequence: int) -> None:

@@ -8,12 +8,15 @@ from livestage.coordinator.context import TICK_INTERVAL_S, Context
 from livestage.coordinator.election import STORE_TIMEOUT_S
 from livestage.coordinator.errors import BackpressureError, NotLeaderError, ResultCallback, UnavailableError
 from livestage.coordinator.leader import drains
+from livestage.coordinator.leader.commands import CommandRequest, add_command_once
 from livestage.coordinator.leader.status import create_status
 from livestage.coordinator.leader.term import Leader
 from livestage.coordinator.log.base_snapshot import SnapshotVerifier
 from livestage.coordinator.members import DrainKind
 from livestage.coordinator.node import DiskContents, Node, open_disk
 from livestage.coordinator.placement.roster import Roster
+from livestage.coordinator.transactions import Draft
+from livestage.protocol.commands import TICKETS_PER_TERM, Command, CommandKind, CommandOrder
 from livestage.protocol.digests import Buffer
 from livestage.protocol.environment import Environment, FileSystem, Lane
 from livestage.protocol.errors import InvalidInputError, LivestageError
@@ -34,6 +37,7 @@ OPEN_RETRY_DELAY_S = 1.0
 RESIGN_DURATION_S = 0.15
 MAX_HALT_CONFIRMATION_AGE_S = 0.9
 """A leader that is cut off hears no workers. It reports a halt only while the store confirms its term."""
+_ARRIVAL_ORDER = CommandOrder()
 
 
 class Coordinator:
@@ -64,6 +68,7 @@ class Coordinator:
         self._listeners: list[Callable[[CommitRecord], None]] = []
         self._waiting_requests: dict[object, Callable[[LivestageError], None]] = {}
         self._has_resigned = False
+        self._issued_ticket = 0
 
     def report_disk_problem(self, problem: str) -> None:
         self._context.report_disk_problem(problem)
@@ -146,6 +151,19 @@ class Coordinator:
 
         self._run_request(confirm_term, callback)
 
+    def get_last_ticket(self) -> int:
+        """Return a ticket below that of every command that is given after this call, to any leader."""
+        return max(self._issued_ticket, self.get_term() * TICKETS_PER_TERM)
+
+    def issue_ticket(self, callback: ResultCallback[int]) -> None:
+        """Pass the ticket for one command. It exceeds those of all commands given before the call."""
+
+        def issue(leader: Leader, done: ResultCallback[int]) -> None:
+            ticket = self._create_ticket()
+            leader.writer.confirm_term(lambda: done(ticket))
+
+        self._run_request(issue, callback)
+
     def get_status(self) -> ClusterStatus:
         leader, node = self._get_working_leader(), self._get_node()
         if (evidence := leader.fleet.get_rollback_evidence()) is not None:
@@ -172,8 +190,9 @@ class Coordinator:
         timeout_s: float | None,
         is_dry_run: bool,
         callback: ResultCallback[list[DrainStatus]],
+        order: CommandOrder = _ARRIVAL_ORDER,
     ) -> None:
-        """Start drains, and answer once they are stored. A repeated request keeps the earlier deadline."""
+        """Start drains, and answer once they are stored. A second drain keeps the earlier deadline."""
 
         def start_drains(roster: Roster) -> None:
             for name in filter(roster.servers.__contains__, workers):
@@ -194,9 +213,9 @@ class Coordinator:
                     )
                 )
             else:
-                leader.membership.request_edit(
-                    start_drains, lambda: done(leader.membership.get_forecast().get_statuses(workers))
-                )
+                command = Command(CommandKind.DRAIN, tuple(workers), timeout_s)
+                respond = _map_result(done, lambda _: leader.membership.get_forecast().get_statuses(workers))
+                _request_roster_edit(leader, self._create_request(command, order, respond), start_drains)
 
         self._run_request(drain, callback)
 
@@ -205,7 +224,9 @@ class Coordinator:
         _check_workers(leader, workers)
         return leader.membership.get_forecast().get_statuses(workers)
 
-    def uncordon_workers(self, workers: Sequence[str], callback: ResultCallback[None]) -> None:
+    def uncordon_workers(
+        self, workers: Sequence[str], callback: ResultCallback[None], order: CommandOrder = _ARRIVAL_ORDER
+    ) -> None:
         """Cancel the drain or quarantine of each worker, and return a released one to the fleet."""
 
         def cancel_drains(roster: Roster) -> None:
@@ -214,7 +235,9 @@ class Coordinator:
 
         def uncordon(leader: Leader, done: ResultCallback[None]) -> None:
             _check_workers(leader, workers)
-            leader.membership.request_edit(cancel_drains, lambda: done(None))
+            command = Command(CommandKind.UNCORDON, tuple(workers))
+            respond = _map_result(done, lambda _: None)
+            _request_roster_edit(leader, self._create_request(command, order, respond), cancel_drains)
 
         self._run_request(uncordon, callback)
 
@@ -224,19 +247,34 @@ class Coordinator:
         value: float | None,
         callback: ResultCallback[ControlRecord],
         step: int | None = None,
+        order: CommandOrder = _ARRIVAL_ORDER,
     ) -> None:
-        """Store a command. The result names the first step that it affects, and a repeat is harmless.
+        """Store a command that the log records. The result names the first step that it affects.
 
         `value` is the scale of `SCALE_LEARNING_RATE`. `step` is the one that `SKIP_STEP` skips: it must
-        be `head + 1`, which is the default.
+        be `head + 1`, which is the default, and be halted for a reason that a skip removes.
         """
 
         def request_control(leader: Leader, done: ResultCallback[ControlRecord]) -> None:
-            leader.controls.request_control(kind, value, step, done)
+            command = Command(CommandKind(kind.value))
+            if kind is ControlKind.SKIP_STEP:
+                command = Command(command.kind, (leader.state.head + 1 if step is None else step,))
+            elif kind is ControlKind.SCALE_LEARNING_RATE:
+                if value is None or not 0 <= value < math.inf:
+                    raise InvalidInputError(
+                        f"the learning-rate scale is {value}, expected a finite number >= 0"
+                    )
+                command = Command(command.kind, value=float(value))
+            respond = _map_result(done, lambda first_step: ControlRecord(kind, first_step, command.value))
+            leader.controls.request_control(
+                self._create_request(command, order, respond), leader.health.find_halt
+            )
 
         self._run_request(request_control, callback)
 
-    def recover_stages(self, stages: Sequence[int], callback: ResultCallback[None]) -> None:
+    def recover_stages(
+        self, stages: Sequence[int], callback: ResultCallback[None], order: CommandOrder = _ARRIVAL_ORDER
+    ) -> None:
         """Demote the holders of stages that have no live copy of the head, and add learners to seed."""
 
         def start_recoveries(roster: Roster) -> None:
@@ -249,7 +287,9 @@ class Coordinator:
                 raise InvalidInputError(
                     f"stages is {list(stages)}, expected values from 0 to {stage_count - 1}"
                 )
-            leader.membership.request_edit(start_recoveries, lambda: done(None))
+            command = Command(CommandKind.RECOVER, tuple(sorted(set(stages))))
+            respond = _map_result(done, lambda _: None)
+            _request_roster_edit(leader, self._create_request(command, order, respond), start_recoveries)
 
         self._run_request(recover, callback)
 
@@ -317,6 +357,15 @@ class Coordinator:
         for listener in self._listeners:
             listener(record)
 
+    def _create_ticket(self) -> int:
+        self._issued_ticket = self.get_last_ticket() + 1
+        return self._issued_ticket
+
+    def _create_request(
+        self, command: Command, order: CommandOrder, callback: ResultCallback[int]
+    ) -> CommandRequest:
+        return CommandRequest(command, order, self._create_ticket(), callback)
+
     def _get_node(self) -> Node:
         if self.node is None:
             raise NotLeaderError(None)
@@ -362,6 +411,21 @@ class Coordinator:
         callbacks, self._waiting_requests = self._waiting_requests, {}
         for callback in callbacks.values():
             callback(NotLeaderError(None))
+
+
+def _map_result(callback: ResultCallback[T], convert: Callable[[int], T]) -> ResultCallback[int]:
+    return lambda result: callback(result if isinstance(result, LivestageError) else convert(result))
+
+
+def _request_roster_edit(leader: Leader, request: CommandRequest, edit: Callable[[Roster], None]) -> None:
+    def add_command(roster: Roster, draft: Draft) -> None:
+        def add_effect() -> int:
+            edit(roster)
+            return roster.head + 1
+
+        add_command_once(draft, leader.state, request, add_effect)
+
+    leader.membership.request_edit(add_command)
 
 
 def _check_name(field: str, name: str) -> None:

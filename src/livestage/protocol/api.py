@@ -75,7 +75,21 @@ class WorkersRequest(_Request, frozen=True):
     workers: WorkerNames
 
 
-class DrainRequest(WorkersRequest, frozen=True):
+class TicketResponse(Struct, frozen=True):
+    ticket: int
+
+
+class OrderedRequest(_Request, frozen=True, kw_only=True):
+    ticket: PositiveCount | None = None
+    """From `POST /v1/tickets`, and the same in every attempt of one command."""
+
+
+class UncordonRequest(OrderedRequest, frozen=True):
+    workers: WorkerNames
+
+
+class DrainRequest(OrderedRequest, frozen=True):
+    workers: WorkerNames
     deadline_s: Annotated[float, Meta(ge=0, le=7 * 86400)] = 60.0
     is_dry_run: bool = False
 
@@ -84,7 +98,7 @@ class RevokeRequest(_Request, frozen=True):
     name: NodeName
 
 
-class ControlRequest(_Request, frozen=True):
+class ControlRequest(OrderedRequest, frozen=True):
     kind: ControlKind
     step: PositiveCount | None = None
     value: Annotated[float, Meta(ge=0, le=1e6)] | None = None
@@ -95,7 +109,7 @@ class ControlResponse(Struct, frozen=True):
     """The first step that the command affects."""
 
 
-class RecoverRequest(_Request, frozen=True):
+class RecoverRequest(OrderedRequest, frozen=True):
     stages: tuple[Count, ...]
 
 

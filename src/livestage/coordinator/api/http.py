@@ -31,7 +31,7 @@ _ERROR_CODES: dict[type[LivestageError], ErrorCode] = {
     InvalidInputError: ErrorCode.INVALID_INPUT,
     errors.NotLeaderError: ErrorCode.NOT_LEADER,
     errors.BackpressureError: ErrorCode.BACKPRESSURE,
-    errors.SequenceConflictError: ErrorCode.CONFLICT,
+    errors.ConflictError: ErrorCode.CONFLICT,
 }
 _HTTP_STATUSES = {
     ErrorCode.INVALID_INPUT: 400,

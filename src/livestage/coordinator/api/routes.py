@@ -23,6 +23,7 @@ from livestage.coordinator.errors import BackpressureError, NotLeaderError, Unav
 from livestage.coordinator.machine import Coordinator
 from livestage.protocol import api
 from livestage.protocol.batches import MAX_BATCH_BYTES, validate_batch
+from livestage.protocol.commands import CommandOrder
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.nodes import CoordinatorConfig
 from livestage.protocol.records import CommitRecord, ControlKind, ControlRecord
@@ -77,6 +78,7 @@ class ClusterRoutes:
             web.get("/v1/record", self._get_record),
             web.get("/metrics", self._get_metrics),
             web.post("/v1/batches", self._submit_batch),
+            web.post("/v1/tickets", self._issue_ticket),
             web.post("/v1/drain", self._drain_workers),
             web.post("/v1/drain/status", self._get_drain_statuses),
             web.post("/v1/uncordon", self._uncordon_workers),
@@ -168,10 +170,15 @@ class ClusterRoutes:
         records = await self._read_commits(parse_query(request, _RecordQuery).step, 1)
         return create_msgpack_response(api.RecordResponse(records[0] if records else None))
 
+    async def _issue_ticket(self, request: web.Request) -> web.Response:
+        return create_json_response(api.TicketResponse(await await_callback(self._coordinator.issue_ticket)))
+
     async def _drain_workers(self, request: web.Request) -> web.Response:
         body = await parse_json_body(request, api.DrainRequest)
         statuses: list[DrainStatus] = await await_callback(
-            lambda done: self._coordinator.drain_workers(body.workers, body.deadline_s, body.is_dry_run, done)
+            lambda done: self._coordinator.drain_workers(
+                body.workers, body.deadline_s, body.is_dry_run, done, _get_order(request, body)
+            )
         )
         return create_json_response(statuses)
 
@@ -180,13 +187,17 @@ class ClusterRoutes:
         return create_json_response(self._coordinator.get_drain_status(body.workers))
 
     async def _uncordon_workers(self, request: web.Request) -> web.Response:
-        body = await parse_json_body(request, api.WorkersRequest)
-        await await_callback(partial(self._coordinator.uncordon_workers, body.workers))
+        body = await parse_json_body(request, api.UncordonRequest)
+        await await_callback(
+            partial(self._coordinator.uncordon_workers, body.workers, order=_get_order(request, body))
+        )
         return create_json_response({})
 
     async def _recover_stages(self, request: web.Request) -> web.Response:
         body = await parse_json_body(request, api.RecoverRequest)
-        await await_callback(partial(self._coordinator.recover_stages, body.stages))
+        await await_callback(
+            partial(self._coordinator.recover_stages, body.stages, order=_get_order(request, body))
+        )
         return create_json_response({})
 
     async def _revoke_name(self, request: web.Request) -> web.Response:
@@ -212,6 +223,12 @@ class ClusterRoutes:
                 raise ApiError(api.ErrorCode.CONFLICT, f"step = {body.step}: it is already committed")
             return create_json_response(api.ControlResponse(body.step))
         record: ControlRecord = await await_callback(
-            lambda done: self._coordinator.apply_control(body.kind, body.value, done, body.step)
+            lambda done: self._coordinator.apply_control(
+                body.kind, body.value, done, body.step, _get_order(request, body)
+            )
         )
         return create_json_response(api.ControlResponse(record.step))
+
+
+def _get_order(request: web.Request, body: api.OrderedRequest) -> CommandOrder:
+    return CommandOrder(ticket=body.ticket, sent_after=request["sent_after"])

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import AsyncIterator, Callable
+from typing import cast
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
@@ -27,6 +28,14 @@ _DISCOVERY_PATHS = ("/v1/leader", "/metrics")
 """Until it knows a leader, a coordinator reveals nothing about the job at these."""
 
 
+class _Connection(web.RequestHandler):
+    sent_after: int
+    """A ticket from before the client sent its current request: that of the accept or the last response.
+
+    No request precedes the TLS handshake, so this orders even a command that has no ticket of its own.
+    """
+
+
 class _RequestGuard:
     def __init__(
         self, coordinator: Coordinator, config: CoordinatorConfig, is_revoked: Callable[[str], bool]
@@ -40,6 +49,8 @@ class _RequestGuard:
     @web.middleware
     async def handle_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         self._request_count += 1
+        connection = cast(_Connection, request.protocol)
+        request["sent_after"] = connection.sent_after
         try:
             request["operator"] = self._authorize_request(request)
             if self._request_count > MAX_CONCURRENT_REQUESTS:
@@ -57,6 +68,7 @@ class _RequestGuard:
             raise
         finally:
             self._request_count -= 1
+            connection.sent_after = self._coordinator.get_last_ticket()
 
     def _check_revocations_known(self) -> None:
         """A new process learns the revoked names by leading, or from the leader's first heartbeat."""
@@ -92,25 +104,30 @@ async def serve_api(
     application.add_routes(ClusterRoutes(coordinator, config, notifier).list_routes())
     application.add_routes(LogRoutes(coordinator, config).list_routes())
     application.add_routes(list_dashboard_routes())
-    runner = web.AppRunner(
-        application,
-        access_log=None,
-        auto_decompress=False,
-        keepalive_timeout=KEEPALIVE_TIMEOUT_S,
-        shutdown_timeout=SHUTDOWN_TIMEOUT_S,
-    )
-    await runner.setup()
-    watcher = asyncio.create_task(notifier.watch_leadership())
-    try:
-        host, port = split_address(address)
-        site = web.TCPSite(
-            runner, config.listen_host or host, port, ssl_context=create_server_context(config.tls)
+    runner = web.AppRunner(application, shutdown_timeout=SHUTDOWN_TIMEOUT_S)
+    loop = asyncio.get_running_loop()
+
+    def accept_connection() -> _Connection:
+        connection = _Connection(
+            cast(web.Server, runner.server),
+            loop=loop,
+            access_log=None,  # type: ignore[arg-type]
+            auto_decompress=False,
+            keepalive_timeout=KEEPALIVE_TIMEOUT_S,
         )
+        connection.sent_after = coordinator.get_last_ticket()
+        return connection
+
+    async with contextlib.AsyncExitStack() as stack:
+        await runner.setup()
+        stack.push_async_callback(runner.cleanup)
+        stack.callback(asyncio.create_task(notifier.watch_leadership()).cancel)
+        host, port = split_address(address)
         try:
-            await site.start()
+            server = await loop.create_server(
+                accept_connection, config.listen_host or host, port, ssl=create_server_context(config.tls)
+            )
         except OSError as error:
             raise LivestageError(f"api_address = {address!r}: cannot listen: {error}") from None
+        stack.callback(server.close)
         yield
-    finally:
-        watcher.cancel()
-        await runner.cleanup()

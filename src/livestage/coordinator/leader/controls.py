@@ -5,22 +5,27 @@ at the first step that no view of any term can have listed, so it invalidates no
 changes a step that may have started, and it increments the generation.
 """
 
-import math
 from collections.abc import Callable, Sequence
-
-from msgspec.structs import replace
 
 from livestage.coordinator import schema
 from livestage.coordinator.context import Context
-from livestage.coordinator.errors import BackpressureError, ResultCallback
-from livestage.coordinator.schema import Settings, StoredState, encode_value
+from livestage.coordinator.errors import BackpressureError, ConflictError, ResultCallback
+from livestage.coordinator.leader.commands import CommandRequest, add_command_once, add_settings
+from livestage.coordinator.schema import StoredState
 from livestage.coordinator.transactions import Draft
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.records import ControlKind, ControlRecord, StepSpec
+from livestage.protocol.status import SKIPPABLE_HALT_REASONS, Halt
 
 PIPELINE_DEPTH = 2
 MAX_PENDING_CONTROLS = 256
 MAX_REVOKED_COUNT = 2048
+_CONTROL_MESSAGES = {
+    ControlKind.PAUSE: "An operator paused training before step {step}",
+    ControlKind.RESUME: "An operator resumed training at step {step}",
+    ControlKind.SCALE_LEARNING_RATE: "An operator scaled the learning rate by {value:g} from step {step}",
+    ControlKind.SKIP_STEP: "An operator skipped step {step}",
+}
 
 
 def get_learning_rate_scale(state: StoredState, step: int) -> float:
@@ -61,23 +66,19 @@ class Controls:
         self._on_step_skipped = on_step_skipped
         self._commands: list[Callable[[Draft], None]] = []
 
-    def request_control(
-        self,
-        kind: ControlKind,
-        value: float | None,
-        step: int | None,
-        callback: ResultCallback[ControlRecord],
-    ) -> None:
-        if kind is ControlKind.SCALE_LEARNING_RATE and (
-            value is None or not math.isfinite(value) or value < 0
-        ):
-            callback(InvalidInputError(f"the learning-rate scale is {value}, expected a finite number >= 0"))
-        elif kind is ControlKind.SKIP_STEP:
-            skipped_step = self._state.head + 1 if step is None else step
-            self._commands.append(lambda draft: self._add_skip(draft, skipped_step, callback))
-        else:
-            scale = float(value) if kind is ControlKind.SCALE_LEARNING_RATE and value is not None else None
-            self._commands.append(lambda draft: self._add_future_control(draft, kind, scale, callback))
+    def request_control(self, request: CommandRequest, find_halt: Callable[[], Halt | None]) -> None:
+        """Queue a command that the log records. `find_halt` is called when its transaction is built."""
+        command = request.command
+        kind = ControlKind(command.kind.value)
+
+        def add_effect(draft: Draft) -> int:
+            if kind is ControlKind.SKIP_STEP:
+                return self._add_skip(draft, int(command.targets[0]), find_halt())
+            return self._add_future_control(draft, kind, command.value)
+
+        self._commands.append(
+            lambda draft: add_command_once(draft, self._state, request, lambda: add_effect(draft))
+        )
 
     def request_revocation(self, names: Sequence[str], callback: ResultCallback[None]) -> None:
         def add_revocation(draft: Draft) -> None:
@@ -88,7 +89,7 @@ class Controls:
                     f"{len(revoked)} revoked names exceed the limit of {MAX_REVOKED_COUNT}"
                 )
             else:
-                self._add_settings(draft, replace(self._state.settings, revoked=revoked))
+                add_settings(draft, self._state, revoked=revoked)
             draft.on_applied.append(lambda: callback(error))
 
         self._commands.append(add_revocation)
@@ -102,63 +103,45 @@ class Controls:
         command(draft)
         return True
 
-    def _add_future_control(
-        self, draft: Draft, kind: ControlKind, scale: float | None, callback: ResultCallback[ControlRecord]
-    ) -> None:
+    def _add_future_control(self, draft: Draft, kind: ControlKind, scale: float | None) -> int:
         pause_step = self._state.settings.pause_step
         control = ControlRecord(kind, get_last_runnable_step(self._state) + 1, scale)
         if kind is not ControlKind.SCALE_LEARNING_RATE:
             is_pause = kind is ControlKind.PAUSE
             if is_pause == (pause_step is not None):
-                draft.on_applied.append(lambda: callback(control))
-                return
+                return control.step
             pause_step = control.step if is_pause else None
-        self._add_control(draft, control, pause_step, callback)
+        self._add_control(draft, control, pause_step)
+        return control.step
 
-    def _add_skip(self, draft: Draft, step: int, callback: ResultCallback[ControlRecord]) -> None:
+    def _add_skip(self, draft: Draft, step: int, halt: Halt | None) -> int:
         state = self._state
         control = ControlRecord(ControlKind.SKIP_STEP, step)
         if control in state.settings.controls:
-            draft.on_applied.append(lambda: callback(control))
-        elif step != state.head + 1 or state.tail < step:
-            message = f"step {step} cannot be skipped: the head is {state.head} and the tail is {state.tail}"
-            draft.on_applied.append(lambda: callback(InvalidInputError(message)))
-        else:
-            draft.counters[schema.GENERATION_KEY] = state.generation + 1
-            draft.on_applied.append(self._on_step_skipped)
-            self._add_control(draft, control, state.settings.pause_step, callback)
+            return step
+        if step != state.head + 1 or state.tail < step:
+            raise InvalidInputError(
+                f"step {step} cannot be skipped: the head is {state.head} and the tail is {state.tail}"
+            )
+        if halt is None:
+            raise ConflictError(f"step {step} was not skipped: the job is not halted")
+        if halt.reason not in SKIPPABLE_HALT_REASONS:
+            raise ConflictError(
+                f"step {step} was not skipped: that would not end a halt with reason {halt.reason.value}. "
+                "`livestage status` says what does"
+            )
+        draft.counters[schema.GENERATION_KEY] = state.generation + 1
+        draft.on_applied.append(self._on_step_skipped)
+        self._add_control(draft, control, state.settings.pause_step)
+        return step
 
-    def _add_control(
-        self,
-        draft: Draft,
-        control: ControlRecord,
-        pause_step: int | None,
-        callback: ResultCallback[ControlRecord],
-    ) -> None:
-        settings = self._state.settings
-        controls = tuple(other for other in settings.controls if other.step > self._state.head)
+    def _add_control(self, draft: Draft, control: ControlRecord, pause_step: int | None) -> None:
+        controls = tuple(other for other in self._state.settings.controls if other.step > self._state.head)
         if len(controls) >= MAX_PENDING_CONTROLS and control.kind not in (
             ControlKind.RESUME,
             ControlKind.SKIP_STEP,
         ):
-            error = BackpressureError(f"{MAX_PENDING_CONTROLS} commands wait for their steps to commit")
-            draft.on_applied.append(lambda: callback(error))
-            return
-        self._add_settings(draft, replace(settings, controls=(*controls, control), pause_step=pause_step))
-
-        def report_control() -> None:
-            self._context.report_incident(
-                "control", f"{control.kind.value} takes effect at step {control.step}"
-            )
-            callback(control)
-
-        draft.on_applied.append(report_control)
-
-    def _add_settings(self, draft: Draft, settings: Settings) -> None:
-        draft.counters[schema.SETTINGS_VERSION_KEY] = self._state.counters[schema.SETTINGS_VERSION_KEY] + 1
-        draft.puts[schema.SETTINGS_KEY] = encode_value(settings)
-
-        def apply_settings() -> None:
-            self._state.settings = settings
-
-        draft.on_applied.append(apply_settings)
+            raise BackpressureError(f"{MAX_PENDING_CONTROLS} commands wait for their steps to commit")
+        add_settings(draft, self._state, controls=(*controls, control), pause_step=pause_step)
+        message = _CONTROL_MESSAGES[control.kind].format(step=control.step, value=control.value)
+        draft.on_applied.append(lambda: self._context.report_incident("control", message))

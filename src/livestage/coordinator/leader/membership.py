@@ -49,7 +49,7 @@ class Membership:
         self._history = history
         self._committer = committer
         self._migrations = migrations
-        self._edits: list[tuple[Callable[[Roster], None], Callable[[], None]]] = []
+        self._edits: list[Callable[[Roster, Draft], None]] = []
         self._faulty_workers: dict[str, int] = {}
         self._pass_s = -math.inf
         self._forecast: DrainForecast | None = None
@@ -59,8 +59,9 @@ class Membership:
         self.registration_s = self.change_s = self._placement_s = context.get_time()
         self._settled_s = context.get_time() + (TAKEOVER_SETTLE_S if state.members else 0.0)
 
-    def request_edit(self, edit: Callable[[Roster], None], on_stored: Callable[[], None]) -> None:
-        self._edits.append((edit, on_stored))
+    def request_edit(self, edit: Callable[[Roster, Draft], None]) -> None:
+        """Run `edit` in each pass, until the draft of one has applied."""
+        self._edits.append(edit)
 
     def quarantine_worker(self, name: str, step: int) -> None:
         if self._fleet.workers[name].member.drain is not DrainKind.QUARANTINE:
@@ -107,8 +108,8 @@ class Membership:
         for name, heartbeat in self._fleet.registrations.items():
             self._register_worker(roster, name, heartbeat)
             self.registration_s = now_s
-        for edit, _ in self._edits:
-            edit(roster)
+        for edit in self._edits:
+            edit(roster, draft)
         self._apply_reports(roster, draft)
         limits = self._compute_limits(now_s)
         promotion.promote_learners(roster, limits)
@@ -299,6 +300,4 @@ class Membership:
         return True
 
     def _finish_edits(self, count: int) -> None:
-        finished, self._edits = self._edits[:count], self._edits[count:]
-        for _, on_stored in finished:
-            on_stored()
+        del self._edits[:count]

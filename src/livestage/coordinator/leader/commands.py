@@ -1,0 +1,82 @@
+"""Adds an operator's command to a transaction, by the rule of `protocol.commands`.
+
+Every answer, also a refusal, leaves only after the transaction has applied, which shows that the stored
+state on which it rests was current.
+"""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from livestage.coordinator import schema
+from livestage.coordinator.errors import ConflictError, ResultCallback, UnavailableError
+from livestage.coordinator.schema import Settings, StoredState, decode_value, encode_value
+from livestage.coordinator.transactions import Draft
+from livestage.protocol.commands import Command, CommandOrder, Receipt
+from livestage.protocol.errors import InvalidInputError, LivestageError
+
+
+class CommandRequest(NamedTuple):
+    command: Command
+    order: CommandOrder
+    arrival_ticket: int
+    """Issued when the request arrived."""
+    callback: ResultCallback[int]
+    """Receives the first step that the command affects."""
+
+
+def add_command_once(
+    draft: Draft, state: StoredState, request: CommandRequest, add_effect: Callable[[], int]
+) -> None:
+    """Call `add_effect` and store a receipt, unless the command has one or would undo a later command.
+
+    `add_effect` returns the first affected step, or raises a `LivestageError` before it changes anything.
+    """
+    result: int | LivestageError
+    try:
+        result = _apply_command(draft, state, request, add_effect)
+    except LivestageError as error:
+        result = error
+    draft.on_applied.append(lambda: request.callback(result))
+
+
+def add_settings(draft: Draft, state: StoredState, **changes: object) -> None:
+    """Change fields of the stored settings, on top of the changes that `draft` already has."""
+    settings = replace(_get_draft_settings(draft, state), **changes)
+    draft.counters[schema.SETTINGS_VERSION_KEY] = state.counters[schema.SETTINGS_VERSION_KEY] + 1
+    draft.puts[schema.SETTINGS_KEY] = encode_value(settings)
+
+    def apply_settings() -> None:
+        state.settings = settings
+
+    draft.on_applied.append(apply_settings)
+
+
+def _get_draft_settings(draft: Draft, state: StoredState) -> Settings:
+    return decode_value(draft.puts, schema.SETTINGS_KEY, Settings, state.settings)
+
+
+def _apply_command(
+    draft: Draft, state: StoredState, request: CommandRequest, add_effect: Callable[[], int]
+) -> int:
+    command, order, arrival_ticket, _ = request
+    ticket = order.ticket or arrival_ticket
+    if order.ticket and order.ticket >= arrival_ticket:
+        raise InvalidInputError(f"ticket = {ticket}: no leader has issued it")
+    history = _get_draft_settings(draft, state).commands
+    if (receipt := history.find_receipt(ticket)) is not None:
+        if receipt.command != command:
+            raise ConflictError(f"ticket = {ticket}: it was used for a different command")
+        return receipt.step
+    sent_after = ticket - 1 if order.ticket or order.sent_after is None else order.sent_after
+    if conflict := history.find_conflict(command, sent_after):
+        if order.ticket:
+            raise ConflictError(f"{command.kind.value} was not applied: {conflict}")
+        raise UnavailableError(
+            f"{command.kind.value} was not applied: it has no ticket, and if it was delayed on its "
+            f"connection, {conflict}. Repeat it"
+        )
+    step = add_effect()
+    add_settings(draft, state, commands=history.add_receipt(Receipt(ticket, command, step)))
+    return step

@@ -1,0 +1,206 @@
+"""Commands take effect once and in order, and a skip needs a halt. Each rule has a mutation check."""
+
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import pytest
+
+from livestage.coordinator.errors import ConflictError, UnavailableError
+from livestage.coordinator.leader import commands
+from livestage.coordinator.machine import Coordinator
+from livestage.protocol.commands import (
+    MAX_HISTORY_SIZE,
+    Command,
+    CommandHistory,
+    CommandKind,
+    CommandOrder,
+    Receipt,
+)
+from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.records import ControlKind
+from livestage.protocol.status import HaltReason
+from tests.simulation.commands import Operator
+from tests.simulation.mutation import Substitution, mutate
+from tests.simulation.profiles import heal_and_require_progress
+from tests.simulation.scenarios import hold_votes, wait_for_setup
+from tests.simulation.scheduler import Violation
+from tests.simulation.simulation import Simulation, create_simulation
+
+Request = Callable[[Coordinator, Callable[[Any], None], CommandOrder], None]
+
+REQUESTS: dict[str, Request] = {
+    "pause": lambda machine, done, order: machine.apply_control(ControlKind.PAUSE, None, done, None, order),
+    "resume": lambda machine, done, order: machine.apply_control(ControlKind.RESUME, None, done, None, order),
+    "scale_10": lambda m, done, order: m.apply_control(
+        ControlKind.SCALE_LEARNING_RATE, 10, done, None, order
+    ),
+    "scale_2": lambda m, done, order: m.apply_control(ControlKind.SCALE_LEARNING_RATE, 2, done, None, order),
+    "skip": lambda machine, done, order: machine.apply_control(
+        ControlKind.SKIP_STEP, None, done, None, order
+    ),
+    "drain": lambda machine, done, order: machine.drain_workers(["w0"], 60.0, False, done, order),
+    "drain_other": lambda machine, done, order: machine.drain_workers(["w1"], 60.0, False, done, order),
+    "uncordon": lambda machine, done, order: machine.uncordon_workers(["w2", "w0"], done, order),
+    "recover": lambda machine, done, order: machine.recover_stages([0], done, order),
+    "ticket": lambda machine, done, order: machine.issue_ticket(done),
+}
+OPPOSITE_REQUESTS = [
+    ("pause", "resume"),
+    ("resume", "pause"),
+    ("scale_10", "scale_2"),
+    ("drain", "uncordon"),
+    ("uncordon", "drain"),
+    ("recover", "recover"),
+]
+
+
+@pytest.fixture
+def simulation() -> Iterator[Simulation]:
+    with create_simulation() as simulation:
+        simulation.warm_up()
+        yield simulation
+
+
+def send_request(simulation: Simulation, name: str, **order: int) -> Any:
+    results: list[Any] = []
+    REQUESTS[name](simulation.cluster.get_leader().process.machine, results.append, CommandOrder(**order))
+    wait_for_setup(simulation, lambda: results, "a reply")
+    return results[0]
+
+
+def get_commanded_state(simulation: Simulation) -> tuple[object, ...]:
+    simulation.scheduler.run_for(3)
+    status = simulation.cluster.get_status()
+    return status.state, status.learning_rate_scale, simulation.history.get_cordoned()
+
+
+def replace_leader(simulation: Simulation) -> None:
+    cluster, old_leader = simulation.cluster, simulation.cluster.get_leader()
+    cluster.kill_node(old_leader)
+    wait_for_setup(simulation, cluster.get_status, "a new leader")
+    cluster.start_node(old_leader)
+
+
+@pytest.mark.parametrize("was_applied", [False, True])
+@pytest.mark.parametrize(("earlier", "later"), OPPOSITE_REQUESTS)
+def test_late_request_undoes_no_command_of_a_later_leader(
+    simulation: Simulation, earlier: str, later: str, was_applied: bool
+) -> None:
+    ticket = send_request(simulation, "ticket")
+    first_reply = send_request(simulation, earlier, ticket=ticket) if was_applied else None
+    replace_leader(simulation)
+    send_request(simulation, later, ticket=send_request(simulation, "ticket"))
+    expected = get_commanded_state(simulation)
+    replace_leader(simulation)
+    reply = send_request(simulation, earlier, ticket=ticket)
+    assert get_commanded_state(simulation) == expected
+    assert isinstance(reply, type(first_reply) if was_applied else ConflictError)
+    assert not was_applied or earlier == "drain" or reply == first_reply
+
+
+@pytest.mark.parametrize(("earlier", "later"), OPPOSITE_REQUESTS)
+def test_late_request_without_a_ticket_must_be_repeated(
+    simulation: Simulation, earlier: str, later: str
+) -> None:
+    machine = simulation.cluster.get_leader().process.machine
+    sent_after = machine.get_last_ticket()
+    send_request(simulation, later)
+    expected = get_commanded_state(simulation)
+    assert isinstance(send_request(simulation, earlier, sent_after=sent_after), UnavailableError)
+    assert get_commanded_state(simulation) == expected
+    assert not isinstance(send_request(simulation, earlier, sent_after=machine.get_last_ticket()), Exception)
+
+
+@pytest.mark.parametrize(
+    ("earlier", "later"), [("drain_other", "uncordon"), ("drain", "drain"), ("scale_2", "pause")]
+)
+def test_late_request_applies_if_it_undoes_nothing(simulation: Simulation, earlier: str, later: str) -> None:
+    ticket = send_request(simulation, "ticket")
+    send_request(simulation, later, ticket=send_request(simulation, "ticket"))
+    assert not isinstance(send_request(simulation, earlier, ticket=ticket), Exception)
+
+
+def test_ticket_is_refused_if_it_was_never_issued_or_belongs_to_another_command(
+    simulation: Simulation,
+) -> None:
+    ticket = send_request(simulation, "ticket")
+    assert isinstance(send_request(simulation, "scale_2", ticket=ticket + 1), InvalidInputError)
+    assert isinstance(send_request(simulation, "scale_2", ticket=ticket << 20), InvalidInputError)
+    send_request(simulation, "scale_2", ticket=ticket)
+    assert isinstance(send_request(simulation, "scale_10", ticket=ticket), ConflictError)
+    assert get_commanded_state(simulation)[1] == 2
+
+
+def test_history_is_bounded_and_refuses_a_ticket_whose_receipt_it_dropped() -> None:
+    history, command = CommandHistory(), Command(CommandKind.DRAIN, ("w0",))
+    for ticket in range(1, MAX_HISTORY_SIZE + 1):
+        history = history.add_receipt(Receipt(ticket, command, 1))
+    assert len(history.receipts) == MAX_HISTORY_SIZE // 2
+    for ticket in range(1, MAX_HISTORY_SIZE + 1):
+        assert history.find_receipt(ticket) or history.find_conflict(command, ticket - 1)
+    assert history.find_conflict(command, MAX_HISTORY_SIZE) is None
+
+
+def test_skip_is_refused_while_the_step_runs_and_while_a_stage_is_lost(simulation: Simulation) -> None:
+    cluster = simulation.cluster
+    fault = hold_votes(simulation)
+    assert "not halted" in str(send_request(simulation, "skip"))
+    for node in cluster.workers:
+        cluster.kill_node(node)
+    wait_for_setup(simulation, lambda: (status := cluster.get_status()) and status.halt, "a halt")
+    assert HaltReason.STAGE_LOST.value in str(send_request(simulation, "skip"))
+    cluster.network.remove_fault(fault)
+    heal_and_require_progress(simulation, "faults")
+    assert not any(record.spec.is_skipped for record in simulation.history.commits.values())
+
+
+def run_concurrent_operators(seed: int) -> None:
+    """Three operators give commands over a network that delays, duplicates and loses, while leaders fail."""
+    with create_simulation(seed) as simulation:
+        generator = simulation.random
+        simulation.warm_up()
+        operators = [Operator(simulation.cluster, f"o{index}", simulation.commands) for index in range(3)]
+        for index in range(40):
+            operator = generator.choice(operators)
+            operator.set_fault_probability(0.4)
+            operator.apply_control(ControlKind.SCALE_LEARNING_RATE, generator.random(), lambda result: None)
+            if index % 4 == 0:
+                operator.drain_workers(["w0"], 600.0)
+            elif index % 4 == 1:
+                operator.uncordon_workers(["w0"])
+            elif index % 16 == 7:
+                replace_leader(simulation)
+            simulation.scheduler.run_for(generator.uniform(0.5, 2.5))
+        for operator in operators:
+            operator.set_fault_probability(0.0)
+        heal_and_require_progress(simulation, "faults")
+
+
+SEEDS = range(6)
+MUTATIONS = {
+    "receipt": (
+        Substitution(commands._apply_command, "history.find_receipt(ticket)", "None"),
+        "command_once",
+    ),
+    "order_of_scales": (
+        Substitution(Command.can_undo, "self.value != later.value", "False"),
+        "command_order: .* replaced a scale",
+    ),
+    "order_of_drains": (
+        Substitution(Command.can_undo, "not set(self.targets).isdisjoint(later.targets)", "False"),
+        "command_order: w0 has drain",
+    ),
+}
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_replies_to_concurrent_operators_agree_with_the_log(seed: int) -> None:
+    run_concurrent_operators(seed)
+
+
+@pytest.mark.parametrize("name", MUTATIONS)
+def test_replies_disagree_with_the_log_without_the_rule(name: str) -> None:
+    substitution, expected = MUTATIONS[name]
+    with mutate(substitution), pytest.raises(Violation, match=expected):
+        for seed in SEEDS:
+            run_concurrent_operators(seed)
