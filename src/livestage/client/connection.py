@@ -1,14 +1,18 @@
-"""Keep-alive HTTPS connections to one coordinator, which another thread can abort."""
+"""HTTPS requests to one coordinator through urllib3, with one addition: another thread can abort them."""
 
 import contextlib
-import http.client
+import io
+import os
 import socket
 import ssl
-import struct
 import threading
-import time
 from collections.abc import Iterator
-from typing import BinaryIO
+from contextvars import ContextVar
+from typing import Any, BinaryIO
+
+from urllib3 import BaseHTTPResponse, HTTPSConnectionPool, Timeout
+from urllib3.connection import HTTPSConnection
+from urllib3.exceptions import HTTPError
 
 from livestage.protocol.digests import Buffer
 from livestage.protocol.nodes import CoordinatorEndpoint, split_address
@@ -16,129 +20,123 @@ from livestage.transport.identity import get_server_hostname
 
 CONNECT_TIMEOUT_S = 2.0
 MAX_IDLE_CONNECTIONS = 8
-MAX_IDLE_S = 20.0
 _SEND_BLOCK_BYTES = 256 << 10
-_DISCARD_ON_CLOSE = struct.pack("ii", 1, 0)
-"""`SO_LINGER`. Otherwise the kernel retransmits an abandoned command, which can undo a later one."""
-
-CONNECTION_ERRORS = (OSError, http.client.HTTPException)
 
 
-class Connection:
-    """One thread sends requests. Any thread may call `abort`."""
+class Attempt:
+    """One request and its response. Any thread may call `abort`."""
 
-    def __init__(self, endpoint: CoordinatorEndpoint, context: ssl.SSLContext) -> None:
-        self._endpoint = endpoint
-        self._context = context
-        self._http = http.client.HTTPConnection(*split_address(endpoint.api_address))
-        self._http.auto_open = 0
+    def __init__(self, pool: HTTPSConnectionPool) -> None:
+        self.timeout_s = CONNECT_TIMEOUT_S
+        self._pool = pool
         self._lock = threading.Lock()
-        self._abort_handle: socket.socket | None = None
+        self._sockets: list[socket.socket] = []
+        self._response: BaseHTTPResponse | None = None
         self._is_aborted = False
-        self.last_use_time = time.monotonic()
-
-    @property
-    def is_reusable(self) -> bool:
-        return (
-            not self._is_aborted
-            and self._http.sock is not None
-            and time.monotonic() - self.last_use_time < MAX_IDLE_S
-        )
 
     def send_request(
-        self, method: str, path: str, body: Buffer | BinaryIO | None, timeout_s: float
-    ) -> http.client.HTTPResponse:
+        self, method: str, target: str, body: Buffer | BinaryIO | None, timeout_s: float
+    ) -> BaseHTTPResponse:
         """Return the response with its body unread. `timeout_s` bounds each period without progress."""
-        if self._http.sock is None:
-            self._connect(min(timeout_s, CONNECT_TIMEOUT_S))
-        self._http.sock.settimeout(timeout_s)
-        size, blocks = _split_body(body)
-        self._http.request(method, path, blocks, {"Content-Length": str(size)})
-        response = self._http.getresponse()
-        self.last_use_time = time.monotonic()
-        return response
+        self.timeout_s = timeout_s
+        file = io.BytesIO(body) if isinstance(body, bytes | bytearray | memoryview) else body or io.BytesIO()
+        size = file.seek(0, os.SEEK_END)
+        file.seek(0)
+        self._response = self._pool.urlopen(
+            method,
+            target,
+            file,
+            {"Content-Length": str(size)},
+            retries=False,
+            timeout=Timeout(connect=min(timeout_s, CONNECT_TIMEOUT_S), read=timeout_s),
+            preload_content=False,
+        )
+        return self._response
+
+    def add_socket(self, original: socket.socket) -> None:
+        """Keep a descriptor for `abort` that stays valid when TLS detaches or urllib3 closes `original`."""
+        with self._lock:
+            if self._is_aborted:
+                raise ConnectionAbortedError("the request was aborted")
+            self._sockets.append(socket.socket(fileno=os.dup(original.fileno())))
 
     def abort(self) -> None:
         """Make the blocked connect, send or receive fail at once."""
-        with self._lock, contextlib.suppress(OSError):
+        with self._lock:
             self._is_aborted = True
-            if self._abort_handle is not None:
-                self._abort_handle.shutdown(socket.SHUT_RDWR)
+            for duplicate in self._sockets:
+                with contextlib.suppress(OSError):
+                    duplicate.shutdown(socket.SHUT_RDWR)
 
     def close(self) -> None:
-        self._http.close()
         with self._lock:
-            self._is_aborted = True
-            if self._abort_handle is not None:
-                self._abort_handle.close()
+            while self._sockets:
+                self._sockets.pop().close()
+        if self._response is not None:
+            self._response.close()  # A response that was read completely has returned its connection.
+            self._response.release_conn()
 
-    def _connect(self, timeout_s: float) -> None:
-        addresses = socket.getaddrinfo(self._http.host, self._http.port, type=socket.SOCK_STREAM)
-        for index, (family, kind, protocol, _, address) in enumerate(addresses):
-            with socket.socket(family, kind, protocol) as plain:
-                self._register_socket(plain)
-                plain.settimeout(timeout_s)
+
+_current_attempt: ContextVar[Attempt] = ContextVar("attempt")
+
+
+class _AbortableConnection(HTTPSConnection):
+    """Gives its socket to the attempt that uses it, before each operation that can block."""
+
+    def request(self, *arguments: Any, **options: Any) -> None:
+        attempt = _current_attempt.get()
+        attempt.add_socket(self.sock)
+        self.timeout = attempt.timeout_s  # urllib3 would send the body under the connect timeout.
+        super().request(*arguments, **options)
+
+    def _new_conn(self) -> socket.socket:
+        failure = OSError(f"{self.host} has no address")
+        for family, kind, protocol, _, address in socket.getaddrinfo(
+            self.host, self.port, type=socket.SOCK_STREAM
+        ):
+            plain = socket.socket(family, kind, protocol)
+            try:
+                _current_attempt.get().add_socket(plain)
+                plain.settimeout(Timeout.resolve_default_timeout(self.timeout))
                 plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                plain.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _DISCARD_ON_CLOSE)
-                try:
-                    plain.connect(address)
-                except OSError:
-                    if index == len(addresses) - 1:
-                        raise
-                    continue
-                hostname = get_server_hostname(self._endpoint.name)
-                self._http.sock = self._context.wrap_socket(plain, server_hostname=hostname)
-                return
-
-    def _register_socket(self, plain: socket.socket) -> None:
-        # wrap_socket detaches the plain socket, so `abort` needs a descriptor of its own.
-        with self._lock:
-            if self._is_aborted:
-                raise ConnectionAbortedError("the connection was aborted")
-            if self._abort_handle is not None:
-                self._abort_handle.close()
-            self._abort_handle = plain.dup()
-
-
-def _split_body(body: Buffer | BinaryIO | None) -> tuple[int, Iterator[bytes] | None]:
-    """Return the size and the blocks of `body`. A socket timeout applies to one block."""
-    if body is None:
-        return 0, None
-    if isinstance(body, bytes | bytearray | memoryview):
-        view = memoryview(body).cast("B")
-        offsets = range(0, len(view), _SEND_BLOCK_BYTES)
-        return len(view), (bytes(view[offset : offset + _SEND_BLOCK_BYTES]) for offset in offsets)
-    size = body.seek(0, 2)
-    body.seek(0)
-    return size, iter(lambda: body.read(_SEND_BLOCK_BYTES), b"")
+                plain.connect(address)
+                return plain
+            except OSError as error:
+                plain.close()
+                failure = error
+        raise failure
 
 
 class ConnectionPool:
     def __init__(self, endpoint: CoordinatorEndpoint, context: ssl.SSLContext) -> None:
         self.endpoint = endpoint
         self._context = context
-        self._lock = threading.Lock()
-        self._idle: list[Connection] = []
+        self._pool = self._create_pool()
 
     @contextlib.contextmanager
-    def acquire_connection(self) -> Iterator[Connection]:
-        """Yield a connection. The caller reads each response completely, or raises."""
-        with self._lock:
-            while self._idle and not self._idle[-1].is_reusable:
-                self._idle.pop().close()
-            connection = self._idle.pop() if self._idle else Connection(self.endpoint, self._context)
-        try:
-            yield connection
-        except BaseException:
-            connection.close()
-            raise
-        with self._lock:
-            if connection.is_reusable and len(self._idle) < MAX_IDLE_CONNECTIONS:
-                self._idle.append(connection)
-            else:
-                connection.close()
+    def start_attempt(self) -> Iterator[Attempt]:
+        """Yield an attempt. Every failure of the network or of TLS leaves the context as an `OSError`."""
+        with contextlib.closing(Attempt(self._pool)) as attempt:
+            token = _current_attempt.set(attempt)
+            try:
+                yield attempt
+            except HTTPError as error:
+                cause = error.__cause__ or error.__context__ or error
+                raise cause if isinstance(cause, OSError) else ConnectionError(str(cause)) from None
+            finally:
+                _current_attempt.reset(token)
 
     def close_idle_connections(self) -> None:
-        with self._lock:
-            while self._idle:
-                self._idle.pop().close()
+        closed_pool, self._pool = self._pool, self._create_pool()
+        closed_pool.close()
+
+    def _create_pool(self) -> HTTPSConnectionPool:
+        pool = HTTPSConnectionPool(
+            *split_address(self.endpoint.api_address),
+            maxsize=MAX_IDLE_CONNECTIONS,
+            ssl_context=self._context,
+            server_hostname=get_server_hostname(self.endpoint.name),
+            blocksize=_SEND_BLOCK_BYTES,
+        )
+        pool.ConnectionCls = _AbortableConnection
+        return pool

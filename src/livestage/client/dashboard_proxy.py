@@ -4,13 +4,13 @@ It binds loopback only, and forwards a fixed list of GET paths. Its URL has a ra
 out other users of the host, and the Host check keeps out web pages that rebind a DNS name to loopback.
 """
 
-import http.client
 import secrets
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qsl, urlsplit
 
 import msgspec
+from urllib3 import BaseHTTPResponse
 
 from livestage.client.client import Client
 from livestage.client.session import compute_deadline
@@ -55,8 +55,8 @@ class _RequestHandler(BaseHTTPRequestHandler):
             self._forward_request(separator + path, dict(parse_qsl(url.query)))
 
     def _forward_request(self, path: str, query: dict[str, str]) -> None:
-        def read_response(response: http.client.HTTPResponse) -> tuple[str, bytes]:
-            return response.getheader("Content-Type", ""), response.read()
+        def read_response(response: BaseHTTPResponse) -> tuple[str, bytes]:
+            return response.headers.get("Content-Type", ""), response.read()
 
         try:
             content_type, body = self.server.client.session.send_request(

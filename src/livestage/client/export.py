@@ -7,8 +7,8 @@ import time
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING
 
+from livestage.client.api_client import ApiClient
 from livestage.client.download_pool import DownloadPool, choose_process_count
 from livestage.client.errors import UnavailableError
 from livestage.client.peer import Peer
@@ -19,9 +19,6 @@ from livestage.protocol.status import ClusterStatus
 from livestage.storage.files import LocalFileSystem, lock_directory, publish_file
 from livestage.transfer.export import DEFAULT_PROGRESS_TIMEOUT_S, Exporter, ExportPhase
 
-if TYPE_CHECKING:
-    from livestage.client.client import Client
-
 ProgressCallback = Callable[[int, int], None]
 """Receives the bytes downloaded and the total."""
 
@@ -31,7 +28,7 @@ STATUS_TIMEOUT_S = 1.0
 
 
 def export_snapshot(
-    client: "Client",
+    client: ApiClient,
     output: Path,
     *,
     full_state: bool = False,
@@ -59,7 +56,7 @@ def export_snapshot(
 
 
 def export_with_retention(
-    client: "Client",
+    client: ApiClient,
     output_directory: Path,
     keep_count: int,
     *,
@@ -102,7 +99,7 @@ class _ExportDriver:
 
     def __init__(
         self,
-        client: "Client",
+        client: ApiClient,
         peer: Peer,
         manifest: JobManifest,
         sink: SnapshotSink,

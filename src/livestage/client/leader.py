@@ -14,7 +14,7 @@ from collections.abc import Iterator, Sequence
 
 import msgspec
 
-from livestage.client.connection import CONNECTION_ERRORS, Connection, ConnectionPool
+from livestage.client.connection import Attempt, ConnectionPool
 from livestage.client.errors import AccessDeniedError, UnavailableError
 from livestage.protocol.api import ErrorCode, ErrorResponse, LeaderResponse
 
@@ -33,32 +33,32 @@ class LeaderTracker:
         self._problems: dict[ConnectionPool, str] = {}
         self._denying_pools: set[ConnectionPool] = set()
         self._watchers: dict[ConnectionPool, threading.Thread] = {}
-        self._request_terms: dict[Connection, float] = {}
-        """Infinite for a watcher's connection, which only `close` aborts."""
+        self._request_terms: dict[Attempt, float] = {}
+        """Infinite for a watcher's attempt, which only `close` aborts."""
         self._active_count = 0
         self._last_use_time = 0.0
         self.is_closed = False
 
     @contextlib.contextmanager
-    def connect_to_leader(self, deadline: float) -> Iterator[Connection]:
-        """Yield a connection to the leader, which is aborted if a leader with a higher term appears."""
+    def start_attempt(self, deadline: float) -> Iterator[Attempt]:
+        """Yield an attempt at the leader, which is aborted if a leader with a higher term appears."""
         with contextlib.ExitStack() as stack:
             with self._condition:
                 self._active_count += 1
                 stack.callback(self._end_request)
                 self._start_watchers()
                 pool, term = self._wait_for_leader(deadline)
-                connection = stack.enter_context(pool.acquire_connection())
-                self._request_terms[connection] = term
-                stack.callback(self._forget_connection, connection)
-            yield connection
+                attempt = stack.enter_context(pool.start_attempt())
+                self._request_terms[attempt] = term
+                stack.callback(self._forget_attempt, attempt)
+            yield attempt
 
     def close(self) -> None:
         """Also end the watchers: a thread that uses OpenSSL after its exit handler crashes the process."""
         with self._condition:
             self.is_closed = True
-            for connection in self._request_terms:
-                connection.abort()
+            for attempt in self._request_terms:
+                attempt.abort()
             self._condition.notify_all()
             watchers = list(self._watchers.values())
         for watcher in watchers:
@@ -71,9 +71,9 @@ class LeaderTracker:
             self._active_count -= 1
             self._last_use_time = time.monotonic()
 
-    def _forget_connection(self, connection: Connection) -> None:
+    def _forget_attempt(self, attempt: Attempt) -> None:
         with self._condition:
-            del self._request_terms[connection]
+            del self._request_terms[attempt]
 
     def _start_watchers(self) -> None:
         for pool in set(self._pools) - set(self._watchers):
@@ -104,9 +104,9 @@ class LeaderTracker:
         known_term: int | None = None
         while self._should_watch(pool):
             try:
-                with self._connect_watcher(pool) as connection:
-                    response = _poll_leadership(connection, known_term)
-            except (AccessDeniedError, msgspec.DecodeError, *CONNECTION_ERRORS) as error:
+                with self._start_watcher_attempt(pool) as attempt:
+                    response = _poll_leadership(attempt, known_term)
+            except (AccessDeniedError, msgspec.DecodeError, OSError) as error:
                 known_term = None
                 is_denied = isinstance(error, AccessDeniedError | ssl.SSLCertVerificationError)
                 pool.close_idle_connections()
@@ -120,16 +120,16 @@ class LeaderTracker:
         pool.close_idle_connections()
 
     @contextlib.contextmanager
-    def _connect_watcher(self, pool: ConnectionPool) -> Iterator[Connection]:
-        with pool.acquire_connection() as connection:
+    def _start_watcher_attempt(self, pool: ConnectionPool) -> Iterator[Attempt]:
+        with pool.start_attempt() as attempt:
             with self._condition:
                 if self.is_closed:
                     raise ConnectionAbortedError("the client is closed")
-                self._request_terms[connection] = math.inf
+                self._request_terms[attempt] = math.inf
             try:
-                yield connection
+                yield attempt
             finally:
-                self._forget_connection(connection)
+                self._forget_attempt(attempt)
 
     def _should_watch(self, pool: ConnectionPool) -> bool:
         with self._condition:
@@ -150,15 +150,15 @@ class LeaderTracker:
                 self._leading_terms.pop(pool, None)
             else:
                 self._leading_terms[pool] = term
-            for connection, request_term in self._request_terms.items():
+            for attempt, request_term in self._request_terms.items():
                 if request_term < term:
-                    connection.abort()
+                    attempt.abort()
             self._condition.notify_all()
 
 
-def _poll_leadership(connection: Connection, known_term: int | None) -> LeaderResponse:
+def _poll_leadership(attempt: Attempt, known_term: int | None) -> LeaderResponse:
     query = "" if known_term is None else f"?known_term={known_term}&wait_s={WATCH_WAIT_S}"
-    response = connection.send_request("GET", f"/v1/leader{query}", None, WATCH_TIMEOUT_S)
+    response = attempt.send_request("GET", f"/v1/leader{query}", None, WATCH_TIMEOUT_S)
     body = response.read()
     if response.status == 200:
         return msgspec.json.decode(body, type=LeaderResponse)

@@ -1,15 +1,15 @@
 """Copying the log out of a cluster, and trimming it there."""
 
 import contextlib
-import http.client
 import secrets
 import shutil
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import TYPE_CHECKING
 
 import msgspec
+from urllib3 import BaseHTTPResponse
 
+from livestage.client.api_client import ApiClient
 from livestage.client.errors import UnavailableError
 from livestage.client.session import compute_deadline
 from livestage.protocol.api import LogInfo
@@ -20,14 +20,13 @@ from livestage.storage.log_format import get_segment_start
 from livestage.storage.snapshot_check import check_snapshot, read_snapshot_step
 from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE
 
-if TYPE_CHECKING:
-    from livestage.client.client import Client
-
 MIN_VERIFICATION_BYTES_PER_S = 20e6
 """Sets how long the client waits while a coordinator checks a snapshot."""
 
 
-def copy_log(client: "Client", output_directory: Path, on_progress: Callable[[int, int], None] | None) -> int:
+def copy_log(
+    client: ApiClient, output_directory: Path, on_progress: Callable[[int, int], None] | None
+) -> int:
     """Write the log up to the head into a new directory, which appears only when it is complete."""
     if output_directory.exists() and (not output_directory.is_dir() or any(output_directory.iterdir())):
         raise InvalidInputError(f"output_directory = {str(output_directory)!r}: it exists and is not empty")
@@ -55,7 +54,7 @@ def copy_log(client: "Client", output_directory: Path, on_progress: Callable[[in
     return head
 
 
-def trim_log(client: "Client", snapshot: Path, on_progress: Callable[[int, int], None] | None) -> int:
+def trim_log(client: ApiClient, snapshot: Path, on_progress: Callable[[int, int], None] | None) -> int:
     """Store `snapshot` on every coordinator, each of which then trims its log. Return the first step left."""
     step = read_snapshot_step(snapshot)
     record = client.get_commit_record(step) if step > 0 else None
@@ -105,23 +104,21 @@ def _create_directory_atomically(path: Path) -> Iterator[Path]:
         shutil.rmtree(temporary_path, ignore_errors=True)
 
 
-def download_base_snapshot(client: "Client", path: Path, coordinator: str | None = None) -> int:
+def download_base_snapshot(client: ApiClient, path: Path, coordinator: str | None = None) -> int:
     """Write the log's base snapshot to `path`, and return its step."""
     _download_file(client, "/v1/log/base", path, coordinator)
     return read_snapshot_step(path)
 
 
-def download_initial_snapshot(client: "Client", path: Path) -> None:
+def download_initial_snapshot(client: ApiClient, path: Path) -> None:
     """Write the leader's copy of the job's `initial_snapshot` to `path`."""
     _download_file(client, "/v1/log/initial", path, None)
 
 
-def _download_file(client: "Client", route: str, path: Path, coordinator: str | None) -> None:
-    def write_response(response: http.client.HTTPResponse) -> None:
+def _download_file(client: ApiClient, route: str, path: Path, coordinator: str | None) -> None:
+    def write_response(response: BaseHTTPResponse) -> None:
         with open_private_file(path) as file:
             shutil.copyfileobj(response, file)
-        if response.length:
-            raise http.client.IncompleteRead(b"", response.length)
 
     deadline = compute_deadline(client.timeout_s)
     client.session.send_request("GET", route, write_response, deadline=deadline, coordinator=coordinator)

@@ -1,6 +1,6 @@
 """Sends idempotent requests to whichever coordinator leads, and repeats them until a deadline."""
 
-import http.client
+import http
 import math
 import time
 from collections.abc import Callable, Mapping
@@ -9,8 +9,9 @@ from typing import BinaryIO, TypeVar
 from urllib.parse import urlencode
 
 import msgspec
+from urllib3 import BaseHTTPResponse
 
-from livestage.client.connection import CONNECTION_ERRORS, Connection, ConnectionPool
+from livestage.client.connection import Attempt, ConnectionPool
 from livestage.client.errors import AccessDeniedError, BackpressureError, ConflictError, UnavailableError
 from livestage.client.leader import LeaderTracker
 from livestage.protocol.api import ErrorCode, ErrorResponse
@@ -54,7 +55,7 @@ class ApiSession:
         self,
         method: str,
         path: str,
-        read_response: Callable[[http.client.HTTPResponse], T],
+        read_response: Callable[[BaseHTTPResponse], T],
         *,
         deadline: float,
         query: Mapping[str, object] | None = None,
@@ -72,14 +73,14 @@ class ApiSession:
         while True:
             failure: LivestageError
             try:
-                with self._connect(coordinator, max(deadline, first_attempt_deadline)) as connection:
+                with self._start_attempt(coordinator, max(deadline, first_attempt_deadline)) as attempt:
                     remaining_s = max(deadline - time.monotonic(), MIN_ATTEMPT_S)
                     timeout_s = min(remaining_s, RESPONSE_TIMEOUT_S) + wait_s
-                    response = connection.send_request(method, target, body, timeout_s)
+                    response = attempt.send_request(method, target, body, timeout_s)
                     if response.status == http.HTTPStatus.OK:
                         return read_response(response)
                     error = _read_error(response)
-            except CONNECTION_ERRORS as cause:
+            except OSError as cause:
                 failure = UnavailableError(
                     f"{method} {path} got no response from {coordinator or 'the leader'}: {cause}"
                 )
@@ -94,15 +95,15 @@ class ApiSession:
             time.sleep(delay_s)
             retry_delay_s = min(2 * retry_delay_s, MAX_RETRY_DELAY_S)
 
-    def _connect(self, coordinator: str | None, deadline: float) -> AbstractContextManager[Connection]:
+    def _start_attempt(self, coordinator: str | None, deadline: float) -> AbstractContextManager[Attempt]:
         if coordinator is None:
-            return self._tracker.connect_to_leader(deadline)
+            return self._tracker.start_attempt(deadline)
         if coordinator not in self._pools:
             raise InvalidInputError(f"coordinator = {coordinator!r}: expected one of {list(self._pools)}")
-        return self._pools[coordinator].acquire_connection()
+        return self._pools[coordinator].start_attempt()
 
 
-def _read_error(response: http.client.HTTPResponse) -> ErrorResponse:
+def _read_error(response: BaseHTTPResponse) -> ErrorResponse:
     body = response.read()
     try:
         return msgspec.json.decode(body, type=ErrorResponse)

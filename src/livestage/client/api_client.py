@@ -1,0 +1,244 @@
+"""The typed, synchronous client of the coordinators' HTTP API."""
+
+import os
+import time
+from collections.abc import Callable, Mapping, Sequence
+from pathlib import Path
+from typing import Any, Self, TypeVar
+
+import msgspec
+from urllib3 import BaseHTTPResponse
+
+from livestage.client.errors import WaitTimeoutError
+from livestage.client.session import ApiSession, compute_deadline
+from livestage.protocol import api
+from livestage.protocol.digests import Buffer
+from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.job import JobManifest
+from livestage.protocol.nodes import ClientConfig
+from livestage.protocol.records import CommitRecord, ControlKind
+from livestage.protocol.status import ClusterStatus, CommitSummary, DrainStatus
+
+T = TypeVar("T")
+
+DEFAULT_TIMEOUT_S = 30.0
+DEFAULT_DRAIN_DEADLINE_S = 60.0
+LONG_POLL_S = 2.0
+DRAIN_POLL_INTERVAL_S = 0.1
+
+
+class ApiClient:
+    """Repeats each request across leader changes until its timeout. It still takes effect once.
+
+    A `timeout_s` of `None` never expires. Methods without that parameter use the constructor's.
+    """
+
+    def __init__(self, config: ClientConfig, timeout_s: float | None = DEFAULT_TIMEOUT_S) -> None:
+        self.config = config
+        self.timeout_s = timeout_s
+        self.session = ApiSession(config)
+
+    @classmethod
+    def from_file(cls, path: str | os.PathLike[str], timeout_s: float | None = DEFAULT_TIMEOUT_S) -> Self:
+        """Create a client from the `client.toml` that `livestage init` wrote."""
+        from livestage.protocol.config_files import load_config
+
+        return cls(load_config(Path(path), ClientConfig), timeout_s)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Make calls in other threads, and later calls, raise `UnavailableError`."""
+        self.session.close()
+
+    # Batches and commits.
+
+    def submit_batch(
+        self,
+        batch: Buffer | Mapping[str, Any],
+        producer: str,
+        sequence: int,
+        timeout_s: float | None = DEFAULT_TIMEOUT_S,
+    ) -> int:
+        """Store `batch` durably and return its step.
+
+        `batch` is a safetensors payload or a mapping of NumPy arrays. A producer numbers its batches 1,
+        2, 3 and submits them in order. Repeating a call returns the same step, so repeat it after
+        `UnavailableError` or `BackpressureError`, which are raised only once `timeout_s` has passed.
+        """
+        from livestage.protocol.batches import MAX_BATCH_BYTES, encode_batch
+
+        payload = encode_batch(dict(batch)) if isinstance(batch, Mapping) else batch
+        if (size := memoryview(payload).nbytes) > MAX_BATCH_BYTES:
+            raise InvalidInputError(f"the batch has {size} bytes, and the limit is {MAX_BATCH_BYTES}")
+        query = {"producer": producer, "sequence": sequence}
+        deadline = compute_deadline(timeout_s)
+        return self._call("POST", "/v1/batches", api.SubmitResponse, query, payload, deadline).step
+
+    def get_last_sequence(self, producer: str) -> int:
+        """Return the sequence number of the producer's last acknowledged batch, or 0."""
+        return self._call("GET", "/v1/producer", api.ProducerResponse, {"producer": producer}).last_sequence
+
+    def get_commits(
+        self, first_step: int, limit: int = api.MAX_COMMITS_PER_RESPONSE, wait_s: float = 0.0
+    ) -> list[CommitSummary]:
+        """Return up to `limit` consecutive commits, waiting up to `wait_s` for `first_step` to commit."""
+        timeout_s = None if self.timeout_s is None else self.timeout_s + wait_s
+        return self._poll_commits(first_step, limit, compute_deadline(wait_s), compute_deadline(timeout_s))
+
+    def wait_for_commit(self, step: int, timeout_s: float | None = None) -> CommitSummary:
+        """Return the commit of `step`. Raise `WaitTimeoutError` if it does not exist within `timeout_s`."""
+        deadline = compute_deadline(timeout_s)
+        commits = self._poll_commits(step, 1, deadline, deadline)
+        if not commits:
+            raise WaitTimeoutError(f"step {step} was not committed within timeout_s={timeout_s}")
+        return commits[0]
+
+    def get_commit_record(self, step: int, coordinator: str | None = None) -> CommitRecord | None:
+        """Return the complete record of `step`, or `None` if it is not committed yet."""
+        return self._call(
+            "GET", "/v1/record", api.RecordResponse, {"step": step}, coordinator=coordinator
+        ).record
+
+    def get_status(self, timeout_s: float | None = None) -> ClusterStatus:
+        """Return the leader's status. `timeout_s` defaults to the constructor's."""
+        deadline = None if timeout_s is None else compute_deadline(timeout_s)
+        return self._call("GET", "/v1/status", ClusterStatus, deadline=deadline)
+
+    def get_manifest(self, coordinator: str | None = None) -> JobManifest:
+        return self._call("GET", "/v1/manifest", JobManifest, coordinator=coordinator)
+
+    # Servers.
+
+    def drain_workers(
+        self, workers: Sequence[str], deadline_s: float = DEFAULT_DRAIN_DEADLINE_S, is_dry_run: bool = False
+    ) -> list[DrainStatus]:
+        """Start draining `workers`, which will be taken in `deadline_s` seconds, and return at once."""
+        request = api.DrainRequest(tuple(workers), deadline_s, is_dry_run)
+        send_request = self._post if is_dry_run else self._send_command
+        return send_request("/v1/drain", list[DrainStatus], request)
+
+    def drain_worker(
+        self, worker: str, deadline_s: float = DEFAULT_DRAIN_DEADLINE_S, is_dry_run: bool = False
+    ) -> DrainStatus:
+        return self.drain_workers([worker], deadline_s, is_dry_run)[0]
+
+    def get_drain_statuses(self, workers: Sequence[str]) -> list[DrainStatus]:
+        return self._post("/v1/drain/status", list[DrainStatus], api.WorkersRequest(tuple(workers)))
+
+    def wait_for_release(
+        self,
+        workers: Sequence[str],
+        timeout_s: float | None = None,
+        on_progress: Callable[[list[DrainStatus]], None] | None = None,
+    ) -> list[DrainStatus]:
+        """Return once all `workers` are safe to take. Raise `WaitTimeoutError` after `timeout_s`."""
+        deadline = compute_deadline(timeout_s)
+        while True:
+            statuses = self.get_drain_statuses(workers)
+            if on_progress is not None:
+                on_progress(statuses)
+            remaining = [status.worker for status in statuses if not status.is_released]
+            if not remaining:
+                return statuses
+            if time.monotonic() >= deadline:
+                raise WaitTimeoutError(f"not released within timeout_s={timeout_s}: {', '.join(remaining)}")
+            time.sleep(DRAIN_POLL_INTERVAL_S)
+
+    def uncordon_workers(self, workers: Sequence[str]) -> None:
+        """Return drained or quarantined `workers` to service."""
+        self._send_command("/v1/uncordon", dict[str, Any], api.UncordonRequest(tuple(workers)))
+
+    def cancel_drain(self, workers: Sequence[str]) -> None:
+        """Cancel the drains of `workers`. One that is already released becomes a spare."""
+        self.uncordon_workers(workers)
+
+    def revoke_certificate(self, name: str) -> None:
+        """Make all nodes refuse every certificate with this `name`, permanently."""
+        self._post("/v1/revoke", dict[str, Any], api.RevokeRequest(name))
+
+    # Logged commands. Each returns the first step that it affects.
+
+    def pause_training(self) -> int:
+        return self._send_control(api.ControlRequest(ControlKind.PAUSE))
+
+    def resume_training(self) -> int:
+        return self._send_control(api.ControlRequest(ControlKind.RESUME))
+
+    def scale_learning_rate(self, scale: float) -> int:
+        """Multiply the schedule's learning rate by `scale`, which replaces any earlier scale."""
+        return self._send_control(api.ControlRequest(ControlKind.SCALE_LEARNING_RATE, value=scale))
+
+    def skip_step(self, step: int) -> int:
+        """Commit `step`, at which the job must be halted, without an update. Its batch stays in the log."""
+        return self._send_control(api.ControlRequest(ControlKind.SKIP_STEP, step=step))
+
+    def start_recovery(self, stages: Sequence[int]) -> None:
+        """Have the leader assign learners to lost `stages`, to which `livestage recover` offers a state."""
+        self._send_command("/v1/recover", dict[str, Any], api.RecoverRequest(tuple(stages)))
+
+    # The log.
+
+    def get_log_info(self, coordinator: str | None = None) -> api.LogInfo:
+        """Describe the log of `coordinator`, or of the leader."""
+        return self._call("GET", "/v1/log", api.LogInfo, coordinator=coordinator)
+
+    def get_log_entries(
+        self, first_step: int, last_step: int, coordinator: str | None = None
+    ) -> list[tuple[CommitRecord, memoryview]]:
+        """Return a non-empty prefix of a range of committed steps, as records and batches."""
+        query = {"first_step": first_step, "last_step": last_step}
+        return self._call(
+            "GET", "/v1/log/entries", api.EntriesResponse, query, coordinator=coordinator
+        ).entries
+
+    def _send_control(self, request: api.ControlRequest) -> int:
+        return self._send_command("/v1/controls", api.ControlResponse, request).step
+
+    def _send_command(self, path: str, response_type: type[T], request: api.OrderedRequest) -> T:
+        ticket = self._call("POST", "/v1/tickets", api.TicketResponse).ticket
+        return self._post(path, response_type, msgspec.structs.replace(request, ticket=ticket))
+
+    def _poll_commits(
+        self, first_step: int, limit: int, wait_deadline: float, deadline: float
+    ) -> list[CommitSummary]:
+        while True:
+            wait_s = min(LONG_POLL_S, max(0.0, wait_deadline - time.monotonic()))
+            query = {"first_step": first_step, "limit": limit, "wait_s": f"{wait_s:.3f}"}
+            commits = self._call("GET", "/v1/commits", list[CommitSummary], query, None, deadline, wait_s)
+            if commits or time.monotonic() >= wait_deadline:
+                return commits
+
+    def _post(self, path: str, response_type: type[T], request: msgspec.Struct) -> T:
+        return self._call("POST", path, response_type, body=msgspec.json.encode(request))
+
+    def _call(
+        self,
+        method: str,
+        path: str,
+        response_type: type[T],
+        query: Mapping[str, object] | None = None,
+        body: Buffer | None = None,
+        deadline: float | None = None,
+        wait_s: float = 0.0,
+        coordinator: str | None = None,
+    ) -> T:
+        def decode_response(response: BaseHTTPResponse) -> T:
+            is_binary = response.headers.get("Content-Type") == api.MSGPACK_CONTENT_TYPE
+            decode = msgspec.msgpack.decode if is_binary else msgspec.json.decode
+            return decode(response.read(), type=response_type)
+
+        return self.session.send_request(
+            method,
+            path,
+            decode_response,
+            deadline=compute_deadline(self.timeout_s) if deadline is None else deadline,
+            query=query,
+            body=body,
+            wait_s=wait_s,
+            coordinator=coordinator,
+        )
