@@ -18,8 +18,9 @@ from livestage.coordinator.machine import Coordinator
 from livestage.protocol.api import ErrorCode
 from livestage.protocol.config_files import format_value
 from livestage.protocol.errors import InvariantError, LivestageError
-from livestage.protocol.nodes import CoordinatorConfig, split_address
-from livestage.transport.identity import CertificateRole, create_server_context, parse_identity
+from livestage.protocol.nodes import CoordinatorConfig
+from livestage.transport.identity import CertificateRole, TlsContext, create_server_context, parse_identity
+from livestage.transport.sockets import LISTEN_BACKLOG, create_listener
 
 MAX_CONCURRENT_REQUESTS = 512
 KEEPALIVE_TIMEOUT_S = 60.0
@@ -38,8 +39,13 @@ class _Connection(web.RequestHandler):
 
 class _RequestGuard:
     def __init__(
-        self, coordinator: Coordinator, config: CoordinatorConfig, is_revoked: Callable[[str], bool]
+        self,
+        coordinator: Coordinator,
+        config: CoordinatorConfig,
+        context: TlsContext,
+        is_revoked: Callable[[str], bool],
     ) -> None:
+        self._context = context
         self._coordinator = coordinator
         self._has_revocations = False
         self._config = config
@@ -81,7 +87,12 @@ class _RequestGuard:
 
     def _authorize_request(self, request: web.Request) -> str:
         """Checked on every request, so that a revocation also ends the use of an open connection."""
-        name, role = parse_identity(request.get_extra_info("peercert"))
+        certificate = request.get_extra_info("peercert")
+        if not self._context.is_trusted(certificate):
+            # No response, so that a client reconnects with its renewed files and repeats the request.
+            request.protocol.force_close()
+            raise UnavailableError("the certificate's authority was removed")
+        name, role = parse_identity(certificate)
         if role is not CertificateRole.OPERATOR:
             raise ApiError(
                 ErrorCode.FORBIDDEN, f"certificate {name!r} has role {role.value}, expected operator"
@@ -100,7 +111,10 @@ async def serve_api(
 ) -> AsyncIterator[None]:
     """Serve the API on `address` while the context is open."""
     notifier = ChangeNotifier(coordinator)
-    application = web.Application(middlewares=[_RequestGuard(coordinator, config, is_revoked).handle_request])
+    context = create_server_context(config.tls)
+    application = web.Application(
+        middlewares=[_RequestGuard(coordinator, config, context, is_revoked).handle_request]
+    )
     application.add_routes(ClusterRoutes(coordinator, config, notifier).list_routes())
     application.add_routes(LogRoutes(coordinator, config).list_routes())
     application.add_routes(list_dashboard_routes())
@@ -122,12 +136,9 @@ async def serve_api(
         await runner.setup()
         stack.push_async_callback(runner.cleanup)
         stack.callback(asyncio.create_task(notifier.watch_leadership()).cancel)
-        host, port = split_address(address)
-        try:
-            server = await loop.create_server(
-                accept_connection, config.listen_host or host, port, ssl=create_server_context(config.tls)
-            )
-        except OSError as error:
-            raise LivestageError(f"api_address = {address!r}: cannot listen: {error}") from None
+        listener = create_listener(address, config.listen_host)
+        server = await loop.create_server(
+            accept_connection, sock=listener, ssl=context, backlog=LISTEN_BACKLOG
+        )
         stack.callback(server.close)
         yield
