@@ -143,10 +143,12 @@ def has_next_record(run, learner):
     return any((directory / get_record_path(1, version + 1)).exists() for directory in directories)
 
 
-def test_copy_that_outlasts_the_timeouts_finishes_once_or_fails_clearly(tmp_path):
-    """F1. One copy outlasts the pin lease, the idle timeout and the record retention. Another is blocked.
+@pytest.mark.parametrize("holder_count", [2, 4])
+def test_copy_that_outlasts_the_timeouts_finishes_once_or_fails_clearly(tmp_path, holder_count):
+    """F1. One copy outlasts the pin lease and the idle timeout. Another is blocked.
 
-    Three holders remain, so the leader does not slow the steps down, which would preserve the records.
+    With two holders, the leaver's release waits for the copy, and the leader delays the steps, which
+    preserves the records. With four, it delays none, and the copy also outlasts the record retention.
     """
 
     def run_body(run):
@@ -164,15 +166,23 @@ def test_copy_that_outlasts_the_timeouts_finishes_once_or_fails_clearly(tmp_path
             assert len(run.read_events(blocked_learner, "copy_started")) == 1
             heal()
             assert run.get_time() - start_s > 2 * PIN_LEASE_S
-            run.wait_until(lambda: not has_next_record(run, slow_learner), "the end of the retention")
+            if holder_count == 2:
+                run.client.cancel_drain(leavers[:1])
+                assert leavers[1] in run.get_holders(1)
+            else:
+                run.wait_until(lambda: not has_next_record(run, slow_learner), "the end of the retention")
             assert not run.read_events(slow_learner, "copy_finished")
-        run.wait_until(lambda: slow_learner in run.get_holders(1), "its promotion")
+        deadline = run.get_time() + 30
+        run.client.wait_for_release(leavers[1:], 30)
+        run.wait_until(lambda: slow_learner in run.get_holders(1), "its promotion", deadline - run.get_time())
         (finished,) = run.get_migrations(slow_learner)
         assert (finished.migration_id, finished.is_completed) == (migration.migration_id, True)
         assert len(run.read_events(slow_learner, "copy_finished")) == 1
         assert finished.chunk_bytes <= 2 * finished.state_bytes
 
-    run_fault_test(tmp_path, run_body, holders_per_stage=4, spare_count=2, stopped_count=2, row_count=512)
+    run_fault_test(
+        tmp_path, run_body, holders_per_stage=holder_count, spare_count=2, stopped_count=2, row_count=512
+    )
 
 
 def read_resources(run, name):
