@@ -160,6 +160,15 @@ def test_every_command_has_help(command, capsys):
     assert f"Usage: livestage {command}" in capsys.readouterr().out
 
 
+@pytest.mark.parametrize(
+    ("command", "expected"), [("init", "option '--fleet'"), ("replay", "argument 'LOG_DIR'")]
+)
+def test_missing_parameter_is_a_usage_error(command, expected, capsys):
+    with pytest.raises(SystemExit, match="2"):
+        main([command])
+    assert f"Missing {expected}." in capsys.readouterr().err
+
+
 def test_errors_are_one_line(tmp_path, capsys):
     for arguments, exit_code, expected in (
         (["stats"], 2, "Did you mean 'status'?"),
