@@ -2,9 +2,7 @@ PYTHON ?= python3
 BIN := .venv/bin
 NATIVE_SOURCES := $(wildcard src/livestage/compute/numerics/native/*)
 CLUSTER_PROCESS_COUNT := $$(( ($$(nproc) + 4) / 5 ))
-LOWEST_VERSION_TESTS := tests/protocol tests/fixtures tests/feed/test_csv_input.py tests/provisioning/test_renewal.py \
-	tests/operations/test_fleet.py tests/operations/test_api.py \
-	tests/testbed/test_cluster.py::test_demo_migrates_survives_a_crash_and_matches_its_replay
+LOWEST_PYTEST := .venv/lowest/bin/python -m pytest --quiet
 
 .PHONY: demo test test-lowest lint system-packages
 
@@ -18,7 +16,10 @@ test: system-packages lint test-lowest
 
 # The tests that use each dependency, with the lowest versions that pyproject.toml allows.
 test-lowest: .venv/lowest/.installed
-	.venv/lowest/bin/python -m pytest $(LOWEST_VERSION_TESTS) --numprocesses $(CLUSTER_PROCESS_COUNT) --dist worksteal
+	$(LOWEST_PYTEST) -m "not cluster" --numprocesses $(CLUSTER_PROCESS_COUNT) --dist worksteal \
+		$(addprefix tests/,protocol transport client operations fixtures feed forecasting)
+	$(LOWEST_PYTEST) -m cluster --numprocesses $(CLUSTER_PROCESS_COUNT) --dist loadfile \
+		$(addprefix tests/,operations provisioning testbed) -k "test_api.py or test_named_fleet.py or test_demo"
 
 lint: .venv/.test-installed
 	$(BIN)/ruff check .

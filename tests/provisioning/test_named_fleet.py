@@ -1,0 +1,62 @@
+"""A fleet with DNS names, on machines that map their own name to 127.0.1.1 as Debian does."""
+
+import contextlib
+import os
+import subprocess
+from functools import partial
+
+import pytest
+
+from livestage.client import Client
+from livestage.protocol.config_files import save_config
+from livestage.provisioning.etcd_config import ETCD_NEW_CONFIG_NAME
+from livestage.provisioning.fleet import FleetConfig, FleetCoordinator, FleetWorker
+from livestage.testbed.etcd import find_etcd
+from livestage.testbed.network import ShapedNetwork
+from tests.commands import ROOT, build_command, run_command
+from tests.operations.helpers import commit_batches, create_job
+from tests.transport.hosts import run_in_namespace, set_hosts_file
+
+pytestmark = pytest.mark.cluster
+
+FLEET = FleetConfig(
+    coordinators=tuple(FleetCoordinator(name=f"core-{i}", host=f"core-{i}.test") for i in range(3)),
+    workers=tuple(FleetWorker(name=f"cabinet-{i}", host=f"cabinet-{i}.test") for i in range(2)),
+)
+
+
+def test_fleet_trains_and_exports(tmp_path):
+    save_config(tmp_path / "job.toml", create_job())
+    save_config(tmp_path / "fleet.toml", FLEET)
+    run_command("init", tmp_path / "job.toml", "--fleet", tmp_path / "fleet.toml", "-o", tmp_path / "fleet")
+    names = [node.name for node in (*FLEET.coordinators, *FLEET.workers)]
+    commands = [
+        (node.name, [find_etcd(), "--config-file", ETCD_NEW_CONFIG_NAME]) for node in FLEET.coordinators
+    ]
+    commands += [(node.name, build_command("coordinator")) for node in FLEET.coordinators]
+    commands += [(node.name, build_command("worker")) for node in FLEET.workers]
+
+    def run_fleet():
+        network = ShapedNetwork(dict.fromkeys(names, 200))
+
+        def configure_names(own_name):
+            addresses = {name: network.get_address(name) for name in names} | {own_name: "127.0.1.1"}
+            lines = [f"{address} {name}.test" for name, address in addresses.items()]
+            set_hosts_file(tmp_path / f"hosts-{len(list(tmp_path.iterdir()))}", lines)
+
+        def start_process(name, command):
+            configure_names(name)
+            environment = os.environ | {"PYTHONPATH": str(ROOT)}
+            return subprocess.Popen(command, cwd=tmp_path / "fleet" / "nodes" / name, env=environment)
+
+        with contextlib.ExitStack() as cleanup:
+            for name, command in commands:
+                process = network.get_namespace(name).call(partial(start_process, name, command))
+                cleanup.enter_context(process)
+                cleanup.callback(process.kill)
+            configure_names("operator")
+            client = cleanup.enter_context(Client.from_file(tmp_path / "fleet/operator/client.toml", 60))
+            assert commit_batches(client, 3) == 3
+            assert client.export_snapshot(tmp_path / "weights.safetensors") == 3
+
+    run_in_namespace(run_fleet)
