@@ -1,6 +1,7 @@
 """A model with dropout, BatchNorm and a long warm-up, in which a test can stop a worker at an exact point.
 
-While the file `<gate_directory>/<pid>.<phase>` exists, that process blocks in that phase of its next step.
+While the file `<gate_directory>/<pid>.<phase>` exists, that worker blocks in that phase of its next step.
+A worker's process id is also the process group of its executor.
 """
 
 import json
@@ -22,10 +23,11 @@ RANGE_ERROR = f"features exceed {MAX_FEATURE}"
 
 
 def wait_at_gate(gate_directory, phase, step, weight):
-    """On arrival, write `step` and the address of `weight` to `<gate>.reached`."""
-    gate = Path(gate_directory, f"{os.getpid()}.{phase}")
+    """On arrival, write `step`, the executor's process id and the address of `weight` to `<gate>.reached`."""
+    gate = Path(gate_directory, f"{os.getpgrp()}.{phase}")
     if gate.exists():
-        Path(f"{gate}.new").write_text(json.dumps({"step": step, "address": weight.data_ptr()}))
+        arrival = {"step": step, "pid": os.getpid(), "address": weight.data_ptr()}
+        Path(f"{gate}.new").write_text(json.dumps(arrival))
         Path(f"{gate}.new").replace(f"{gate}.reached")
         while gate.exists():
             time.sleep(0.005)

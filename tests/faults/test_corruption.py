@@ -29,11 +29,17 @@ _MANTISSA_OFFSET = 2
 """The byte of a little-endian float32 with its high mantissa bits."""
 
 
-def flip_weight(run, name, arrival):
-    flip_bit(
-        f"/proc/{run.cluster.get_pid(name)}/mem",
-        json.loads(arrival.read_text())["address"] + _MANTISSA_OFFSET,
-    )
+def flip_weight(arrival):
+    """The executor maps its image read-only, so this writes to the image's memory file."""
+    fields = json.loads(arrival.read_text())
+    directory, address = Path(f"/proc/{fields['pid']}"), fields["address"] + _MANTISSA_OFFSET
+    for line in (directory / "maps").read_text().splitlines():
+        addresses, _, offset, _, inode, *_ = line.split()
+        start, stop = (int(value, 16) for value in addresses.split("-"))
+        if start <= address < stop:
+            break
+    (path,) = (path for path in (directory / "fd").iterdir() if path.stat().st_ino == int(inode))
+    flip_bit(path, int(offset, 16) + address - start)
 
 
 @pytest.mark.parametrize("holder_count", [2, 3])
@@ -45,7 +51,7 @@ def test_flipped_bit_in_the_memory_of_a_holder(tmp_path, holder_count):
             run.wait_for_steady_state()
             victim = run.get_holders(stage)[0]
             with run.hold_at_gate(run.get_holders(stage), phase) as arrivals:
-                flip_weight(run, victim, arrivals[0])
+                flip_weight(arrivals[0])
             run.wait_for_commits()
             run.wait_for_incident("corruption", victim)
             run.wait_for_commits()
@@ -62,7 +68,7 @@ def test_flipped_bit_in_a_chunk(tmp_path):
         source, other_holder = run.get_holders(1)
         with run.hold_at_gate([source], "forward") as (arrival,):
             run.wait_for_blocked_head([arrival])
-            flip_weight(run, source, arrival)
+            flip_weight(arrival)
             crash_s = run.kill_nodes([other_holder])
             run.wait_for_incident("corruption", source, "in memory does not match its digest")
         run.start_nodes([other_holder], "empty")

@@ -83,6 +83,11 @@ class VirtualDisk:
         self.transferred_bytes += len(data)
         return memoryview(data)
 
+    def read_into(self, path: str, offset: int, target: memoryview) -> int:
+        data = self.read(path, offset, len(target))
+        target[: len(data)] = data
+        return len(data)
+
     def write(self, path: str, offset: int, parts: Sequence[Buffer]) -> None:
         self._begin_operation()
         directory, name = self._split_path(path)

@@ -17,8 +17,7 @@ def start_worker(
     """Run one worker. SIGTERM drains it for up to drain_timeout_s. Logs are JSON lines on stderr."""
     from livestage.protocol.config_files import load_config
     from livestage.protocol.nodes import WorkerConfig
+    from livestage.worker.process import run_worker
 
     worker_config = load_config(config / "worker.toml" if config.is_dir() else config, WorkerConfig)
-    from livestage.worker.process import run_worker  # After the file is checked: this imports PyTorch.
-
     raise typer.Exit(run_worker(worker_config))

@@ -14,7 +14,8 @@ from livestage.compute.tensors import TORCH_DTYPES
 from livestage.protocol.digests import compute_digest
 from livestage.protocol.state import StateDescriptor, StateImage, choose_chunk_size
 from livestage.storage.files import allocate_buffer
-from livestage.storage.memory import DownloadBuffer, PrefaultedBuffer, take_donated_memory
+from livestage.storage.memory import get_address
+from livestage.storage.shared_memory import SharedMemory
 from livestage.storage.state_layout import TENSOR_ALIGNMENT, StateLayout, TensorEntry
 
 MAX_POOLED_IMAGE_COUNT = 3
@@ -34,31 +35,27 @@ class ImageBuffer:
         self.floats = self._storage.view(torch.float32)
         self._tensors: dict[TensorEntry, torch.Tensor] = {}
         self._export: weakref.ref[object] | None = None
-        self._prefaulted: PrefaultedBuffer | None = None
+        self._shared_memory = find_shared_memory(memory)
 
     @classmethod
-    def allocate(cls, layout: StateLayout, size: int, should_prefault: bool = False) -> "ImageBuffer":
-        prefaulted = PrefaultedBuffer(size + TENSOR_ALIGNMENT) if should_prefault else None
-        memory = allocate_buffer(size + TENSOR_ALIGNMENT) if prefaulted is None else prefaulted.data
-        start = -_get_address(memory) % TENSOR_ALIGNMENT
-        buffer = cls(layout, memory[start : start + size])
-        buffer._prefaulted = prefaulted
-        return buffer
+    def allocate(cls, layout: StateLayout, size: int, is_shared: bool = False) -> "ImageBuffer":
+        if is_shared:
+            return cls(layout, SharedMemory.allocate(size).create_view())
+        memory = allocate_buffer(size + TENSOR_ALIGNMENT)
+        start = -get_address(memory) % TENSOR_ALIGNMENT
+        return cls(layout, memory[start : start + size])
 
     @classmethod
-    def take_over(cls, layout: StateLayout, data: memoryview) -> "ImageBuffer | None":
-        """Own the memory of an existing image, if it was donated. It is referenced while `data` is."""
-        memory = take_donated_memory(data)
-        if memory is None or _get_address(memory) % TENSOR_ALIGNMENT:
-            return None
-        buffer = cls(layout, memory)
+    def take_over(cls, layout: StateLayout, data: memoryview, memory: SharedMemory) -> "ImageBuffer":
+        """Own the `memory` of an existing image. The buffer is referenced while `data` is."""
+        buffer = cls(layout, memory.create_view()[: len(data)])
         buffer._export = weakref.ref(data.obj)
         return buffer
 
     @classmethod
     def wrap(cls, layout: StateLayout, data: memoryview) -> "ImageBuffer":
         """View an existing image. It is copied only if unaligned, because alignment can select kernels."""
-        if _get_address(data) % TENSOR_ALIGNMENT == 0:
+        if get_address(data) % TENSOR_ALIGNMENT == 0:
             return cls(layout, data)
         buffer = cls.allocate(layout, len(data))
         buffer.memory[:] = data
@@ -68,10 +65,10 @@ class ImageBuffer:
     def is_referenced(self) -> bool:
         return self._export is not None and self._export() is not None
 
-    def finish_prefault(self) -> None:
-        if self._prefaulted is not None:
-            self._prefaulted.finish_prefault()
-            self._prefaulted = None
+    def prepare_for_writing(self) -> None:
+        if self._shared_memory is not None:
+            self._shared_memory.finish_prefault()
+            self._shared_memory.set_writable(True)
 
     def get_tensor(self, entry: TensorEntry) -> torch.Tensor:
         tensor = self._tensors.get(entry)
@@ -98,23 +95,34 @@ class ImageBuffer:
 
         core_count = get_core_count()
         run_parallel([functools.partial(hash_chunks, missing[at::core_count]) for at in range(core_count)])
-        # Every memoryview and slice of `export` references it, so it dies with the last of them.
-        export = self.bytes.view()
-        self._export = weakref.ref(export)
-        descriptor = StateDescriptor(size, b"".join(digests[index] for index in indices))
-        return StateImage(descriptor, export.data.toreadonly())
+        if self._shared_memory is not None:
+            self._shared_memory.set_writable(False)
+        data = export_memory(self.memory)
+        self._export = weakref.ref(data.obj)
+        return StateImage(StateDescriptor(size, b"".join(digests[index] for index in indices)), data)
 
 
-def _get_address(memory: memoryview) -> int:
-    return int(np.frombuffer(memory, np.uint8).ctypes.data)
+def export_memory(memory: memoryview) -> memoryview:
+    """Return a read-only view with an `obj` of its own, which dies with the last slice of that view."""
+    return np.frombuffer(memory, np.uint8).data.toreadonly()
+
+
+def find_shared_memory(data: memoryview) -> SharedMemory | None:
+    owner: object = data
+    while isinstance(owner, memoryview | np.ndarray):
+        owner = owner.obj if isinstance(owner, memoryview) else owner.base
+    return owner if isinstance(owner, SharedMemory) else None
 
 
 class ImagePool:
     """Buffers of one layout and size. The padding between tensors is never written, so it stays zero."""
 
-    def __init__(self) -> None:
+    def __init__(self, is_shared: bool = False) -> None:
+        """With `is_shared`, the buffers are prefaulted shared memory, and read-only while published."""
+        self.external_image_count = 0
+        """The worker's images outside the pool, such as a copy in progress."""
+        self._is_shared = is_shared
         self._buffers: list[ImageBuffer] = []
-        self._foreign_images: weakref.WeakSet[StateImage] = weakref.WeakSet()
 
     def acquire(self, layout: StateLayout, size: int) -> ImageBuffer:
         """Return an unreferenced buffer. It counts as unreferenced until it is published."""
@@ -124,20 +132,25 @@ class ImagePool:
         self.trim(MAX_POOLED_IMAGE_COUNT)
         buffer = next((buffer for buffer in self._buffers if not buffer.is_referenced), None)
         if buffer is None:
-            buffer = ImageBuffer.allocate(layout, size)
+            buffer = ImageBuffer.allocate(layout, size, self._is_shared)
             self._buffers.append(buffer)
-        buffer.finish_prefault()
+        buffer.prepare_for_writing()
         return buffer
 
     def adopt_image(self, layout: StateLayout, image: StateImage) -> ImageBuffer:
         """Return the buffer of a loaded image. It joins the pool if it can, and else counts against it."""
-        if (buffer := ImageBuffer.take_over(layout, image.data)) is not None:
-            self._buffers.insert(0, buffer)  # The others may not be faulted in yet.
-            self.trim(MAX_POOLED_IMAGE_COUNT)
+        address = get_address(image.data)
+        buffer = next((buffer for buffer in self._buffers if buffer.floats.data_ptr() == address), None)
+        if buffer is not None and buffer.layout is layout:
             return buffer
-        self._foreign_images.add(image)
-        self.trim(MAX_POOLED_IMAGE_COUNT - 1)
-        return ImageBuffer.wrap(layout, image.data)
+        memory = find_shared_memory(image.data)
+        if buffer is not None or memory is None or not memory.is_pooled:
+            self.trim(MAX_POOLED_IMAGE_COUNT - 1)
+            return ImageBuffer.wrap(layout, image.data)
+        buffer = ImageBuffer.take_over(layout, image.data, memory)
+        self._buffers.insert(0, buffer)  # The others may not be faulted in yet.
+        self.trim(MAX_POOLED_IMAGE_COUNT)
+        return buffer
 
     def can_acquire(self, max_count: int) -> bool:
         """Return whether `acquire` would reuse a buffer, or leave the pool with at most `max_count`."""
@@ -146,12 +159,11 @@ class ImagePool:
     def reserve(self, layout: StateLayout, size: int, count: int) -> None:
         """Grow the pool to `count` buffers, and fault in the new ones in the background."""
         while len(self._buffers) < count:
-            self._buffers.append(ImageBuffer.allocate(layout, size, should_prefault=True))
+            self._buffers.append(ImageBuffer.allocate(layout, size, self._is_shared))
 
     def reserve_all(self, layout: StateLayout, size: int) -> None:
-        """Grow the pool to its limit, unless an image outside it occupies that memory."""
-        if not self._foreign_images and not DownloadBuffer.instances:
-            self.reserve(layout, size, MAX_POOLED_IMAGE_COUNT)
+        """Grow the pool to its limit, less the images outside it."""
+        self.reserve(layout, size, MAX_POOLED_IMAGE_COUNT - self.external_image_count)
 
     def trim(self, max_count: int, min_spare_count: int = 1) -> None:
         """Free unreferenced buffers, except `min_spare_count`, while the pool has more than `max_count`."""

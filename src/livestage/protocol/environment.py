@@ -90,6 +90,9 @@ class FileSystem(Protocol):
     def read(self, path: str, offset: int = 0, length: int | None = None) -> memoryview:
         """Return a writable copy of up to `length` bytes, or of the rest of the file."""
 
+    def read_into(self, path: str, offset: int, target: memoryview) -> int:
+        """Fill `target`, or as much of it as the file has. Return the number of bytes read."""
+
     def write(self, path: str, offset: int, parts: Sequence[Buffer]) -> None:
         """Write the concatenation of `parts` at `offset`, creating the file if necessary."""
 

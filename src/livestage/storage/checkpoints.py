@@ -10,6 +10,7 @@ from livestage.protocol.environment import FileSystem
 from livestage.protocol.errors import CorruptDataError
 from livestage.protocol.state import StateDescriptor, StateImage
 from livestage.storage.headers import HeaderFormat
+from livestage.storage.shared_memory import allocate_image_memory, iterate_prefaulted_blocks
 
 _BLOCK_SIZE = 4096
 _HEADER_OVERHEAD = 256
@@ -51,7 +52,10 @@ def read_checkpoint(file_system: FileSystem, path: str) -> tuple[CheckpointHeade
     """Raises `CorruptDataError` unless the header and every chunk are intact."""
     header = read_checkpoint_header(file_system, path)
     descriptor = header.descriptor
-    image = StateImage(descriptor, file_system.read(path, get_image_offset(descriptor), descriptor.size))
+    memory, size = allocate_image_memory(descriptor.size), 0
+    for block in iterate_prefaulted_blocks(memory):
+        size += file_system.read_into(path, get_image_offset(descriptor) + size, block)
+    image = StateImage(descriptor, memory[:size])
     if (index := image.find_corrupt_chunk()) is not None:
         raise CorruptDataError(f"{path}: chunk {index} does not match its digest")
     return header, image

@@ -111,6 +111,12 @@ class LocalFileSystem:
             file.seek(offset)
             return buffer[: file.readinto(buffer)]
 
+    def read_into(self, path: str, offset: int, target: memoryview) -> int:
+        size = _read_direct(self._root / path, offset, target)
+        with open(self._root / path, "rb") as file:
+            file.seek(offset + size)
+            return size + file.readinto(target[size:])
+
     def write(self, path: str, offset: int, parts: Sequence[Buffer]) -> None:
         views = [memoryview(part) for part in parts if len(part)]
         descriptor = os.open(self._root / path, os.O_WRONLY | os.O_CREAT, 0o600)
@@ -158,6 +164,20 @@ def _discard_prefix(views: list[memoryview], size: int) -> None:
         size -= len(views.pop(0))
     if views:
         views[0] = views[0][size:]
+
+
+def _read_direct(path: Path, offset: int, target: memoryview) -> int:
+    """Read whole blocks with O_DIRECT, which allocates no page cache. Return the number of bytes read.
+
+    That is 0 if the file system refuses O_DIRECT, or this alignment.
+    """
+    try:
+        with open(os.open(path, os.O_RDONLY | os.O_DIRECT), "rb", buffering=0) as file:
+            return os.preadv(file.fileno(), [target[: len(target) // _BLOCK_SIZE * _BLOCK_SIZE]], offset)
+    except OSError as error:
+        if error.errno != errno.EINVAL:
+            raise
+        return 0
 
 
 def _write_without_copy(direct_descriptor: int, offset: int, views: list[memoryview]) -> int:

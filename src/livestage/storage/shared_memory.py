@@ -4,14 +4,17 @@ On a virtual machine, the first write to a page can cost 50 times a copy of it. 
 pages ahead of time. That never changes their contents, so a writer need not wait for it.
 """
 
+import contextlib
+import math
 import mmap
 import os
 import threading
 import weakref
+from collections.abc import Iterator
 from typing import ClassVar, Self
 
-from livestage.protocol.digests import compute_digest
-from livestage.storage.memory import call_libc, create_memory_file, get_address
+from livestage.protocol.digests import Buffer, compute_secure_digest
+from livestage.storage.memory import call_libc, copy_bytes, create_memory_file, get_address
 
 HUGE_PAGE_SIZE = 2 << 20
 _PREFAULT_BLOCK_SIZE = 32 << 20
@@ -59,6 +62,13 @@ class SharedMemory(mmap.mmap):
             threading.Thread(target=_run_prefault, args=arguments, name="prefault", daemon=True).start()
         return memory
 
+    @classmethod
+    def copy_buffer(cls, data: Buffer) -> Self:
+        memory = cls.allocate(len(data))
+        memory.finish_prefault()
+        copy_bytes(memory.create_view(), data)
+        return memory
+
     def create_view(self) -> memoryview:
         return memoryview(self)[self._start : self._start + self._size]
 
@@ -66,24 +76,28 @@ class SharedMemory(mmap.mmap):
         """While it is false, a write by this process raises SIGSEGV."""
         call_libc("mprotect", self.address, self._size, mmap.PROT_READ | is_writable * mmap.PROT_WRITE)
 
-    def finish_prefault(self) -> None:
-        while self.prefault_next_block():
+    def finish_prefault(self, size: float = math.inf) -> None:
+        """Return once the first `size` bytes are prefaulted."""
+        while self.prefault_next_block(size):
             pass
 
-    def prefault_next_block(self) -> bool:
-        """Return whether a block was left."""
+    def prefault_next_block(self, size: float = math.inf) -> bool:
+        """Return whether a block of the first `size` bytes was left."""
+        if self._prefault_offset >= size:
+            return False
         with self._block_lock:
             start = self._prefault_offset
-            stop = self._prefault_offset = min(self._size, start + _PREFAULT_BLOCK_SIZE)
+            stop = min(self._size, start + _PREFAULT_BLOCK_SIZE)
             if start == stop:
                 return False
-            # A read allocates a page of a memory file, and hashing reads without the GIL.
-            block = self.create_view()[start:stop]
-            bytes(block[::HUGE_PAGE_SIZE])  # A collapse refuses a range that has no page.
-            try:
-                call_libc("madvise", self.address + start, len(block), _MADV_COLLAPSE)
-            except OSError:  # Linux is older than 6.1, or has no free huge page.
-                compute_digest(block)
+            with contextlib.suppress(OSError):  # Linux is older than 6.1, or has no free huge page.
+                for offset in range(start, stop, HUGE_PAGE_SIZE):  # A collapse refuses an empty range.
+                    os.posix_fallocate(self.descriptor, offset, 1)
+                call_libc("madvise", self.address + start, stop - start, _MADV_COLLAPSE)
+                start = stop - stop % HUGE_PAGE_SIZE
+            # A read allocates a small page of a memory file, and BLAKE3 reads without the GIL.
+            compute_secure_digest(self.create_view()[start:stop])
+            self._prefault_offset = stop
             return True
 
 
@@ -96,6 +110,14 @@ def allocate_image_memory(size: int) -> memoryview:
     if size < HUGE_PAGE_SIZE:
         return memoryview(bytearray(size))
     return SharedMemory.allocate(size).create_view()
+
+
+def iterate_prefaulted_blocks(memory: memoryview) -> Iterator[memoryview]:
+    """Yield the slices of image memory to a fast writer, which would otherwise fault in small pages."""
+    for start in range(0, len(memory), _PREFAULT_BLOCK_SIZE):
+        if isinstance(memory.obj, SharedMemory):
+            memory.obj.finish_prefault(start + _PREFAULT_BLOCK_SIZE)
+        yield memory[start : start + _PREFAULT_BLOCK_SIZE]
 
 
 def _run_prefault(reference: weakref.ref[SharedMemory]) -> None:

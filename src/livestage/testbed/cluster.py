@@ -241,6 +241,10 @@ class LocalCluster:
     def get_pid(self, name: str) -> int:
         return self.get_process(name).pid
 
+    def list_pids(self, name: str) -> list[int]:
+        """Return the ids of all of a node's processes, such as a worker's template and executor."""
+        return linux.list_process_groups().get(self.get_pid(name), [])
+
     def is_running(self, name: str) -> bool:
         return name in self._processes and self.get_process(name).is_running
 
@@ -339,11 +343,11 @@ class LocalCluster:
 
     def read_usage(self) -> dict[str, linux.ResourceUsage]:
         """Return the totals over all starts of each node and etcd member."""
-        totals = {}
+        totals, process_groups = {}, linux.list_process_groups()
         for name, starts in list(self._processes.items()):
             totals[name] = linux.ResourceUsage()
             for process in starts:
-                totals[name] = totals[name].add(process.read_usage())
+                totals[name] = totals[name].add(process.read_usage(process_groups))
         return totals
 
     # Waiting. Each method raises `ClusterError` as soon as a node exits unexpectedly.

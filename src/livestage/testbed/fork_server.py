@@ -2,7 +2,7 @@
 
 It imports PyTorch once and has one thread, so a node starts in milliseconds and shares most of its memory.
 It reads requests from the socket on its standard input, and kills its children when that socket closes. The
-kernel kills them if it dies first.
+kernel kills them if it dies first. Each node is a process group, which includes a worker's executors.
 """
 
 import contextlib
@@ -19,6 +19,7 @@ from typing import Literal, NoReturn
 import msgspec
 from msgspec import Struct
 
+from livestage.executor.lifetime import exit_with_parent
 from livestage.testbed import linux
 
 ProcessKind = Literal["worker", "coordinator", "etcd"]
@@ -51,6 +52,7 @@ def _preload_modules(model: str) -> None:
     from livestage.compute.manifest import compute_code_digest
 
     importlib.import_module("livestage.worker.process")
+    importlib.import_module("livestage.executor.template_process")
     importlib.import_module("livestage.coordinator.process")
     module_name, _, class_name = model.partition(":")
     with contextlib.suppress(Exception):  # Each worker reports a model that it cannot load.
@@ -83,7 +85,8 @@ def _run_node(request: SpawnRequest) -> int:
 def _run_child(request: SpawnRequest, parent_pid: int, parent_descriptors: tuple[int, ...]) -> NoReturn:
     exit_code = 1
     try:
-        linux.exit_with_parent(parent_pid)
+        exit_with_parent(parent_pid)
+        os.setpgid(0, 0)
         signal.set_wakeup_fd(-1)
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         for descriptor in parent_descriptors:
@@ -103,7 +106,18 @@ def _run_child(request: SpawnRequest, parent_pid: int, parent_descriptors: tuple
         os._exit(exit_code)
 
 
-def _serve_requests(connection: Connection, children: set[int]) -> None:
+def _kill_group(group: int) -> linux.ResourceUsage:
+    """Return the usage of a node's remaining processes, once they are gone."""
+    total = linux.ResourceUsage()
+    with contextlib.suppress(ProcessLookupError, ChildProcessError):
+        os.killpg(group, signal.SIGKILL)
+        while True:
+            total = total.add(linux.convert_rusage(os.wait4(-group, 0)[2]))
+    return total
+
+
+def _serve_requests(connection: Connection, children: dict[int, linux.ResourceUsage]) -> None:
+    """`children` has the process id of each node, with the usage of its processes that have exited."""
     wakeup_reader, wakeup_writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
     signal.signal(signal.SIGCHLD, lambda *_: None)
     signal.set_wakeup_fd(wakeup_writer, warn_on_full_buffer=False)
@@ -112,28 +126,34 @@ def _serve_requests(connection: Connection, children: set[int]) -> None:
         readable, _, _ = select.select([0, wakeup_reader], [], [])
         if wakeup_reader in readable:
             os.read(wakeup_reader, 1 << 16)
-        while children and (result := os.wait4(-1, os.WNOHANG))[0]:
-            pid, status, usage = result
-            children.remove(pid)
-            exited = Exited(pid, os.waitstatus_to_exitcode(status), linux.convert_rusage(usage))
-            connection.send_bytes(msgspec.json.encode(exited))
+        while children and (result := os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)):
+            group = os.getpgid(result.si_pid)
+            pid, status, usage = os.wait4(result.si_pid, 0)
+            if group in children:
+                children[group] = children[group].add(linux.convert_rusage(usage))
+            if pid in children:
+                exited = Exited(
+                    pid, os.waitstatus_to_exitcode(status), children.pop(pid).add(_kill_group(pid))
+                )
+                connection.send_bytes(msgspec.json.encode(exited))
         if 0 in readable:
             request = msgspec.json.decode(connection.recv_bytes(), type=SpawnRequest)
             if (pid := os.fork()) == 0:
                 _run_child(request, parent_pid, (wakeup_reader, wakeup_writer))
-            children.add(pid)
+            with contextlib.suppress(PermissionError):  # The child was first, and has called exec.
+                os.setpgid(pid, pid)
+            children[pid] = linux.ResourceUsage()
             connection.send_bytes(msgspec.json.encode(Spawned(pid)))
 
 
 def main() -> NoReturn:
     _preload_modules(sys.argv[1])
-    children: set[int] = set()
+    linux.adopt_orphans()
+    children: dict[int, linux.ResourceUsage] = {}
     with contextlib.suppress(EOFError, ConnectionError):
         _serve_requests(Connection(0), children)
     for pid in children:
-        os.kill(pid, signal.SIGKILL)
-    for pid in children:
-        os.waitpid(pid, 0)
+        _kill_group(pid)
     os._exit(0)
 
 

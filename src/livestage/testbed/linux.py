@@ -1,46 +1,40 @@
 """Linux system calls that Python 3.11 does not wrap, and per-process accounting from /proc."""
 
-import ctypes
+import contextlib
 import os
 import resource
-import signal
+from collections import defaultdict
+from collections.abc import Collection
 from pathlib import Path
 
 from msgspec import Struct
 
+from livestage.storage.memory import call_libc
+
 CLONE_NEWNS = 0x00020000
 CLONE_NEWUSER = 0x10000000
 CLONE_NEWNET = 0x40000000
-_PR_SET_PDEATHSIG = 1
+_PR_SET_CHILD_SUBREAPER = 36
 _BLOCK_SIZE = 512
-_LIBC = ctypes.CDLL(None, use_errno=True)
-
-
-def _call_libc(name: str, *arguments: int) -> None:
-    if getattr(_LIBC, name)(*arguments) != 0:
-        error_number = ctypes.get_errno()
-        raise OSError(error_number, f"{name}: {os.strerror(error_number)}")
 
 
 def unshare(flags: int) -> None:
     """Move the calling thread into new namespaces. `CLONE_NEWUSER` requires a single-threaded process."""
-    _call_libc("unshare", flags)
+    call_libc("unshare", flags)
 
 
 def enter_network_namespace(path: str) -> None:
     """Move the calling thread into the network namespace that `path` refers to."""
     descriptor = os.open(path, os.O_RDONLY)
     try:
-        _call_libc("setns", descriptor, CLONE_NEWNET)
+        call_libc("setns", descriptor, CLONE_NEWNET)
     finally:
         os.close(descriptor)
 
 
-def exit_with_parent(parent_pid: int) -> None:
-    """Have the kernel send SIGKILL to this process when the thread that forked it exits."""
-    _call_libc("prctl", _PR_SET_PDEATHSIG, signal.SIGKILL)
-    if os.getppid() != parent_pid:
-        os._exit(1)
+def adopt_orphans() -> None:
+    """Make this process the parent of each descendant whose own parent exits."""
+    call_libc("prctl", _PR_SET_CHILD_SUBREAPER, 1)
 
 
 def raise_descriptor_limit() -> None:
@@ -69,16 +63,33 @@ def convert_rusage(usage: resource.struct_rusage) -> ResourceUsage:
     )
 
 
-def read_resource_usage(pid: int) -> ResourceUsage | None:
-    """Return the totals of a running process, or `None` if it has exited."""
-    directory = Path(f"/proc/{pid}")
-    try:
-        stat_fields = (directory / "stat").read_text().rpartition(")")[2].split()
-        lines = (directory / "status").read_text().splitlines() + (directory / "io").read_text().splitlines()
-    except OSError:
-        return None
-    values = dict(line.split(":", 1) for line in lines)
-    if "VmHWM" not in values:
-        return None
-    cpu_s = (int(stat_fields[11]) + int(stat_fields[12])) / os.sysconf("SC_CLK_TCK")
-    return ResourceUsage(cpu_s, int(values["write_bytes"]), int(values["VmHWM"].split()[0]) << 10)
+def list_process_groups() -> dict[int, list[int]]:
+    """Return the process ids of each process group."""
+    groups = defaultdict(list)
+    for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
+        with contextlib.suppress(OSError):
+            groups[os.getpgid(pid)].append(pid)
+    return groups
+
+
+def read_resource_usage(pids: Collection[int]) -> ResourceUsage:
+    """Return the totals of a node's running processes, and of the children that they have waited for.
+
+    The processes share their state images, and the pages from before their fork. So the memory is the
+    largest peak of one, plus the anonymous memory of each other one beyond that of the smallest.
+    """
+    tick_count, write_bytes, sizes_kb = 0, 0, []
+    for pid in pids:
+        try:
+            stat, status, io = (Path(f"/proc/{pid}/{name}").read_text() for name in ("stat", "status", "io"))
+        except OSError:
+            continue
+        values = dict(line.split(":", 1) for line in (status + io).splitlines())
+        tick_count += sum(map(int, stat.rpartition(")")[2].split()[11:15]))
+        write_bytes += int(values["write_bytes"])
+        if "VmHWM" in values:
+            sizes_kb.append([int(values[name].split()[0]) for name in ("VmHWM", "RssAnon")])
+    (peak_kb, _), *others = sizes_kb = sorted(sizes_kb, reverse=True) or [[0, 0]]
+    shared_kb = min(anonymous_kb for _, anonymous_kb in sizes_kb)
+    peak_kb += sum(anonymous_kb - shared_kb for _, anonymous_kb in others)
+    return ResourceUsage(tick_count / os.sysconf("SC_CLK_TCK"), write_bytes, peak_kb << 10)

@@ -16,6 +16,7 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import TypeVar
 
+from livestage.executor.lifetime import exit_with_parent
 from livestage.protocol.errors import LivestageError
 from livestage.testbed import linux
 
@@ -76,7 +77,7 @@ def run_isolated(function: Callable[[], T]) -> T:
 
 
 def _call_isolated(function: Callable[[], object], sender: Connection, parent_pid: int) -> None:
-    linux.exit_with_parent(parent_pid)
+    exit_with_parent(parent_pid)
     try:
         isolate_process()
         sender.send((None, function()))

@@ -54,16 +54,18 @@ class NodeProcess:
         return self.exit_code is not None and self.exit_code not in self.expected_exit_codes
 
     def send_signal(self, number: signal.Signals) -> None:
+        """Signal the node's whole process group."""
         if self.exit_code is not None:
             return
         if number in (signal.SIGKILL, signal.SIGTERM):
             self.expected_exit_codes |= {0, -number}
         with contextlib.suppress(ProcessLookupError):
-            os.kill(self.pid, number)
+            os.killpg(self.pid, number)
 
-    def read_usage(self) -> linux.ResourceUsage:
-        usage = linux.read_resource_usage(self.pid) if self.exit_code is None else None
-        return usage or self.usage
+    def read_usage(self, process_groups: dict[int, list[int]]) -> linux.ResourceUsage:
+        if self.exit_code is not None:
+            return self.usage
+        return linux.read_resource_usage(process_groups.get(self.pid, ()))
 
     def describe_exit(self) -> str:
         summary = f"{self.name} exited unexpectedly with code {self.exit_code}"

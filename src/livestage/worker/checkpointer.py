@@ -17,7 +17,6 @@ from livestage.protocol.state import StateImage
 from livestage.storage.checkpoint_writer import find_unchanged_chunks, write_checkpoint_file
 from livestage.storage.checkpoints import CheckpointHeader, read_checkpoint
 from livestage.storage.files import TEMPORARY_SUFFIX
-from livestage.storage.memory import donate_memory
 from livestage.storage.worker_disk import get_checkpoint_path
 from livestage.worker.context import StageContext
 from livestage.worker.record_store import MIN_RETAINED_BYTES, RecordStore
@@ -172,7 +171,7 @@ class Checkpointer:
                 raise CorruptDataError(
                     f"{path}: the header has stage {header.stage}, version {header.version}"
                 )
-            return StateImage(image.descriptor, donate_memory(image.data))
+            return image
 
         def finish_read(image: StateImage) -> None:
             self._delete_versions([other for other in self.versions if other < version])

@@ -1,15 +1,15 @@
-"""The worker process: it connects the protocol logic to sockets, the disk, PyTorch and signals."""
+"""The worker process: it connects the protocol logic to sockets, the disk, executors and signals."""
 
 import asyncio
+import contextlib
 import gc
 import signal
 import sys
 from functools import partial
 from pathlib import Path
 
-from livestage.compute.executor import TorchStageExecutor
-from livestage.compute.manifest import find_refusal
-from livestage.compute.numerics import activate_profile
+from livestage.executor.handle import ProcessExecutor
+from livestage.executor.template import ExecutorTemplate
 from livestage.protocol.config_files import load_manifest
 from livestage.protocol.job import JobManifest
 from livestage.protocol.nodes import WorkerConfig
@@ -19,7 +19,7 @@ from livestage.transport.environment import AsyncioEnvironment, run_event_loop
 from livestage.worker.machine import Worker
 
 _GIL_SWITCH_INTERVAL_S = 0.001
-"""The longest that Python code on the compute lane keeps the network loop waiting."""
+"""The longest that Python code on a lane keeps the network loop waiting."""
 _EXIT_POLL_INTERVAL_S = 0.02
 _COLLECTION_INTERVAL_S = 2.0
 _LANE_EXIT_TIMEOUT_S = 0.5
@@ -29,15 +29,15 @@ _MIN_DISK_STATE_COUNT = 2.2
 def run_worker(config: WorkerConfig) -> int:
     """Run until a drain ends or SIGINT arrives. Return the exit code."""
     manifest = load_manifest(Path(config.manifest))
-    activate_profile(config.core_count)
     retain_freed_memory()
     sys.setswitchinterval(_GIL_SWITCH_INTERVAL_S)
     data_directory = Path(config.data_directory)
     file_system = LocalFileSystem(data_directory)
-    with lock_directory(data_directory):
-        refusal = find_refusal(manifest) or _check_disk_limit(config, manifest)
-        gc.freeze()  # A full collection over PyTorch's objects would stop the process for 0.1 s.
-        run_event_loop(_serve(config, manifest, file_system, refusal))
+    template = ExecutorTemplate(manifest, config.core_count, should_fork=True)
+    with contextlib.closing(template), lock_directory(data_directory):
+        refusal = template.wait_for_refusal() or _check_disk_limit(config, manifest)
+        gc.freeze()  # Keeps the imported modules out of every full collection.
+        run_event_loop(_serve(config, manifest, file_system, template, refusal))
     return 0
 
 
@@ -49,12 +49,16 @@ def _check_disk_limit(config: WorkerConfig, manifest: JobManifest) -> str | None
 
 
 async def _serve(
-    config: WorkerConfig, manifest: JobManifest, file_system: LocalFileSystem, refusal: str | None
+    config: WorkerConfig,
+    manifest: JobManifest,
+    file_system: LocalFileSystem,
+    template: ExecutorTemplate,
+    refusal: str | None,
 ) -> None:
     environment = AsyncioEnvironment(
         config.name, config.tls, manifest.job_id, max_bandwidth_mbps=config.max_bandwidth_mbps
     )
-    create_executor = partial(TorchStageExecutor, manifest.config)
+    create_executor = partial(ProcessExecutor, template)
     worker = Worker(environment, file_system, manifest, config, create_executor, refusal)
     signal_received = asyncio.Event()
 

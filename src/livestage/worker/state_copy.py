@@ -26,7 +26,8 @@ from livestage.storage.checkpoints import (
     write_checkpoint_header,
 )
 from livestage.storage.files import publish_file
-from livestage.storage.memory import DownloadBuffer, PrefaultedBuffer, donate_memory
+from livestage.storage.memory import copy_bytes
+from livestage.storage.shared_memory import allocate_image_memory
 from livestage.storage.worker_disk import get_checkpoint_path, get_partial_path
 from livestage.transfer.download import StateDownload, is_descriptor_valid
 from livestage.transfer.reader import RangeReader
@@ -85,7 +86,7 @@ class StateCopy:
         self._scope = Scope(context.environment)
         self._path = get_partial_path(context.stage)
         self._descriptor = StateDescriptor(0, b"")
-        self._buffer = PrefaultedBuffer(0)
+        self._buffer = memoryview(b"")
         self._buffer_digests: list[bytes] = []
         """The digest of each chunk that the buffer and the partial file have."""
         self._download: StateDownload | None = None
@@ -123,7 +124,7 @@ class StateCopy:
 
     def take_image(self) -> StateImage:
         """Return the finished copy, and keep no reference to its memory."""
-        image = StateImage(self._descriptor, donate_memory(self._buffer.data[: self._descriptor.size]))
+        image = StateImage(self._descriptor, self._buffer[: self._descriptor.size])
         self._stop()
         return image
 
@@ -179,7 +180,7 @@ class StateCopy:
 
     def _load_chunk(self, index: int, data: memoryview) -> None:
         """Put unchecked `data` into the buffer. If it is damaged, its digest makes the chunk dirty."""
-        self._buffer.write_bytes(self._descriptor.get_chunk_range(index).start, data)
+        copy_bytes(self._buffer[self._descriptor.get_chunk_range(index).start :][: len(data)], data)
         self._buffer_digests[index] = compute_digest(data)
 
     def _reuse_own_chunks(self, sender: str, offer: PinResponse) -> bool:
@@ -214,7 +215,7 @@ class StateCopy:
         """Keep the buffer if `descriptor` has the same chunk layout."""
         old = self._descriptor
         if (descriptor.chunk_size, descriptor.chunk_count) != (old.chunk_size, old.chunk_count):
-            self._buffer = DownloadBuffer(descriptor.chunk_count * descriptor.chunk_size)
+            self._buffer = allocate_image_memory(descriptor.chunk_count * descriptor.chunk_size)
             self._buffer_digests = [b""] * descriptor.chunk_count
         self._descriptor = descriptor
 
@@ -295,11 +296,11 @@ class StateCopy:
 
     def _store_chunk(self, index: int, data: Buffer) -> None:
         chunk = self._descriptor.get_chunk_range(index)
-        self._buffer.write_bytes(chunk.start, data)
+        copy_bytes(self._buffer[chunk], data)
         self._buffer_digests[index] = self._descriptor.get_chunk_digest(index)
         self.chunk_bytes += len(data)
         offset = get_image_offset(self._descriptor) + chunk.start
-        write_chunk = partial(self._context.file_system.write, self._path, offset, [self._buffer.data[chunk]])
+        write_chunk = partial(self._context.file_system.write, self._path, offset, [self._buffer[chunk]])
         self._scope.submit(Lane.BULK_DISK, write_chunk, ignore_result, self._fail)
 
     def _finish_round(self, now_s: float) -> None:
@@ -342,8 +343,7 @@ class StateCopy:
 
     def _stop(self) -> None:
         self._scope.close()
-        self._buffer.claim_prefix(len(self._buffer.data))
-        self._buffer = PrefaultedBuffer(0)
+        self._buffer = memoryview(b"")
         self._release_pins()
         if self._download is not None:
             self._download.cancel()

@@ -9,12 +9,12 @@ A step is settled once its result equals the commit record's and its step record
 - `image` is `version`, so the worker can always roll back to it, serve it or checkpoint it.
 """
 
-import traceback
 from collections.abc import Callable
 from functools import partial
 
 from livestage.protocol.environment import Lane
-from livestage.protocol.errors import CorruptDataError, check_invariant
+from livestage.protocol.errors import CorruptDataError, InvariantError, check_invariant
+from livestage.protocol.executors import ExecutorExitError
 from livestage.protocol.messages import NO_VERSION, StepFailure, Vote
 from livestage.protocol.records import StageCommit, StepSpec
 from livestage.protocol.state import StageExecutor, StateImage
@@ -218,7 +218,9 @@ class Stepper:
         self.roll_back()
 
     def _handle_error(self, run: StepRun, error: Exception) -> None:
-        text = "".join(traceback.format_exception(error))[-_MAX_TRACEBACK_LENGTH:]
+        if isinstance(error, InvariantError):
+            raise error
+        text = str(error)[-_MAX_TRACEBACK_LENGTH:]
         self.failure = StepFailure(run.spec.step, run.generation, text)
         self._context.environment.log_event("step_failed", step=run.spec.step, traceback=text)
         self._delay_retry(run.spec.step)
@@ -287,4 +289,5 @@ def _mark_durable(run: StepRun) -> None:
 
 
 def _raise_error(error: Exception) -> None:
-    raise error
+    if not isinstance(error, ExecutorExitError):  # The next call fails too, and its rollback restarts it.
+        raise error

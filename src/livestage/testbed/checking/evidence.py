@@ -11,12 +11,12 @@ from pathlib import Path
 
 import blake3
 
+from livestage.executor.lifetime import exit_with_parent
 from livestage.protocol.errors import LivestageError
 from livestage.protocol.job import JobManifest
 from livestage.protocol.records import CommitRecord
 from livestage.storage.log_format import LOG_DIRECTORY
 from livestage.storage.log_reader import LogReader
-from livestage.testbed import linux
 from livestage.testbed.checking.history import History
 
 _MAX_REPEATED_STEP_COUNT = 400
@@ -90,7 +90,7 @@ def _replay_log(log_directory: Path, output: Path, step: int, *options: str) -> 
         capture_output=True,
         text=True,
         env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)},
-        preexec_fn=partial(linux.exit_with_parent, os.getpid()),
+        preexec_fn=partial(exit_with_parent, os.getpid()),
     )
     return (
         None if result.returncode == 0 else f"exit code {result.returncode}: {result.stderr.strip()[-2000:]}"

@@ -1,0 +1,195 @@
+"""The worker's implementation of `SupervisedExecutor`."""
+
+import os
+import select
+import signal
+import weakref
+from typing import Any
+
+import msgspec
+
+from livestage.executor.channel import Channel, ChannelClosedError, create_socket_pair
+from livestage.executor.lifetime import describe_exit_code
+from livestage.executor.messages import PRESERVED_ERRORS, ImageReference, Method, Reply, Request
+from livestage.executor.template import ExecutorTemplate
+from livestage.protocol.digests import Buffer
+from livestage.protocol.errors import InvariantError
+from livestage.protocol.executors import ExecutorExitError, ModelError
+from livestage.protocol.records import Reduction, StepSpec
+from livestage.protocol.state import StateImage
+from livestage.storage.memory import create_memory_file, get_address
+from livestage.storage.shared_memory import SharedMemory
+
+_EXIT_TIMEOUT_MS = 2000
+_USUAL_CAUSES = {
+    -signal.SIGKILL: ", as when the server is out of memory",
+    -signal.SIGSEGV: ", as when the model writes a parameter in place, which only the optimizer may",
+}
+
+
+class ProcessExecutor:
+    """Runs one stage in a process of `template`. `SupervisedExecutor` documents the methods."""
+
+    def __init__(self, template: ExecutorTemplate, stage: int) -> None:
+        """The first call starts the process."""
+        self._template = template
+        self._stage = stage
+        self._process: _ExecutorProcess | None = None
+        self._is_closed = False
+
+    def prepare(self) -> None:
+        self._get_process().call_method("prepare")
+
+    def initialize(self) -> bytes:
+        self._get_process(should_restart=True).call_method("initialize")
+        return self.capture().descriptor.compute_state_digest()
+
+    def load(self, image: StateImage) -> None:
+        self._get_process(should_restart=True).load_image(image)
+
+    def capture(self) -> StateImage:
+        return self._get_process().get_image()
+
+    def begin_step(self, spec: StepSpec, batch: Buffer) -> None:
+        self._get_process().call_method("begin_step", batch, spec=spec)
+
+    def forward(self, index: int, activation: Buffer) -> Buffer:
+        return self._get_process().call_method("forward", activation, index=index)[1]
+
+    def backward(self, index: int, gradient: Buffer) -> Buffer:
+        return self._get_process().call_method("backward", gradient, index=index)[1]
+
+    def finish_backward(self) -> Reduction:
+        reply, _ = self._get_process().call_method("finish_backward")
+        if reply.reduction is None:
+            raise InvariantError("the reply to finish_backward has no reduction")
+        return reply.reduction
+
+    def apply(self, total: Reduction) -> bytes:
+        self._get_process().call_method("apply", total=total)
+        return self.capture().descriptor.compute_state_digest()
+
+    def abort_step(self) -> None:
+        self._get_process().call_method("abort_step")
+
+    def interrupt(self) -> None:
+        if (process := self._process) is not None:
+            process.interrupt()
+
+    def close(self) -> None:
+        self._is_closed = True
+        self.interrupt()
+        self._process = None
+
+    def _get_process(self, should_restart: bool = False) -> "_ExecutorProcess":
+        process = self._process
+        if not self._is_closed and (process is None or (should_restart and process.has_exited())):
+            process = self._process = _ExecutorProcess(self._template, self._stage)
+        if process is None or self._is_closed:
+            self.close()  # The first call can have missed a process that was starting.
+            raise ExecutorExitError("the executor is closed")
+        return process
+
+
+class _ExecutorProcess:
+    """One start of the process, and the images that it shares with the worker."""
+
+    def __init__(self, template: ExecutorTemplate, stage: int) -> None:
+        self._decoder = msgspec.msgpack.Decoder(Reply)
+        self._request_id = 0
+        self._image: StateImage | None = None
+        self._shared_images: dict[int, weakref.ref[SharedMemory]] = {}
+        self._pooled_images: weakref.WeakSet[SharedMemory] = weakref.WeakSet()
+        """The shared images whose memory this process reuses. Another executor can own the others."""
+        self._is_interrupted = False
+        self._exit_message: str | None = None
+        connection, child_connection = create_socket_pair()
+        buffer_descriptor = create_memory_file("livestage-channel")
+        self._channel = Channel(connection, buffer_descriptor)
+        self._stack_reader, stack_writer = os.pipe()
+        weakref.finalize(self, os.close, self._stack_reader)
+        with child_connection, open(stack_writer, "wb"):
+            template.start_executor(stage, [child_connection.fileno(), buffer_descriptor, stack_writer])
+
+    def interrupt(self) -> None:
+        self._is_interrupted = True
+        self._channel.shut_down()
+
+    def has_exited(self) -> bool:
+        """Also detects an exit between two calls."""
+        if self._exit_message is None and self._channel.is_closed():
+            self._record_exit(None)
+        return self._exit_message is not None
+
+    def get_image(self) -> StateImage:
+        if self._exit_message is not None:
+            raise ExecutorExitError(self._exit_message)
+        if self._image is None:
+            raise InvariantError("capture was called before initialize or load")
+        return self._image
+
+    def load_image(self, image: StateImage) -> None:
+        memory = image.data.obj
+        if not isinstance(memory, SharedMemory) or get_address(image.data) != memory.address:
+            memory = SharedMemory.copy_buffer(image.data)
+            image = StateImage(image.descriptor, memory.create_view().toreadonly())
+        known_ids = (image_id for image_id, known in self._shared_images.items() if known() is memory)
+        reference = ImageReference(next(known_ids, self._request_id), image.descriptor, not memory.is_pooled)
+        self._register_image(reference, memory)
+        self.call_method("load", descriptors=(memory.descriptor,), image=reference)
+        self._image = image
+
+    def call_method(
+        self, method: Method, payload: Buffer = b"", descriptors: tuple[int, ...] = (), **arguments: Any
+    ) -> tuple[Reply, bytes]:
+        if self._exit_message is not None:
+            raise ExecutorExitError(self._exit_message)
+        released_ids = [image_id for image_id, memory in self._shared_images.items() if memory() is None]
+        for image_id in released_ids:
+            del self._shared_images[image_id]
+        external_count = max(0, len(SharedMemory.instances) - len(self._pooled_images))
+        request = Request(method, self._request_id, released_ids, external_count, **arguments)
+        self._request_id += 1
+        self._channel.send(msgspec.msgpack.encode(request), payload, descriptors)
+        try:
+            envelope = self._channel.receive()
+        except ChannelClosedError as error:
+            raise ExecutorExitError(self._record_exit(error.exit_code)) from None
+        reply = self._decoder.decode(envelope.message)
+        if reply.failure is not None:
+            raise PRESERVED_ERRORS.get(reply.failure.type_name, ModelError)(reply.failure.traceback)
+        if reply.image is not None:
+            memory = SharedMemory(*envelope.descriptors)
+            self._register_image(reply.image, memory)
+            data = memory.create_view()[: reply.image.descriptor.size]
+            self._image = StateImage(reply.image.descriptor, data.toreadonly())
+        return reply, envelope.payload
+
+    def _register_image(self, reference: ImageReference, memory: SharedMemory) -> None:
+        self._shared_images[reference.image_id] = weakref.ref(memory)
+        if reference.is_pooled:
+            memory.is_pooled = True
+            self._pooled_images.add(memory)
+
+    def _record_exit(self, exit_code: int | None) -> str:
+        if exit_code is not None:
+            cause = describe_exit_code(exit_code) + _USUAL_CAUSES.get(exit_code, "")
+        else:
+            cause = (
+                "was interrupted"
+                if self._is_interrupted
+                else "was killed by SIGKILL when its template exited"
+            )
+        self._exit_message = f"the executor process {cause}\n{self._read_stack()}".strip()
+        for memory in self._pooled_images:
+            memory.is_pooled = False
+        self._image = None
+        return self._exit_message
+
+    def _read_stack(self) -> str:
+        """Read until the process has exited, and so has freed its memory for the next one."""
+        poller, stack = select.poll(), b""
+        poller.register(self._stack_reader, select.POLLIN)
+        while poller.poll(_EXIT_TIMEOUT_MS) and (data := os.read(self._stack_reader, select.PIPE_BUF)):
+            stack += data
+        return stack.decode(errors="replace").partition("\nExtension modules:")[0]

@@ -1,0 +1,60 @@
+"""The calls of `StageExecutor` as messages. Each `Request` gets one `Reply`."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from livestage.protocol.errors import CorruptDataError, InvariantError
+from livestage.protocol.records import Reduction, StepSpec
+from livestage.protocol.state import StateDescriptor
+
+Method = Literal[
+    "prepare",
+    "initialize",
+    "load",
+    "begin_step",
+    "forward",
+    "backward",
+    "finish_backward",
+    "apply",
+    "abort_step",
+]
+
+PRESERVED_ERRORS = {error_type.__name__: error_type for error_type in (InvariantError, CorruptDataError)}
+"""The exceptions that keep their type in the worker, because the model is not their cause."""
+
+
+class ImageReference(Struct, frozen=True, array_like=True):
+    """An image whose memory file accompanies the message."""
+
+    image_id: int
+    descriptor: StateDescriptor
+    is_pooled: bool = True
+    """Whether the executor may reuse the memory after the image's release."""
+
+
+class Request(Struct, frozen=True, array_like=True):
+    method: Method
+    request_id: int
+    """Also the id of the image that this request or its reply introduces."""
+    released_image_ids: list[int]
+    """The images that the worker no longer references."""
+    external_image_count: int
+    """The worker's images outside this executor's pool."""
+    index: int = 0
+    spec: StepSpec | None = None
+    total: Reduction | None = None
+    image: ImageReference | None = None
+
+
+class Failure(Struct, frozen=True, array_like=True):
+    type_name: str
+    """A key of `PRESERVED_ERRORS`, or empty."""
+    traceback: str
+
+
+class Reply(Struct, frozen=True, array_like=True):
+    reduction: Reduction | None = None
+    image: ImageReference | None = None
+    """The executor's current image, if the call created one."""
+    failure: Failure | None = None

@@ -1,0 +1,130 @@
+"""An executor process: it serves a worker's calls with a `TorchStageExecutor`.
+
+It references each image until the worker releases it, so that the image pool does not reuse the memory.
+"""
+
+import contextlib
+import faulthandler
+import functools
+import os
+import resource
+import traceback
+from pathlib import Path
+
+import msgspec
+
+from livestage.compute.executor import TorchStageExecutor
+from livestage.compute.images import ImagePool, export_memory, find_shared_memory
+from livestage.executor.channel import Channel, ChannelClosedError, Envelope
+from livestage.executor.lifetime import STACK_DUMP_SIGNAL, ignore_drain_signals
+from livestage.executor.messages import PRESERVED_ERRORS, Failure, ImageReference, Reply, Request
+from livestage.protocol.digests import Buffer
+from livestage.protocol.errors import InvariantError
+from livestage.protocol.job import JobConfig
+from livestage.protocol.state import StateDescriptor, StateImage
+from livestage.storage.memory import retain_freed_memory
+from livestage.storage.shared_memory import SharedMemory
+
+_MAX_OOM_SCORE_ADJUSTMENT = 1000
+
+_Response = tuple[Reply, Buffer, list[int]]
+"""With the payload and the file descriptors."""
+
+
+def run_executor(
+    config: JobConfig, refusal: str | None, stage: int, channel: Channel, stack_writer: int
+) -> None:
+    """Return when the worker closes `channel`. A crash or an interruption writes to `stack_writer`."""
+    ignore_drain_signals()
+    faulthandler.enable(stack_writer)
+    faulthandler.register(STACK_DUMP_SIGNAL, stack_writer, chain=True)
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))  # A dump of several images would delay the exit.
+    with contextlib.suppress(OSError):  # A container can have a read-only /proc.
+        Path("/proc/self/oom_score_adj").write_text(str(_MAX_OOM_SCORE_ADJUSTMENT))
+    retain_freed_memory()
+    server = _StageServer(config, refusal, stage)
+    with contextlib.suppress(ChannelClosedError):
+        while True:
+            reply, payload, descriptors = server.handle_request(channel.receive())
+            channel.send(msgspec.msgpack.encode(reply), payload, descriptors)
+
+
+class _StageServer:
+    def __init__(self, config: JobConfig, refusal: str | None, stage: int) -> None:
+        self._config = config
+        self._refusal = refusal
+        self._stage = stage
+        self._decoder = msgspec.msgpack.Decoder(Request)
+        self._pool = ImagePool(is_shared=True)
+        self._images: dict[int, StateImage] = {}
+
+    @functools.cached_property
+    def _executor(self) -> TorchStageExecutor:
+        return TorchStageExecutor(self._config, self._stage, image_pool=self._pool)
+
+    def handle_request(self, envelope: Envelope) -> _Response:
+        if self._refusal is not None:
+            for descriptor in envelope.descriptors:
+                os.close(descriptor)
+            return Reply(failure=Failure("", self._refusal)), b"", []
+        request = self._decoder.decode(envelope.message)
+        for image_id in request.released_image_ids:
+            self._images.pop(image_id, None)
+        self._pool.external_image_count = request.external_image_count
+        try:
+            return self._call_method(request, envelope)
+        except BaseException as error:  # Model code can call `sys.exit`.
+            names = (name for name, error_type in PRESERVED_ERRORS.items() if isinstance(error, error_type))
+            text = traceback.format_exc().encode(errors="backslashreplace").decode()
+            return Reply(failure=Failure(next(names, ""), text)), b"", []
+
+    def _call_method(self, request: Request, envelope: Envelope) -> _Response:
+        match request.method:
+            case "forward":
+                return Reply(), self._executor.forward(request.index, envelope.payload), []
+            case "backward":
+                return Reply(), self._executor.backward(request.index, envelope.payload), []
+            case "finish_backward":
+                return Reply(reduction=self._executor.finish_backward()), b"", []
+            case "apply" if request.total is not None:
+                self._executor.apply(request.total)
+                return self._share_current_image(request.request_id)
+            case "initialize":
+                self._executor.initialize()
+                return self._share_current_image(request.request_id)
+            case "begin_step" if request.spec is not None:
+                self._executor.begin_step(request.spec, envelope.payload)
+            case "load" if request.image is not None:
+                self._load_image(request.image, envelope.descriptors)
+            case "prepare":
+                self._executor.prepare()
+            case "abort_step":
+                self._executor.abort_step()
+            case _:
+                raise InvariantError(f"{request} lacks its argument")
+        return Reply(), b"", []
+
+    def _load_image(self, reference: ImageReference, descriptors: list[int]) -> None:
+        memory = SharedMemory(*descriptors)
+        if reference.image_id not in self._images:
+            self._images[reference.image_id] = _create_image(
+                reference.descriptor, memory, reference.is_pooled
+            )
+        self._executor.load(self._images[reference.image_id])
+
+    def _share_current_image(self, new_image_id: int) -> _Response:
+        image = self._executor.capture()
+        if any(known.data.obj is image.data.obj for known in self._images.values()):
+            return Reply(), b"", []  # The step had no update.
+        if (memory := find_shared_memory(image.data)) is None:  # It was read from `initial_snapshot`.
+            memory = SharedMemory.copy_buffer(image.data)
+            image = _create_image(image.descriptor, memory, is_pooled=True)
+            self._executor.load(image)
+        self._images[new_image_id] = image
+        return Reply(image=ImageReference(new_image_id, image.descriptor)), b"", [memory.descriptor]
+
+
+def _create_image(descriptor: StateDescriptor, memory: SharedMemory, is_pooled: bool) -> StateImage:
+    memory.is_pooled = is_pooled
+    memory.set_writable(False)
+    return StateImage(descriptor, export_memory(memory.create_view()[: descriptor.size]))

@@ -1,0 +1,79 @@
+"""The processes of a worker in a cluster."""
+
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from livestage.protocol.status import HaltReason
+from livestage.testbed.cluster import LocalCluster
+from tests.commands import ROOT, build_command, run_command
+from tests.executor.model import Fault, create_batch, create_job
+from tests.executor.processes import get_state, has_exited, list_children, read_stat, wait_until
+
+pytestmark = pytest.mark.cluster
+
+
+def train_step(cluster, step):
+    cluster.client.submit_batch(create_batch(step), "test", step)
+    cluster.wait_for_step(step, 30)
+
+
+def list_descendants(worker_pid):
+    """Return the process ids of the template and the executor."""
+    (template_pid,) = list_children(worker_pid)
+    (executor_pid,) = list_children(template_pid)
+    return template_pid, executor_pid
+
+
+def test_worker_has_no_pytorch_and_its_children_survive_a_drain_but_not_its_death(tmp_path):
+    """No spare exists, so the drain cannot end, and each commit needs this worker's vote."""
+    with LocalCluster(tmp_path, create_job(), 4, stopped_nodes=["server-0"]) as cluster:
+        command = build_command("worker", "--config", cluster.get_config_path("server-0"))
+        with subprocess.Popen(command, cwd=ROOT, start_new_session=True) as worker:
+            try:
+                train_step(cluster, 1)
+                pids = list_descendants(worker.pid)
+                maps = [Path(f"/proc/{pid}/maps").read_text() for pid in (worker.pid, *pids)]
+                assert ["libtorch" in text for text in maps] == [False, True, True]
+                os.killpg(worker.pid, signal.SIGTERM)
+                for pid in pids:
+                    os.kill(pid, signal.SIGINT)
+                train_step(cluster, 2)
+                assert list_descendants(worker.pid) == pids
+                for pid in pids:
+                    os.kill(pid, signal.SIGSTOP)
+            finally:
+                worker.kill()
+        wait_until(lambda: all(map(has_exited, pids)))
+
+
+def test_testbed_freezes_kills_and_accounts_for_the_executor(tmp_path):
+    with LocalCluster(tmp_path, create_job(), 4) as cluster:
+        cluster.client.submit_batch(create_batch(1, Fault.BUSY_SECOND, 1), "test", 1)
+        name = cluster.wait_for_step(1).stages[0].holders[0]
+        pids = [cluster.get_pid(name), *list_descendants(cluster.get_pid(name))]
+        cluster.pause_node(name)
+        wait_until(lambda: {get_state(pid) for pid in pids} == {"T"})
+        assert cluster.read_usage()[name].cpu_s >= 1
+        cluster.kill_node(name)
+        assert not any(map(read_stat, pids))
+        assert cluster.read_usage()[name].cpu_s >= 1
+
+
+@pytest.mark.parametrize(("fault", "text"), [(Fault.KILL, "SIGKILL")])
+def test_batch_that_ends_the_executor_halts_until_skip_step(tmp_path, fault, text):
+    """The cluster raises if a worker exits."""
+    with LocalCluster(tmp_path, create_job(), 4) as cluster:
+        train_step(cluster, 1)
+        holders = [cluster.get_holders(stage) for stage in range(2)]
+        cluster.client.submit_batch(create_batch(2, fault), "test", 2)
+        halt = cluster.wait_for_status(lambda status: status.halt).halt
+        assert (halt.reason, halt.stages) == (HaltReason.MODEL_ERROR, (0,))
+        assert text in halt.detail
+        assert cluster.client.export_snapshot(tmp_path / "weights.safetensors") == 1
+        run_command("skip-step", 2, cluster=cluster)
+        train_step(cluster, 3)
+        assert [cluster.get_holders(stage) for stage in range(2)] == holders
