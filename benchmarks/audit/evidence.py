@@ -14,6 +14,7 @@ from benchmarks.audit.recorder import FINAL_SNAPSHOT_FILE, LOG_DIRECTORY
 from livestage.compute.executor import TorchStageExecutor
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.records import Reduction, StepSpec
+from livestage.protocol.schedule import iterate_passes
 from livestage.storage.log import LogReader
 from livestage.storage.snapshots import SnapshotReader
 
@@ -94,12 +95,10 @@ def execute_step(
 ) -> tuple[list[str], Reduction]:
     for executor in executors:
         executor.begin_step(spec, batch)
-    for index in range(spec.microbatch_count):
+    for is_forward, index in iterate_passes(spec):
         payload = b""
-        for executor in executors:
-            payload = executor.forward(index, payload)
-        for executor in reversed(executors):
-            payload = executor.backward(index, payload)
+        for executor in executors if is_forward else reversed(executors):
+            payload = (executor.forward if is_forward else executor.backward)(index, payload)
     total = Reduction()
     for executor in [] if spec.is_skipped else reversed(executors):
         total = total.add(executor.finish_backward())

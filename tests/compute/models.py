@@ -1,7 +1,9 @@
 """Small user models. Each exercises something that pipeline implementations get wrong."""
 
 import functools
+import itertools
 import math
+import random
 
 import numpy as np
 import torch
@@ -274,25 +276,24 @@ class Faulty(Regressor):
         def __init__(self, fault):
             super().__init__(4, 4)
             self.fault = fault
-            self.call_count = 0
+            self.counter = itertools.count(1)
 
         def forward(self, values):
-            self.call_count += 1
             if self.fault == "raises":
                 raise ZeroDivisionError("fault in model code")
             if self.fault == "writes_parameter":
                 with torch.no_grad():
-                    self.bias.add_(1)
+                    self.bias.view(2, 2).add_(1)
             if self.fault == "writes_data":
-                self.bias.data.add_(1)
+                self.bias.view(2, 2).data.add_(1)
             if self.fault == "unportable":
                 values = (values.bfloat16() @ torch.eye(4).bfloat16()).float()
             if self.fault == "returns_dict":
                 return {"values": values}
-            if self.fault == "global_generator":
-                values = values * np.random.default_rng().uniform(1, 2)
+            if self.fault == "system_entropy":
+                values = values * random.SystemRandom().uniform(1, 2)
             if self.fault == "hidden_state":
-                values = values * math.sqrt(self.call_count)
+                values = values * math.sqrt(next(self.counter))
             return super().forward(values)
 
     def __init__(self, fault):

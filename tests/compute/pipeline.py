@@ -5,7 +5,8 @@ import safetensors.torch
 from livestage.compute.executor import TorchStageExecutor
 from livestage.protocol.batches import encode_batch
 from livestage.protocol.digests import compute_secure_digest, compute_stream_digest
-from livestage.protocol.records import Reduction, StageResult, StepSpec
+from livestage.protocol.records import LossMode, Reduction, StageResult, StepPlan, StepSpec
+from livestage.protocol.schedule import iterate_passes
 from livestage.storage.snapshots import write_snapshot
 
 
@@ -15,7 +16,8 @@ def misalign(payload):
 
 
 class LocalPipeline:
-    def __init__(self, job):
+    def __init__(self, job, loss_mode=LossMode.WHOLE_BATCH):
+        self.loss_mode = loss_mode
         self.job = job
         self.step = 0
         self.executors = [TorchStageExecutor(job, stage) for stage in range(job.stage_count)]
@@ -25,9 +27,10 @@ class LocalPipeline:
         row_count = len(next(iter(batch.values())))
         count = 0 if is_skipped else min(row_count, self.job.microbatch_count)
         digest = compute_secure_digest(encode_batch(batch))
-        return StepSpec(self.step + 1, digest, row_count, count, learning_rate_scale)
+        plan = count if self.loss_mode is LossMode.MICROBATCH_MEAN else StepPlan(count, self.loss_mode)
+        return StepSpec(self.step + 1, digest, row_count, plan, learning_rate_scale)
 
-    def run_passes(self, spec, batch, interleave=False):
+    def run_passes(self, spec, batch):
         """Return the total, and the forward and backward streams at each boundary and both ends."""
         stages = list(enumerate(self.executors))
         count = spec.microbatch_count
@@ -35,12 +38,11 @@ class LocalPipeline:
             executor.begin_step(spec, misalign(encode_batch(batch)) if stage in (0, len(stages) - 1) else b"")
         forward = [[b""] * count for _ in range(len(stages) + 1)]
         backward = [[b""] * count for _ in range(len(stages) + 1)]
-        for indices in [[index] for index in range(count)] if interleave else [range(count)]:
-            for stage, executor in stages:
-                for index in indices:
+        for is_forward, index in iterate_passes(spec):
+            for stage, executor in stages if is_forward else reversed(stages):
+                if is_forward:
                     forward[stage + 1][index] = executor.forward(index, misalign(forward[stage][index]))
-            for stage, executor in reversed(stages):
-                for index in indices:
+                else:
                     backward[stage][index] = executor.backward(index, misalign(backward[stage + 1][index]))
         total = Reduction()
         if count:
@@ -50,9 +52,9 @@ class LocalPipeline:
                 backward[stage].append(total.encode())
         return total, forward, backward
 
-    def run_step(self, batch, interleave=False, **options):
+    def run_step(self, batch, **options):
         self.spec = self.create_spec(batch, **options)
-        total, forward, backward = self.run_passes(self.spec, batch, interleave)
+        total, forward, backward = self.run_passes(self.spec, batch)
         self.digests = [executor.apply(total) for executor in self.executors]
         self.results = tuple(
             StageResult(

@@ -22,7 +22,7 @@ def test_command_reports_shapes_sizes_and_estimates(tmp_path, capsys):
     assert "features: F32[rows, any, 4]" in capsys.readouterr().out
 
 
-@pytest.mark.parametrize("fault", ["global_generator", "hidden_state"])
+@pytest.mark.parametrize("fault", ["system_entropy", "hidden_state"])
 def test_nondeterministic_model_is_refused(fault):
     with pytest.raises(InvalidInputError, match=r"stage 1: the model is not deterministic.*activations"):
         profile_job(create_job("Faulty", fault=fault))

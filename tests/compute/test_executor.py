@@ -39,7 +39,7 @@ def test_handoffs_during_warmup_keep_the_bits(optimizer, scheduler):
                 pipeline.executors[stage] = TorchStageExecutor(job, stage)
                 pipeline.executors[stage].prepare()
                 pipeline.executors[stage].load(StateImage(image.descriptor, misalign(image.data)))
-        pipeline.run_step(batch, interleave=index % 2 == 0)
+        pipeline.run_step(batch)
     assert pipeline.results == run_undisturbed(job).results
 
 
@@ -185,5 +185,9 @@ def test_malformed_payloads_and_wrong_order_are_refused():
     with pytest.raises(InvariantError, match="out of order"):
         executor.forward(1, b"")
     executor.forward(0, b"")
+    with pytest.raises(InvariantError, match="out of order"):
+        executor.backward(0, payload)
+    executor.forward(1, b"")
+    executor.forward(2, b"")
     with pytest.raises(CorruptDataError, match=r"\[2, 5, 12\], expected torch.float32 \[3, 5, 12\]"):
         executor.backward(0, encode_payload([torch.zeros(2, 5, 12)]))

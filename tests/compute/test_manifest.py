@@ -56,7 +56,7 @@ def test_code_digest_follows_the_code_and_not_its_location(tmp_path):
         (package / "model.py").write_text("class Model:\n    source_modules = ()\n")
     script = """
 import sys
-from livestage.compute.manifest import compute_code_digest
+from livestage.compute.sources import compute_code_digest
 for directory in sys.argv[1:]:
     sys.path.insert(0, directory)
     from shipped.model import Model
@@ -155,7 +155,7 @@ def test_successor_job_continues_with_the_optimizer_state(tmp_path, optimizer):
 
     with pytest.raises(InvalidInputError, match="optimizer state for 3 stages, but stage_count is 2"):
         build_manifest(replace(job, stage_count=2))
-    with pytest.raises(InvalidInputError, match="MultiStepLR"):
-        build_manifest(replace(job, options={"optimizer": optimizer, "scheduler": "milestones"}))
+    with pytest.raises(InvalidInputError, match="but the model has Adagrad"):
+        build_manifest(replace(job, options={"optimizer": "adagrad"}))
     with pytest.raises(InvalidInputError, match=r"0\.weight"):
         build_manifest(replace(job, options={"optimizer": optimizer, "width": 13}))

@@ -30,10 +30,10 @@ SHARD_COUNT = 4
 SKIPPED_SAMPLES = re.compile("jiterator|sparse|grid_sample$|grid_sampler_2d")
 MAX_SAMPLE_COUNTS = {torch.float32: 8, torch.float64: 2, torch.bfloat16: 2, torch.int64: 1}
 
-# Small samples can agree by chance, so operators that reach LAPACK, MKL's FFT or sparse BLAS, FBGEMM or
+# Small samples can agree by chance, so operators that reach LAPACK, MKL's sparse BLAS, FBGEMM or
 # oneDNN are excluded whatever the result.
 LIBRARY_OPERATORS = re.compile(
-    r"_?linalg_(?!(vector_norm|cross|qr)$).*|cholesky.*|geqrf|ormqr|triangular_solve|_fft_.*"
+    r"_?linalg_(?!(vector_norm|cross|qr)$).*|cholesky.*|geqrf|ormqr|triangular_solve"
     r"|.*(embedding_bag|mkldnn|fbgemm|quantize|sampled_addmm|sparse_mm|sparse_addmm|_int_mm|scaled_mm).*"
 )
 

@@ -127,19 +127,20 @@ def test_workloads_use_only_portable_operators(name: str) -> None:
 def test_unportable_operators_are_named() -> None:
     matrix = torch.eye(4)
     with find_unportable_operators() as names:
-        torch.fft.rfft(matrix)
         torch.linalg.svd(matrix)
         matrix.to_sparse() @ matrix
         with torch.autocast("cpu"):
             nn.Linear(4, 4)(matrix)
-    assert names >= {"_fft_r2c", "_linalg_svd", "addmm on torch.bfloat16", "mm on torch.sparse_coo"}
+    assert names >= {"_linalg_svd", "addmm on torch.bfloat16", "mm on torch.sparse_coo"}
 
 
 def test_audit_covers_the_backward_pass() -> None:
-    loss = torch.fft.rfft(torch.ones(8, requires_grad=True)).abs().sum()
+    matrix = torch.eye(4, requires_grad=True)
+    matrix.register_hook(lambda gradient: torch.linalg.svd(gradient).U)
+    loss = matrix.sum()
     with find_unportable_operators() as names:
         loss.backward()
-    assert names == {"_fft_c2c"}
+    assert names == {"_linalg_svd"}
 
 
 def test_audit_names_and_restores_changed_settings() -> None:

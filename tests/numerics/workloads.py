@@ -103,6 +103,12 @@ class Selection(nn.Module):
         return torch.cdist(torch.native_dropout(rows, 0.1, True)[0].masked_fill(mask, 1), inputs + 1)
 
 
+class FourierTransforms(nn.Module):
+    def forward(self, inputs: Tensor) -> Tensor:
+        spectrum = torch.fft.rfft2(inputs, norm="ortho")
+        return torch.fft.irfft2(spectrum * spectrum.flip(0).conj()) + torch.fft.fft(inputs).abs()
+
+
 def chain(*factories: Callable[[], nn.Module]) -> Callable[[], nn.Module]:
     return lambda: nn.Sequential(*(factory() for factory in factories))
 
@@ -121,6 +127,9 @@ LAYERS: dict[str, tuple[Callable[[], nn.Module], tuple[int, ...]]] = {
     "transposed conv2d": (partial(nn.ConvTranspose2d, 4, 3, 3, stride=2), (2, 4, 7, 7)),
     "lstm": (partial(nn.LSTM, 9, 20, num_layers=2, dropout=0.2, bidirectional=True), (5, 3, 9)),
     "gru": (partial(nn.GRU, 9, 20), (5, 3, 9)),
+    "gru with rows first": (partial(nn.GRU, 9, 20, batch_first=True), (3, 5, 9)),
+    "fourier transforms": (FourierTransforms, (3, 67, 96)),
+    "renormalized embedding": (lambda: Lookup(nn.Embedding(20, 37, max_norm=1.0)), (6, 9)),
     "rnn": (partial(nn.RNN, 9, 20), (5, 3, 9)),
     "transformer": (partial(nn.TransformerEncoderLayer, 32, 4, 48), (11, 3, 32)),
     "fused attention": (partial(Attention, is_causal=True), (2, 2, 41, 24)),

@@ -12,6 +12,7 @@ from dataclasses import dataclass
 
 from livestage.protocol.digests import Buffer, compute_digest, compute_stream_digest
 from livestage.protocol.records import Reduction, StageResult, StepSpec
+from livestage.protocol.schedule import StagePass, get_pass
 from livestage.protocol.state import MIN_CHUNK_SIZE, StateDescriptor, StateImage, describe_state
 from tests.simulation.scheduler import Violation
 
@@ -88,8 +89,7 @@ class HashExecutor:
         self._is_backward_finished = spec.is_skipped
 
     def forward(self, index: int, activation: Buffer) -> Buffer:
-        is_next = self._spec is not None and index == len(self._forward_digests) < self._spec.microbatch_count
-        self._require(is_next, f"forward({index}) out of order")
+        self._require(self._is_next(StagePass(True, index)), f"forward({index}) out of order")
         self._kind = bytes(activation[:1]) or self._kind
         if self._kind == RAISING_BATCH and self._stage == self._shape.raising_stage:
             raise ValueError(f"model code rejects the batch of step {self._spec.step}")
@@ -98,15 +98,13 @@ class HashExecutor:
         return b"" if self._is_last else self._kind + _repeat_digest(digest, self._shape.activation_bytes)
 
     def backward(self, index: int, gradient: Buffer) -> Buffer:
-        is_next = self._spec is not None and index == len(self._backward_digests) < len(self._forward_digests)
-        self._require(is_next, f"backward({index}) out of order")
+        self._require(self._is_next(StagePass(False, index)), f"backward({index}) out of order")
         digest = self._compute_output(self._forward_digests[index] + bytes(gradient))
         self._backward_digests.append(digest)
         return b"" if self._stage == 0 else _repeat_digest(digest, self._shape.activation_bytes)
 
     def finish_backward(self) -> Reduction:
-        is_next = self._spec is not None and len(self._backward_digests) == self._spec.microbatch_count
-        self._require(is_next and not self._is_backward_finished, "finish_backward out of order")
+        self._require(self._is_next(None) and not self._is_backward_finished, "finish_backward out of order")
         self._is_backward_finished = True
         loss, squared_norm = struct.unpack_from("<II", compute_digest(b"".join(self._backward_digests)))
         if not self._is_last:
@@ -132,6 +130,10 @@ class HashExecutor:
     def flip_memory_bit(self, generator: random.Random) -> None:
         if self.memory:
             self.memory[generator.randrange(len(self.memory))] ^= 1 << generator.randrange(8)
+
+    def _is_next(self, stage_pass: StagePass | None) -> bool:
+        position = len(self._forward_digests) + len(self._backward_digests)
+        return self._spec is not None and get_pass(self._spec, position) == stage_pass
 
     def _compute_output(self, data: bytes) -> bytes:
         self._add_time(self._shape.step_compute_s * 0.4 / self._spec.microbatch_count)

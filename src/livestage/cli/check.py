@@ -39,8 +39,16 @@ def check_job(
         profile = profile_job(config, lambda: progress.advance(task))
     estimate = estimate_fleet(profile, link_mbps, step_period_s, config.max_lag_steps)
     if is_json:
+        reason = profile.manifest.single_microbatch_reason
         print_json(
-            {"batch_schema": profile.manifest.batch_schema, "stages": profile.stages, "estimate": estimate}
+            {
+                "batch_schema": profile.manifest.batch_schema,
+                "microbatch_count": profile.microbatch_count,
+                "single_microbatch_reason": reason if isinstance(reason, str) else None,
+                "microbatch_effect": profile.microbatch_effect,
+                "stages": profile.stages,
+                "estimate": estimate,
+            }
         )
     else:
         _print_report(profile, estimate, link_mbps)
@@ -67,3 +75,22 @@ def _print_report(profile: "JobProfile", estimate: FleetEstimate, link_mbps: flo
     print(f"  disk writes    {decimal(estimate.disk_bytes_per_day)} per holder and day")
     if estimate.period_s == estimate.step_s:
         print("These assume that steps run back to back. For a slower feed, pass --step-period-s.")
+    _print_notes(profile)
+
+
+def _print_notes(profile: "JobProfile") -> None:
+    configured_count = profile.manifest.config.microbatch_count
+    for index, stage in enumerate(profile.stages):
+        if stage.attributes:
+            print(f"\nThe state of stage {index} includes the attributes {', '.join(stage.attributes)}.")
+    if isinstance(reason := profile.manifest.single_microbatch_reason, str):
+        print(
+            f"\nThe job will use 1 microbatch instead of {configured_count}, to equal the unsplit model. "
+            f"That makes steps slower. The cause: {reason}."
+        )
+    if profile.microbatch_effect is not None:
+        print(
+            f"\nWarning: microbatch_count = {configured_count} changes the result: "
+            f"{profile.microbatch_effect} differs from the unsplit model's. Layers such as batch "
+            "normalization see one microbatch at a time. Set microbatch_count = 1 to equal the unsplit model."
+        )

@@ -117,9 +117,18 @@ class BlockwiseAdam:
         """`update` writes these. The caller first writes the rest of the target, step counts included."""
 
     def update(
-        self, source: ImageBuffer, target: ImageBuffer, groups: list[dict[str, Any]], gradient_divisor: float
+        self,
+        source: ImageBuffer,
+        written_weights: dict[nn.Parameter, torch.Tensor],
+        target: ImageBuffer,
+        groups: list[dict[str, Any]],
+        gradient_divisor: float,
     ) -> dict[int, bytes]:
-        """Write the updated weights and moments to `target`. Return the digests of the chunks hashed."""
+        """Write the updated weights and moments to `target`. Return the digests of the chunks hashed.
+
+        `written_weights` replaces the weights in `source` that model code has changed.
+        """
+        replacements = {parameter: tensor.numpy().ravel() for parameter, tensor in written_weights.items()}
         old, new = source.bytes.view(np.float32), target.bytes.view(np.float32)
         updates = {}
         for group in groups:
@@ -133,6 +142,8 @@ class BlockwiseAdam:
         def update_segment(segment: _Segment) -> None:
             weights, averages, squares = segment.ranges
             sources = old[weights], old[averages], old[squares]
+            if replacements and segment.parameter in replacements:
+                sources = replacements[segment.parameter][segment.elements], old[averages], old[squares]
             if segment.parameter in updates:
                 gradient, coefficients = updates[segment.parameter]
                 targets = new[weights], new[averages], new[squares]

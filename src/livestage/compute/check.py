@@ -8,14 +8,15 @@ from collections.abc import Callable
 from msgspec import Struct
 from msgspec.structs import replace
 
-from livestage.compute.executor import TorchStageExecutor
+from livestage.compute.executor import TorchStageExecutor, construct_model
 from livestage.compute.manifest import build_manifest
-from livestage.compute.model import PipelineModel, load_model
+from livestage.compute.splitting import find_microbatch_effect
 from livestage.compute.tensors import decode_payload, get_dtype_name
-from livestage.compute.trial import ExampleStep, create_example_step, report_model_errors, run_stage_alone
+from livestage.compute.trial import ExampleStep, report_model_errors, run_stage_passes
 from livestage.protocol.digests import Buffer, compute_stream_digest
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig, JobManifest
+from livestage.protocol.schedule import get_max_microbatch_count
 
 
 class StageProfile(Struct, frozen=True, kw_only=True):
@@ -31,6 +32,8 @@ class StageProfile(Struct, frozen=True, kw_only=True):
     backward_s: float
     update_s: float
     """Weight gradients, the optimizer and the digest."""
+    attributes: list[str] = []
+    """The plain attributes that are part of the state."""
 
     @property
     def compute_s(self) -> float:
@@ -43,46 +46,51 @@ class JobProfile(Struct, frozen=True):
     batch_bytes: int
     microbatch_count: int
     stages: list[StageProfile]
+    microbatch_effect: str | None = None
+    """A result that depends on the microbatch count, as batch normalization's does."""
 
 
 def profile_job(config: JobConfig, on_progress: Callable[[], None] = lambda: None) -> JobProfile:
     """Raise `InvalidInputError` unless the model runs and is deterministic. Two progress calls per stage."""
     manifest = build_manifest(config, lambda stage: on_progress())
-    model = load_model(config)
-    example = create_example_step(config, model)
+    model = construct_model(config)
+    example = ExampleStep.create(model.create_example_batch(), get_max_microbatch_count(manifest))
     payloads: list[Buffer] = [b""] * example.spec.microbatch_count
     stages = []
     for stage in range(config.stage_count):
         with report_model_errors(f"stage {stage}"):
-            profile, payloads = _profile_stage(manifest, model, stage, example, payloads)
+            profile, payloads = _profile_stage(manifest, stage, example, payloads)
         stages.append(profile)
         gc.collect()  # Modules and optimizers have reference cycles.
         on_progress()
-    return JobProfile(manifest, example.spec.row_count, len(example.batch), len(payloads), stages)
+    with report_model_errors("the whole example batch as one microbatch"):
+        rows = example.resize(max(2, example.spec.row_count), get_max_microbatch_count(manifest))
+        effect = find_microbatch_effect(manifest.config, rows)
+    return JobProfile(manifest, example.spec.row_count, len(example.batch), len(payloads), stages, effect)
 
 
 def _profile_stage(
-    manifest: JobManifest, model: PipelineModel, stage: int, example: ExampleStep, inputs: list[Buffer]
+    manifest: JobManifest, stage: int, example: ExampleStep, inputs: list[Buffer]
 ) -> tuple[StageProfile, list[Buffer]]:
     """Run two steps, then repeat the second in a new executor, as a server that takes over the stage does."""
-    executor = TorchStageExecutor(manifest.config, stage, model, expects_pins=False)
+    executor = TorchStageExecutor(manifest.config, stage, expects_pins=False)
     executor.prepare()
     if executor.initialize() != manifest.stages[stage].initial_digest:
         raise InvalidInputError(
-            "two builds gave different initial weights; use only PyTorch's default generator"
+            "two builds gave different initial weights; the model may read the clock or os.urandom"
         )
     _run_step(executor, example, inputs)
     image = executor.capture()
-    example = ExampleStep(replace(example.spec, step=2), example.batch, example.schema)
+    example = ExampleStep(replace(example.spec, step=2), example.batch)
     profile, outputs, digests = _run_step(executor, example, inputs)
     executor = TorchStageExecutor(manifest.config, stage, expects_pins=False)
     gc.collect()
     executor.load(image)
     repeated_digests = _run_step(executor, example, inputs)[2]
-    if differences := [name for name in digests if digests[name] != repeated_digests[name]]:
+    if differences := [name for name in digests if digests[name] != repeated_digests.get(name)]:
         raise InvalidInputError(
-            f"the model is not deterministic: a repeated step gave different {differences[0]}. Use only "
-            "PyTorch's default generator, and keep all state in parameters and buffers"
+            f"the model is not deterministic: a repeated step gave different {differences[0]}. It may "
+            "read the clock, os.urandom or a file, or keep state inside an object of another library"
         )
     return profile, outputs
 
@@ -90,7 +98,7 @@ def _profile_stage(
 def _run_step(
     executor: TorchStageExecutor, example: ExampleStep, inputs: list[Buffer]
 ) -> tuple[StageProfile, list[Buffer], dict[str, bytes]]:
-    run = run_stage_alone(executor, example, inputs)
+    run = run_stage_passes(executor, example, inputs)
     started = time.perf_counter()
     reduction = executor.finish_backward()
     if not math.isfinite(reduction.loss + reduction.squared_norm):
@@ -98,6 +106,7 @@ def _run_step(
     state_digest = executor.apply(reduction)
     update_s = time.perf_counter() - started
     tensors = decode_payload(run.outputs[0]) if run.outputs[0] else []
+    attributes = executor.built.state.capture_attributes(example.spec).get_carried_values()
     profile = StageProfile(
         output_shapes=[
             f"{get_dtype_name(item, 'output')}{list(item.shape)}" for item in tensors if item is not None
@@ -108,10 +117,12 @@ def _run_step(
         forward_s=run.forward_s,
         backward_s=run.backward_s,
         update_s=update_s,
+        attributes=list(attributes),
     )
     digests = {
         "activations": compute_stream_digest(run.outputs),
         "gradients": compute_stream_digest([*run.gradients, reduction.encode()]),
+        **{f"values of {path}": repr(value).encode() for path, value in attributes.items()},
         "state": state_digest,
     }
     return profile, run.outputs, digests

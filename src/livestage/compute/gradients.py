@@ -4,8 +4,9 @@ The backward pass of a microbatch then computes only what the previous stage wai
 over all rows also writes the gradient once, where autograd reads and writes it once per microbatch.
 """
 
+import contextlib
 import functools
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
 import torch
@@ -22,6 +23,8 @@ class StageGradients:
     def __init__(self, module: nn.Module) -> None:
         self.is_deferring = False
         """True during the pipeline's backward pass, and false during one that model code starts."""
+        self.honors_freezing = True
+        """False for steps of version 0.1, which trained a layer that the forward pass had frozen."""
         self._parameters = list(module.parameters())
         self._layers: list[_DeferredLinear] = []
         for layer in module.modules():
@@ -43,6 +46,21 @@ class StageGradients:
         self._layers.append(_DeferredLinear(weight, bias, self))
         return self._layers[-1]
 
+    def select_layers(self) -> None:
+        """Leave to autograd the layers that `create_optimizer` has frozen or given hooks."""
+        for layer in self._layers:
+            layer.is_selected = all(
+                _is_deferrable(item) for item in (layer.weight, layer.bias) if item is not None
+            )
+
+    @contextlib.contextmanager
+    def defer_weight_gradients(self) -> Iterator[None]:
+        self.is_deferring = True
+        try:
+            yield
+        finally:
+            self.is_deferring = False
+
     def clear(self) -> None:
         for parameter in self._parameters:
             parameter.grad = None
@@ -50,13 +68,12 @@ class StageGradients:
             layer.inputs.clear()
             layer.output_gradients.clear()
 
-    def finish(self, storage: Mapping[nn.Parameter, torch.Tensor]) -> float:
-        """Complete every parameter's `grad`, and return the sum of their squares.
-
-        A deferred gradient is written to its parameter's tensor in `storage`, if there is one.
-        """
+    def compute_deferred(self, storage: Mapping[nn.Parameter, torch.Tensor]) -> None:
+        """Complete every `grad`. A deferred one is written to its tensor in `storage`, if there is one."""
         for layer in self._layers:
             layer.compute_gradients(storage)
+
+    def compute_squared_norm(self) -> float:
         squared_norm = 0.0
         for parameter in reversed(self._parameters):  # The last gradients written are still in the cache.
             if (gradient := parameter.grad) is not None:
@@ -101,10 +118,11 @@ class _DeferringMode(TorchFunctionMode):
 class _DeferredLinear:
     def __init__(self, weight: nn.Parameter, bias: nn.Parameter | None, owner: StageGradients) -> None:
         self.owner = owner
+        self.is_selected = True
         self.inputs: list[torch.Tensor] = []
         self.output_gradients: list[torch.Tensor] = []
         self.weight = weight
-        self._bias = bias
+        self.bias = bias
 
     @functools.cached_property
     def _own_storage(self) -> torch.Tensor:
@@ -115,8 +133,13 @@ class _DeferredLinear:
         self, input: torch.Tensor, weight: torch.Tensor, bias: torch.Tensor | None
     ) -> torch.Tensor:
         if (
-            weight is not self.weight
-            or bias is not self._bias
+            not self.is_selected
+            or weight is not self.weight
+            or bias is not self.bias
+            or (
+                self.owner.honors_freezing
+                and not (weight.requires_grad and (bias is None or bias.requires_grad))
+            )
             or input.dtype is not torch.float32
             or input.layout != torch.strided
             or torch.is_autocast_enabled("cpu")
@@ -139,9 +162,9 @@ class _DeferredLinear:
         else:  # The weight is tied to another layer.
             self.weight.grad = self.weight.grad.to_dense().contiguous()
             multiply_matrices(output_gradients.T, inputs, out=self.weight.grad, accumulate=True)
-        if self._bias is not None:
+        if self.bias is not None:
             gradient = output_gradients.sum(0)
-            self._bias.grad = gradient if self._bias.grad is None else gradient + self._bias.grad
+            self.bias.grad = gradient if self.bias.grad is None else gradient + self.bias.grad
 
 
 class _LinearFunction(torch.autograd.Function):

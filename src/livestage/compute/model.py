@@ -29,7 +29,6 @@ class PipelineModel(abc.ABC):
     """Describes a job's model. The constructor receives the job's `options` as keyword arguments.
 
     The constructor must be cheap and build no modules, because every worker and the feed call it.
-    Only parameters, buffers, and optimizer and scheduler state are carried from step to step.
     """
 
     variable_dimensions: ClassVar[Mapping[str, Sequence[int]]] = {}
@@ -54,7 +53,15 @@ class PipelineModel(abc.ABC):
 
     @abc.abstractmethod
     def compute_loss(self, output: Any, batch: Mapping[str, torch.Tensor]) -> torch.Tensor:
-        """Return the mean loss over the rows of one microbatch, given the last stage's `output`."""
+        """Return the loss of the whole batch, given the last stage's `output` for all its rows."""
+
+    def compute_loss_weight(self, batch: Mapping[str, torch.Tensor]) -> float | torch.Tensor:
+        """Override this if the output is too large to keep for a whole batch, or has no row dimension.
+
+        `compute_loss` then gets one microbatch at a time. Return the denominator of that microbatch's
+        mean, such as its number of unmasked tokens. The step's loss is the weighted mean.
+        """
+        return len(next(iter(batch.values())))
 
     def create_optimizer(self, module: nn.Module) -> torch.optim.Optimizer:
         """Return the optimizer of one stage. Not called for a stage without trainable parameters."""

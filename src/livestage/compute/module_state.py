@@ -1,8 +1,11 @@
 """A module's parameters and buffers as entries of a state image.
 
-Parameters are views of the current image, so the model must not write them. Buffers, which the forward
-pass may write, have their own memory and are copied to and from images.
+Parameters are views of the current image, which `parameter_writes` copies before model code writes them.
+Buffers have their own memory and are copied to and from images.
 """
+
+import contextlib
+from collections.abc import Iterator, Mapping
 
 import torch
 from torch import nn
@@ -34,28 +37,44 @@ class ModuleState:
         self.entries = tuple(entries.values())
         self.parameters = {entries[id(parameter)]: parameter for parameter in module.parameters()}
         self._buffers = {entries[id(buffer)]: buffer for buffer in module.buffers()}
+        self._buffer_memory = {entry: buffer.detach() for entry, buffer in self._buffers.items()}
         self._attributes = [
             (owner, name, None if buffer is None else entries[id(buffer)])
             for owner in module.modules()
             for name, buffer in owner._buffers.items()
         ]
-        self._versions: list[int] = []
+        self.parameter_names = {parameter: entry.name for entry, parameter in self.parameters.items()}
 
     def bind_parameters(self, image: ImageBuffer) -> None:
         for entry, parameter in self.parameters.items():
             parameter.data = image.get_tensor(entry)
-        self._versions = [parameter._version for parameter in self.parameters.values()]
 
-    def check_parameters_unchanged(self) -> None:
-        for (entry, parameter), version in zip(self.parameters.items(), self._versions, strict=True):
-            if parameter._version != version:
-                raise InvalidInputError(
-                    f"the forward or backward pass wrote parameter {entry.name!r}; only the optimizer may"
-                )
+    def find_written_parameters(self, image: ImageBuffer) -> dict[TensorEntry, torch.Tensor]:
+        """Return the values of the parameters that are no longer views of `image`."""
+        return {
+            entry: parameter.detach()
+            for entry, parameter in self.parameters.items()
+            if parameter.data_ptr() != image.get_tensor(entry).data_ptr()
+        }
+
+    def get_tensors(self) -> dict[TensorEntry, torch.Tensor]:
+        return {
+            entry: parameter.detach() for entry, parameter in self.parameters.items()
+        } | self.get_buffers()
+
+    @contextlib.contextmanager
+    def preserve_buffers(self) -> Iterator[None]:
+        values = {entry: value.clone() for entry, value in self.get_buffers().items()}
+        yield
+        self._set_buffers(values)
 
     def load_buffers(self, image: ImageBuffer) -> None:
+        self._set_buffers({entry: image.get_tensor(entry) for entry in self._buffers})
+
+    def _set_buffers(self, values: Mapping[TensorEntry, torch.Tensor]) -> None:
         for entry, buffer in self._buffers.items():
-            buffer.detach().copy_(image.get_tensor(entry))
+            # Model code may have assigned a view of some other tensor to `data`.
+            buffer.data = self._buffer_memory[entry].copy_(values[entry])
         for owner, name, own_entry in self._attributes:
             owner._buffers[name] = None if own_entry is None else self._buffers[own_entry]
 

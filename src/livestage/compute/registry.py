@@ -48,7 +48,7 @@ class TensorRegistry:
                 positions, other_name = self._split_ties.setdefault(tuple(owners), (own_positions, name))
                 if positions != own_positions:
                     raise create_tied_weights_error(other_name, name)
-        for name in [*tensors, *(name for name, _ in module.named_buffers())]:
+        for name in tensors:
             if (other := self.stages_by_name.setdefault(name, stage)) != stage:
                 raise InvalidInputError(
                     f"tensor name {name!r} is also in stage {other}; a stage's tensors must have the names "

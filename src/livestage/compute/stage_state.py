@@ -3,21 +3,28 @@
 So capturing a version and loading one copy no weights, and a failed update cannot damage its parent.
 """
 
-from typing import Any
-
 import torch
 from torch import nn
 
 from livestage.compute.adam import BlockwiseAdam, create_adam_entries, is_blockwise_adam
+from livestage.compute.attributes import AttributeState, StoredAttributes
+from livestage.compute.global_variables import GlobalVariables
 from livestage.compute.images import MAX_POOLED_IMAGE_COUNT, ImageBuffer, ImagePool
 from livestage.compute.model import PipelineModel
 from livestage.compute.module_state import ModuleState
-from livestage.compute.tensors import get_dtype_name
+from livestage.compute.object_graph import ObjectGraph
+from livestage.compute.optimizer import StageOptimizer
 from livestage.compute.values import decode_values, encode_values
 from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.records import LossMode, StepSpec
 from livestage.protocol.state import StateImage
 from livestage.storage.snapshots import SnapshotReader
 from livestage.storage.state_layout import StateLayout, TensorEntry, TensorKind, read_trailer
+
+MODEL_ROOT = "model"
+"""The start of the paths of the objects that the `PipelineModel` refers to."""
+ATTRIBUTES_KEY = "attributes"
+"""In an image's values, if any attribute has changed."""
 
 
 class StageState:
@@ -28,83 +35,107 @@ class StageState:
     def __init__(
         self, model: PipelineModel, module: nn.Module, fills_pool: bool, image_pool: ImagePool | None
     ) -> None:
-        self._model = model
-        self._module = module
         self.module_state = ModuleState(module)
         self._entries = {parameter: entry for entry, parameter in self.module_state.parameters.items()}
         self._pool = image_pool or ImagePool()
         self._fills_pool = fills_pool
-        self._create_optimizer()
+        self.optimizer = StageOptimizer(model, module, self.module_state.parameter_names)
+        self.global_variables = GlobalVariables(model, module)
+        graph = ObjectGraph(
+            {MODEL_ROOT: model, "stage": module, "optimizer": self.optimizer.optimizer},
+            self.global_variables.packages,
+            excluded=[
+                *module.buffers(),
+                *self.optimizer.list_stored_objects(),
+                *self.global_variables.list_objects(),
+            ],
+        )
+        graph.add_namespace("optimizer.state", self.optimizer.state)
+        self.attributes = AttributeState(graph)
+        self.foreign_parameters = {
+            path: value
+            for path, value in graph.objects.items()
+            if type(value) is nn.Parameter and value not in self._entries
+        }
+        self._stored_attributes = StoredAttributes()
+        self._has_untracked_attributes = False
         self._layout = StateLayout(self.module_state.entries)
         self._adam: BlockwiseAdam | None = None
-        if self._optimizer is not None and is_blockwise_adam(self._optimizer):
+        if self.optimizer.optimizer is not None and is_blockwise_adam(self.optimizer.optimizer):
             groups = [
                 {
                     self._entries[parameter]: parameter
                     for parameter in group["params"]
                     if parameter.requires_grad
                 }
-                for group in self._optimizer.param_groups
+                for group in self.optimizer.groups
             ]
             adam_entries = create_adam_entries([entry for group in groups for entry in group])
             self._layout = StateLayout([*self.module_state.entries, *adam_entries])
             self._adam = BlockwiseAdam(self._layout, groups)
+        self._fixed_entries = self._layout.entries
+        """Every version starts with these. Other optimizers' tensors and attributes' tensors follow."""
 
     @property
     def has_fixed_layout(self) -> bool:
         """Whether version 0 already has all optimizer tensors."""
-        return self._optimizer is None or self._adam is not None
-
-    def _create_optimizer(self) -> None:
-        self._optimizer: torch.optim.Optimizer | None = None
-        self._scheduler: torch.optim.lr_scheduler.LRScheduler | None = None
-        if any(parameter.requires_grad for parameter in self._entries):
-            self._optimizer = self._model.create_optimizer(self._module)
-            self._scheduler = self._model.create_scheduler(self._optimizer)
-            for group in self._optimizer.param_groups:
-                if not all(parameter in self._entries for parameter in group["params"]):
-                    raise InvalidInputError("create_optimizer used a parameter that is not in its module")
+        return self.optimizer.optimizer is None or self._adam is not None
 
     def reserve_images(self) -> None:
         """Fault in the images that the first updates write, leaving room for a loaded one."""
-        size = self._layout.trailer_offset + len(self._layout.encode_trailer(self._encode_values()))
+        size = self._layout.trailer_offset + len(self._encode_trailer(self._stored_attributes))
         self._pool.reserve(self._layout, size, MAX_POOLED_IMAGE_COUNT - 1)
         # If a step is applied, its parent becomes the spare.
         self._pool.trim(MAX_POOLED_IMAGE_COUNT - 1, min_spare_count=0)
 
     def initialize(self, weights: SnapshotReader | None) -> None:
         """Make the newly built module the current version, with its `state_dict` read from `weights`."""
-        tensors = {entry: parameter.detach() for entry, parameter in self.module_state.parameters.items()}
+        attributes = StoredAttributes()
         target = self._write_tensors(
-            tensors | self.module_state.get_buffers() | self._get_optimizer_tensors()
+            self.module_state.get_tensors(), self.optimizer.get_tensors(), attributes
         )
         if weights is not None:
             for entry in self.module_state.entries:
                 if entry.kind is TensorKind.WEIGHT:
                     weights.read_tensor(entry, target.memory[target.layout.ranges[entry]])
-        self._set_version(target, target.publish({}))
+        self._set_version(target, target.publish({}), attributes)
 
     def load(self, image: StateImage) -> None:
         trailer = read_trailer(image.data)
-        stored = trailer.layout.entries
-        expected = self._layout.entries if self.has_fixed_layout else self.module_state.entries
-        if not self.has_fixed_layout:
-            stored = tuple(entry for entry in stored if entry.kind is not TensorKind.OPTIMIZER)
-        if stored != expected:
-            differences = sorted({entry.name for entry in set(stored) ^ set(expected)})
+        entries = trailer.layout.entries
+        variable_kinds = [TensorKind.ATTRIBUTE, *([] if self.has_fixed_layout else [TensorKind.OPTIMIZER])]
+        stored = tuple(entry for entry in entries if entry.kind not in variable_kinds)
+        if stored != self._fixed_entries:
+            differences = sorted({entry.name for entry in set(stored) ^ set(self._fixed_entries)})
             raise InvalidInputError(
                 f"the stored state does not fit the model and its optimizer: tensors {differences[:8]} "
                 "differ in presence, dtype or shape, or the order of the tensors differs"
             )
-        if trailer.layout.entries != self._layout.entries:
+        if entries != self._layout.entries:
             self._layout = trailer.layout
         buffer = self._pool.adopt_image(self._layout, image)
         self.module_state.bind_parameters(buffer)
-        self._restore_optimizer(buffer, decode_values(trailer.values))
-        self._set_version(buffer, image)
+        values = decode_values(trailer.values)
+        self.attributes.restore(StoredAttributes())
+        self.optimizer.load_values(values)
+        if not self.has_fixed_layout:
+            self._bind_optimizer_tensors(buffer)
+        tensors = [buffer.get_tensor(entry) for entry in entries if entry.kind is TensorKind.ATTRIBUTE]
+        self._set_version(buffer, image, StoredAttributes(values.get(ATTRIBUTES_KEY, []), tensors))
 
-    def restore_buffers(self) -> None:
+    def begin_step(self, spec: StepSpec) -> None:
+        """Version 0.1 neither stored nor reset attributes, so the first later step resets them."""
+        was_untracked = self._has_untracked_attributes
+        self._has_untracked_attributes = spec.loss_mode is LossMode.MICROBATCH_MEAN
+        if was_untracked and not self._has_untracked_attributes:
+            self.restore_version()
+
+    def restore_version(self) -> None:
+        """Undo what the passes of a step changed."""
+        self.module_state.bind_parameters(self._buffer)
         self.module_state.load_buffers(self._buffer)
+        if not self._has_untracked_attributes:
+            self.attributes.restore(self._stored_attributes)
 
     def has_overflowed_buffer(self) -> bool:
         return self.module_state.has_overflowed_buffer(self._buffer)
@@ -120,142 +151,111 @@ class StageState:
             if entry in self._adam.written_entries
         }
 
-    def update(self, learning_rate_scale: float, gradient_divisor: float) -> None:
+    def update(self, spec: StepSpec, loss: float, gradient_divisor: float) -> None:
         """Apply the parameters' gradients and advance the scheduler. After a failure, call `load`."""
         if self._adam is not None:
-            self._update_blockwise(self._adam, learning_rate_scale, gradient_divisor)
+            self._update_blockwise(self._adam, spec, loss, gradient_divisor)
         else:
-            self._update_with_optimizer(learning_rate_scale, gradient_divisor)
+            self._update_with_optimizer(spec, loss, gradient_divisor)
         if self._fills_pool:
             # Otherwise the first pin, at any later time, would make a step wait for a new image's pages.
             self._pool.reserve_all(self._layout, len(self._buffer.memory))
 
-    def _update_blockwise(self, adam: BlockwiseAdam, learning_rate_scale: float, divisor: float) -> None:
-        groups = [{**group, "lr": group["lr"] * learning_rate_scale} for group in self._get_groups()]
-        self._advance_scheduler()
-        buffers = self.module_state.get_buffers()
-        target = self._write_tensors(
-            {
-                entry: buffers[entry] if entry in buffers else self._buffer.get_tensor(entry)
-                for entry in self._layout.entries
-                if entry not in adam.written_entries
-            }
-        )
-        self._set_version(target, target.publish(adam.update(self._buffer, target, groups, divisor)))
+    def capture_attributes(self, spec: StepSpec) -> StoredAttributes:
+        """Return the attributes as they are now, or refuse a change that cannot be stored."""
+        if spec.loss_mode is LossMode.MICROBATCH_MEAN:
+            return self._stored_attributes
+        # In a job that version 0.1 started, holders have agreed so far despite any global variable.
+        if spec.loss_mode is LossMode.WHOLE_BATCH:
+            self.global_variables.check_no_state()
+        return self.attributes.capture()
 
-    def _update_with_optimizer(self, learning_rate_scale: float, divisor: float) -> None:
+    def _update_blockwise(self, adam: BlockwiseAdam, spec: StepSpec, loss: float, divisor: float) -> None:
+        groups = [{**group, "lr": group["lr"] * spec.learning_rate_scale} for group in self.optimizer.groups]
+        if spec.loss_mode is not LossMode.MICROBATCH_MEAN:
+            self._check_none_unfrozen(adam)
+        self.optimizer.advance_scheduler(loss)
+        attributes = self.capture_attributes(spec)
+        written = self.module_state.find_written_parameters(self._buffer)
+        changed = self.module_state.get_buffers() | written
+        tensors = {
+            entry: changed[entry] if entry in changed else self._buffer.get_tensor(entry)
+            for entry in self._fixed_entries
+            if entry not in adam.written_entries
+        }
+        target = self._write_tensors(tensors, {}, attributes)
+        weights = {self.module_state.parameters[entry]: tensor for entry, tensor in written.items()}
+        digests = adam.update(self._buffer, weights, target, groups, divisor)
+        self._set_version(target, target.publish(digests), attributes)
+
+    def _check_none_unfrozen(self, adam: BlockwiseAdam) -> None:
+        for group in self.optimizer.groups:
+            for parameter in group["params"]:
+                if parameter.grad is not None and self._entries[parameter] not in adam.written_entries:
+                    raise InvalidInputError(
+                        f"parameter {self._entries[parameter].name!r} has a gradient, but no optimizer "
+                        "state, because it was built with requires_grad=False; build it trainable, and "
+                        "freeze it in the forward pass"
+                    )
+
+    def _update_with_optimizer(self, spec: StepSpec, loss: float, divisor: float) -> None:
         target = self._pool.acquire(self._layout, len(self._buffer.bytes))
         target.bytes[:] = self._buffer.bytes
+        for entry, tensor in self.module_state.find_written_parameters(self._buffer).items():
+            target.get_tensor(entry).copy_(tensor)
         self.module_state.bind_parameters(target)
-        if self._optimizer is not None:
-            self._bind_optimizer_tensors(target)
-            for parameter in self._entries:
-                if parameter.grad is not None and divisor != 1:
-                    parameter.grad.div_(divisor)
-            learning_rates = [group["lr"] for group in self._get_groups()]
-            for group in self._get_groups():
-                group["lr"] = None if group["lr"] is None else group["lr"] * learning_rate_scale
-            self._optimizer.step()
-            # Many schedulers derive the next rate from the current one, so the scale must not stay in it.
-            for group, learning_rate in zip(self._get_groups(), learning_rates, strict=True):
-                group["lr"] = learning_rate
-            self._advance_scheduler()
-        tensors = {entry: parameter.detach() for entry, parameter in self.module_state.parameters.items()}
+        self._bind_optimizer_tensors(target)
+        for parameter in self._entries:
+            if parameter.grad is not None and divisor != 1:
+                parameter.grad.div_(divisor)
+        if self.optimizer.is_proportional_to_rate or spec.loss_mode is LossMode.MICROBATCH_MEAN:
+            self.optimizer.step_with_scaled_rate(spec.learning_rate_scale)
+        else:
+            self.optimizer.step_with_scaled_update(spec.learning_rate_scale)
+        self.optimizer.advance_scheduler(loss)
+        attributes = self.capture_attributes(spec)
         target = self._write_tensors(
-            tensors | self.module_state.get_buffers() | self._get_optimizer_tensors()
+            self.module_state.get_tensors(), self.optimizer.get_tensors(), attributes
         )
         self._bind_optimizer_tensors(target)
-        self._set_version(target, target.publish({}))
+        self._set_version(target, target.publish({}), attributes)
 
-    def _advance_scheduler(self) -> None:
-        if self._scheduler is not None:
-            vars(self._optimizer)["_opt_called"] = True  # The scheduler warns unless step() has set this.
-            self._scheduler.step()
-
-    def _write_tensors(self, tensors: dict[TensorEntry, torch.Tensor]) -> ImageBuffer:
-        """Return a pooled buffer with `tensors` and the trailer. The optimizer may have added tensors."""
-        if not self.has_fixed_layout:
-            optimizer_entries = (entry for entry in tensors if entry.kind is TensorKind.OPTIMIZER)
-            entries = (*self.module_state.entries, *optimizer_entries)
-            if entries != self._layout.entries:
-                self._layout = StateLayout(entries)
-        trailer = self._layout.encode_trailer(self._encode_values())
+    def _write_tensors(
+        self,
+        fixed_tensors: dict[TensorEntry, torch.Tensor],
+        optimizer_tensors: dict[TensorEntry, torch.Tensor],
+        attributes: StoredAttributes,
+    ) -> ImageBuffer:
+        """Return a pooled buffer with the tensors and the trailer."""
+        variable_tensors = optimizer_tensors | {
+            TensorEntry(TensorKind.ATTRIBUTE, str(index), "U8", tuple(tensor.shape)): tensor
+            for index, tensor in enumerate(attributes.tensors)
+        }
+        if (entries := (*self._fixed_entries, *variable_tensors)) != self._layout.entries:
+            self._layout = StateLayout(entries)
+        trailer = self._encode_trailer(attributes)
         target = self._pool.acquire(self._layout, self._layout.trailer_offset + len(trailer))
         target.memory[self._layout.trailer_offset :] = trailer
         # An optimizer may move a tensor from one key to another, so a copy could overwrite a later source.
         moved = {
             entry: tensor.clone() if target.contains(tensor) else tensor
-            for entry, tensor in tensors.items()
+            for entry, tensor in (fixed_tensors | variable_tensors).items()
             if not tensor.is_set_to(target.get_tensor(entry))
         }
         for entry, tensor in moved.items():
-            target.get_tensor(entry).copy_(tensor)
+            target.get_tensor(entry).copy_(tensor.detach())
         return target
 
-    def _set_version(self, buffer: ImageBuffer, image: StateImage) -> None:
-        self._buffer, self.image = buffer, image
-        self.module_state.bind_parameters(buffer)
-        self.module_state.load_buffers(buffer)
+    def _encode_trailer(self, attributes: StoredAttributes) -> bytes:
+        values = self.optimizer.get_values()
+        if attributes.values:
+            values[ATTRIBUTES_KEY] = attributes.values
+        return self._layout.encode_trailer(encode_values(values))
 
-    def _get_groups(self) -> list[dict[str, Any]]:
-        return [] if self._optimizer is None else self._optimizer.param_groups
-
-    def _list_optimizer_state(self) -> list[tuple[str, Any]]:
-        """Return the values of `optimizer.state` as (`key/parameter`, value), in a fixed order."""
-        state = {} if self._optimizer is None else self._optimizer.state
-        keys = sorted({key for values in state.values() for key in values})
-        return [
-            (f"{key}/{entry.name}", state[parameter][key])
-            for key in keys
-            for parameter, entry in self._entries.items()
-            if key in state.get(parameter, ())
-        ]
-
-    def _get_optimizer_tensors(self) -> dict[TensorEntry, torch.Tensor]:
-        return {
-            TensorEntry(TensorKind.OPTIMIZER, name, get_dtype_name(value, name), tuple(value.shape)): value
-            for name, value in self._list_optimizer_state()
-            if isinstance(value, torch.Tensor)
-        }
-
-    def _set_optimizer_state(self, state: dict[str, Any]) -> None:
-        parameters = {entry.name: parameter for parameter, entry in self._entries.items()}
-        for name, value in state.items():
-            key, _, parameter_name = name.partition("/")
-            if self._optimizer is not None:
-                self._optimizer.state[parameters[parameter_name]][key] = value
+    def _set_version(self, buffer: ImageBuffer, image: StateImage, attributes: StoredAttributes) -> None:
+        self._buffer, self.image, self._stored_attributes = buffer, image, attributes
+        self.restore_version()
 
     def _bind_optimizer_tensors(self, buffer: ImageBuffer) -> None:
         entries = (entry for entry in buffer.layout.entries if entry.kind is TensorKind.OPTIMIZER)
-        self._set_optimizer_state({entry.name: buffer.get_tensor(entry) for entry in entries})
-
-    def _encode_values(self) -> str:
-        state = self._list_optimizer_state()
-        return encode_values(
-            {
-                "types": self._get_type_names(),
-                "groups": [
-                    {key: group[key] for key in group if key != "params"} for group in self._get_groups()
-                ],
-                "optimizer": {name: value for name, value in state if not isinstance(value, torch.Tensor)},
-                "scheduler": None if self._scheduler is None else self._scheduler.state_dict(),
-            }
-        )
-
-    def _get_type_names(self) -> list[str]:
-        return [type(self._optimizer).__name__, type(self._scheduler).__name__]
-
-    def _restore_optimizer(self, buffer: ImageBuffer, values: dict[str, Any]) -> None:
-        self._create_optimizer()  # New objects hold nothing that a later version added.
-        stored = (values["types"], len(values["groups"]))
-        if stored != (expected := (self._get_type_names(), len(self._get_groups()))):
-            raise InvalidInputError(
-                f"the stored optimizer, scheduler and group count are {stored}, but the model has {expected}"
-            )
-        if self._scheduler is not None:
-            self._scheduler.load_state_dict(values["scheduler"])
-        for group, stored_group in zip(self._get_groups(), values["groups"], strict=True):
-            group.update(stored_group)
-        if not self.has_fixed_layout:
-            self._set_optimizer_state(values["optimizer"])
-            self._bind_optimizer_tensors(buffer)
+        self.optimizer.set_state({entry.name: buffer.get_tensor(entry) for entry in entries})

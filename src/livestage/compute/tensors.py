@@ -2,12 +2,14 @@
 
 import math
 from collections.abc import Sequence
+from typing import TypedDict
 
 import msgspec
 import numpy as np
 import torch
 from msgspec import Struct
 
+from livestage.compute.aliases import TensorView, create_view
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import CorruptDataError, InvalidInputError
 from livestage.storage.state_layout import DTYPE_SIZES, Shape
@@ -37,8 +39,14 @@ class _EncodedTensor(Struct, array_like=True, gc=False):
     data: memoryview
 
 
+class _Views(TypedDict):
+    """The last item of a payload whose tensors the next stage receives as these views."""
+
+    views: list[TensorView]
+
+
 _PAYLOAD_ENCODER = msgspec.msgpack.Encoder()
-_PAYLOAD_DECODER = msgspec.msgpack.Decoder(list[_EncodedTensor | None])
+_PAYLOAD_DECODER = msgspec.msgpack.Decoder(list[_EncodedTensor | _Views | None])
 
 
 def get_dtype_name(tensor: torch.Tensor, description: str) -> str:
@@ -60,9 +68,20 @@ def _view_bytes(tensor: torch.Tensor) -> memoryview:
     return tensor.numpy().reshape(-1).view(np.uint8).data
 
 
-def encode_payload(tensors: Sequence[torch.Tensor | None]) -> bytes:
+def view_as_bytes(tensor: torch.Tensor) -> torch.Tensor:
+    """Return the row-major bytes of a dense tensor of any dtype. They share a contiguous tensor's memory."""
+    values = tensor.detach().resolve_conj().resolve_neg().contiguous()
+    return values.as_strided([values.numel()], [1]).view(torch.uint8)
+
+
+def read_tensor_bytes(tensor: torch.Tensor) -> memoryview:
+    return view_as_bytes(tensor).numpy().data
+
+
+def encode_payload(tensors: Sequence[torch.Tensor | None], views: list[TensorView] | None = None) -> bytes:
     """Serialize activations or gradients. Equal values give equal bytes, whatever their strides."""
-    return _PAYLOAD_ENCODER.encode([None if tensor is None else _encode_tensor(tensor) for tensor in tensors])
+    items = [None if tensor is None else _encode_tensor(tensor) for tensor in tensors]
+    return _PAYLOAD_ENCODER.encode(items if views is None else [*items, _Views(views=views)])
 
 
 def _encode_tensor(tensor: torch.Tensor) -> _EncodedTensor:
@@ -80,11 +99,23 @@ def _encode_tensor(tensor: torch.Tensor) -> _EncodedTensor:
 
 def decode_payload(payload: Buffer) -> list[torch.Tensor | None]:
     """Return aligned copies of the tensors in `payload`, or raise `CorruptDataError`."""
+    return decode_arguments(payload)[0]
+
+
+def decode_arguments(payload: Buffer) -> tuple[list[torch.Tensor | None], list[TensorView] | None]:
+    """The inverse of `encode_payload`."""
     try:
-        encoded_tensors = _PAYLOAD_DECODER.decode(payload)
+        items = _PAYLOAD_DECODER.decode(payload)
     except msgspec.DecodeError as error:
         raise CorruptDataError(f"tensor payload of {len(payload)} bytes is malformed: {error}") from error
-    return [None if encoded is None else _decode_tensor(encoded) for encoded in encoded_tensors]
+    tensors = [None if item is None else _decode_tensor(item) for item in items if not isinstance(item, dict)]
+    views = next((item["views"] for item in items if isinstance(item, dict)), None)
+    try:
+        for view in views or ():
+            create_view(tensors, view)
+    except (LookupError, RuntimeError, TypeError) as error:
+        raise CorruptDataError(f"tensor payload has a view outside its tensors: {error}") from error
+    return tensors, views
 
 
 def _decode_tensor(encoded: _EncodedTensor) -> torch.Tensor:

@@ -1,28 +1,47 @@
 """A trial of a job's model on its example batch, with one stage in memory at a time."""
 
 import contextlib
+import gc
 import time
 import traceback
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from typing import Self
 
 import safetensors
 
 from livestage.compute.executor import TorchStageExecutor
-from livestage.compute.model import PipelineModel
+from livestage.compute.losses import UnsplittableError
+from livestage.compute.model import Batch, PipelineModel
 from livestage.compute.tensors import decode_payload, encode_payload
-from livestage.protocol.batches import encode_batch
+from livestage.protocol.batches import decode_batch, encode_batch
 from livestage.protocol.digests import Buffer, compute_secure_digest
 from livestage.protocol.errors import InvalidInputError, LivestageError
-from livestage.protocol.job import JobConfig, TensorSchema
-from livestage.protocol.records import StepSpec
+from livestage.protocol.job import TensorSchema
+from livestage.protocol.records import LossMode, StepPlan, StepSpec
+from livestage.protocol.schedule import iterate_passes
+
+_COLLECTED_STATE_BYTES = 64 << 20
 
 
 @dataclass(frozen=True)
 class ExampleStep:
     spec: StepSpec
     batch: bytes
-    schema: dict[str, TensorSchema]
+
+    @classmethod
+    def create(cls, arrays: Batch, max_microbatch_count: int) -> Self:
+        batch = encode_batch(arrays)
+        row_count = len(next(iter(arrays.values())))
+        plan = StepPlan(min(row_count, max_microbatch_count), LossMode.WHOLE_BATCH)
+        return cls(StepSpec(1, compute_secure_digest(batch), row_count, plan), batch)
+
+    def resize(self, row_count: int, max_microbatch_count: int) -> Self:
+        """Return a step with the first `row_count` rows, repeated if there are fewer."""
+        rows = [index % self.spec.row_count for index in range(row_count)]
+        return self.create(
+            {name: array[rows] for name, array in decode_batch(self.batch).items()}, max_microbatch_count
+        )
 
 
 @dataclass(frozen=True)
@@ -33,8 +52,7 @@ class StageRun:
     backward_s: float
 
 
-def create_example_step(config: JobConfig, model: PipelineModel) -> ExampleStep:
-    batch = encode_batch(model.create_example_batch())
+def create_batch_schema(model: PipelineModel, batch: bytes) -> dict[str, TensorSchema]:
     tensors = dict(sorted(safetensors.deserialize(batch)))  # type: ignore[no-untyped-call,unused-ignore]
     for name, dimensions in model.variable_dimensions.items():
         if name not in tensors or not all(0 < index < len(tensors[name]["shape"]) for index in dimensions):
@@ -47,21 +65,51 @@ def create_example_step(config: JobConfig, model: PipelineModel) -> ExampleStep:
         variable = model.variable_dimensions.get(name, ())
         shape = [None if index in variable else size for index, size in enumerate(tensor["shape"])]
         schema[name] = TensorSchema(tensor["dtype"], tuple(shape[1:]))
-    row_count = next(iter(tensors.values()))["shape"][0]
-    spec = StepSpec(1, compute_secure_digest(batch), row_count, min(row_count, config.microbatch_count))
-    return ExampleStep(spec, batch, schema)
+    return schema
 
 
-def run_stage_alone(executor: TorchStageExecutor, example: ExampleStep, inputs: Sequence[Buffer]) -> StageRun:
-    """Run the forward and backward passes, with a stage's own outputs in place of their gradients."""
+def run_stage_passes(
+    executor: TorchStageExecutor,
+    example: ExampleStep,
+    inputs: Sequence[Buffer],
+    output_gradients: Sequence[Buffer] | None = None,
+) -> StageRun:
+    """Begin a step and run its passes. By default, the stage's outputs stand in for their gradients."""
     executor.begin_step(example.spec, example.batch)
-    started = time.perf_counter()
-    outputs = [executor.forward(index, payload) for index, payload in enumerate(inputs)]
-    forward_s = time.perf_counter() - started
-    received = [_create_gradient(output) for output in outputs]
-    started = time.perf_counter()
-    gradients = [executor.backward(index, payload) for index, payload in enumerate(received)]
-    return StageRun(outputs, gradients, forward_s, time.perf_counter() - started)
+    outputs: list[Buffer] = []
+    gradients: list[Buffer] = []
+    durations_s = {True: 0.0, False: 0.0}
+    for is_forward, index in iterate_passes(example.spec):
+        if is_forward:
+            start_time = time.perf_counter()
+            outputs.append(executor.forward(index, inputs[index]))
+        else:
+            received = (
+                _create_gradient(outputs[index]) if output_gradients is None else output_gradients[index]
+            )
+            start_time = time.perf_counter()
+            gradients.append(executor.backward(index, received))
+        durations_s[is_forward] += time.perf_counter() - start_time
+    return StageRun(outputs, gradients, durations_s[True], durations_s[False])
+
+
+def run_forward_passes(
+    executor: TorchStageExecutor, example: ExampleStep, inputs: Sequence[Buffer]
+) -> list[Buffer]:
+    """Return the outputs of a step, and discard it."""
+    executor.begin_step(example.spec, example.batch)
+    try:
+        return [executor.forward(index, payload) for index, payload in enumerate(inputs)]
+    finally:
+        executor.abort_step()
+
+
+def free_stage(executor: TorchStageExecutor) -> None:
+    """Release a large stage's memory at once. Modules and optimizers have reference cycles."""
+    is_large = executor.capture().descriptor.size >= _COLLECTED_STATE_BYTES
+    vars(executor).clear()
+    if is_large:
+        gc.collect()
 
 
 def _create_gradient(output: Buffer) -> Buffer:
@@ -78,6 +126,8 @@ def report_model_errors(description: str) -> Iterator[None]:
     """Turn an exception of model code into an `InvalidInputError` that includes its traceback."""
     try:
         yield
+    except UnsplittableError as error:
+        raise UnsplittableError(f"{description}: {error.reason}") from error
     except InvalidInputError as error:
         raise InvalidInputError(f"{description}: {error}") from error
     except LivestageError:

@@ -1,5 +1,6 @@
 """The job file, and the manifest that fixes a job's identity for all nodes and for replay."""
 
+from collections.abc import Sequence
 from typing import Annotated, Any
 
 from msgspec import UNSET, Meta, Struct, UnsetType
@@ -59,3 +60,11 @@ class JobManifest(Struct, frozen=True, kw_only=True):
     stages: tuple[StageManifest, ...]
     microbatch_count: int | UnsetType = UNSET
     """`config.microbatch_count`, or 1 if the model needs the whole batch at once. Version 0.1 wrote none."""
+    single_microbatch_reason: str | UnsetType = UNSET
+    initial_snapshot_digests: tuple[bytes, ...] | UnsetType = UNSET
+    """The state digests of a full-state `initial_snapshot`. New hyperparameters give version 0 other ones."""
+
+    def is_initial_snapshot(self, state_digests: Sequence[bytes]) -> bool:
+        """Return whether a full-state snapshot with `state_digests` gives this job's version 0."""
+        initial_digests = tuple(stage.initial_digest for stage in self.stages)
+        return tuple(state_digests) in (initial_digests, self.initial_snapshot_digests)

@@ -45,13 +45,18 @@ def get_microbatch_rows(spec: StepSpec, microbatch: int) -> range:
     return range(start, start + size + (microbatch < remainder))
 
 
+def get_max_microbatch_count(manifest: JobManifest) -> int:
+    return (
+        manifest.config.microbatch_count if manifest.microbatch_count is UNSET else manifest.microbatch_count
+    )
+
+
 def plan_step(
     manifest: JobManifest, batch: BatchRecord, learning_rate_scale: float = 1.0, is_skipped: bool = False
 ) -> StepSpec:
     """Return the spec of the uncommitted step that trains on `batch`."""
-    if manifest.microbatch_count is UNSET:
-        max_count, loss_mode = manifest.config.microbatch_count, LossMode.WHOLE_BATCH_IF_JOINABLE
-    else:
-        max_count, loss_mode = manifest.microbatch_count, LossMode.WHOLE_BATCH
-    plan = StepPlan(0 if is_skipped else min(max_count, batch.row_count), loss_mode)
+    loss_mode = (
+        LossMode.WHOLE_BATCH_IF_JOINABLE if manifest.microbatch_count is UNSET else LossMode.WHOLE_BATCH
+    )
+    plan = StepPlan(0 if is_skipped else min(get_max_microbatch_count(manifest), batch.row_count), loss_mode)
     return StepSpec(batch.step, batch.batch_digest, batch.row_count, plan, learning_rate_scale)

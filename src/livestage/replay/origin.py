@@ -51,7 +51,7 @@ def _identify_snapshot(log: LogReader, path: Path) -> Origin:
         step, digests = reader.step, reader.get_state_digests()
     manifest = log.manifest
     # The initial snapshot of a successor job has the step number of the previous job.
-    is_initial = digests == [stage.initial_digest for stage in manifest.stages]
+    is_initial = manifest.is_initial_snapshot(digests)
     if log.first_step == 1 and (is_initial or (not digests and manifest.config.initial_snapshot is not None)):
         return Origin(0, path)
     if step is None or len(digests) != len(manifest.stages):

@@ -53,6 +53,11 @@ def _get_tensor_names(entry: TensorEntry) -> tuple[str, ...]:
     return (f"livestage/{entry.kind.value}/{entry.name}",)
 
 
+def _get_stage_tensor_name(entry: TensorEntry, stage: int) -> str:
+    """Return the name of a tensor outside the `state_dict` whose usual name another stage has taken."""
+    return f"livestage/stage-{stage}/{entry.kind.value}/{entry.name}"
+
+
 def write_snapshot(path: Path, step: int, images: Sequence[StateImage], full_state: bool = False) -> None:
     """Durably replace `path` with a snapshot of `images`, which has one image per stage.
 
@@ -87,7 +92,9 @@ def plan_snapshot(
     tensors.sort(key=lambda tensor: -DTYPE_SIZES[tensor[1].dtype])
     header: dict[str, Any] = {"__metadata__": metadata}
     offset = 0
-    for _, entry, name in tensors:
+    for stage, entry, name in tensors:
+        if name in header and entry.kind is not TensorKind.WEIGHT:
+            name = _get_stage_tensor_name(entry, stage)
         check_invariant(name not in header, f"tensor name {name!r} occurs in two stages")
         header[name] = {
             "dtype": entry.dtype,
@@ -162,10 +169,11 @@ class SnapshotReader:
         """Return the state digest that the metadata records for each stage. `read_image` checks it."""
         return [bytes.fromhex(stage.state_digest) for stage in self._stages]
 
-    def read_tensor(self, entry: TensorEntry, target: memoryview) -> None:
+    def read_tensor(self, entry: TensorEntry, target: memoryview, stage: int = 0) -> None:
         """Fill `target` with the tensor that `entry` describes."""
         names = _get_tensor_names(entry)
-        name = next((name for name in names if name in self._tensors), None)
+        candidates = (_get_stage_tensor_name(entry, stage), *names)
+        name = next((name for name in candidates if name in self._tensors), None)
         if name is None:
             raise InvalidInputError(f"snapshot {str(self.path)!r} has no tensor {names[0]!r}")
         stored = self._tensors[name]
@@ -194,7 +202,7 @@ class SnapshotReader:
         trailer = layout.encode_trailer(metadata.values)
         data = allocate_buffer(layout.trailer_offset + len(trailer))
         for entry, byte_range in layout.ranges.items():
-            self.read_tensor(entry, data[byte_range])
+            self.read_tensor(entry, data[byte_range], stage)
         data[layout.trailer_offset :] = trailer
         descriptor = describe_state(data)
         if (digest := descriptor.compute_state_digest().hex()) != metadata.state_digest:

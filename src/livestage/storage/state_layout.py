@@ -45,6 +45,8 @@ class TensorKind(enum.Enum):
     """A buffer that is not in the `state_dict`."""
     OPTIMIZER = "optimizer"
     """Named `key/parameter`, such as `exp_avg/0.weight`."""
+    ATTRIBUTE = "attribute"
+    """The bytes of an array in a plain attribute. Its name is the index by which the values refer to it."""
 
 
 class TensorEntry(Struct, frozen=True, array_like=True):
@@ -92,7 +94,7 @@ class StateLayout:
 class StateTrailer:
     layout: StateLayout
     values: str
-    """JSON of the state that is not tensors: the optimizer's parameter groups and the scheduler."""
+    """JSON of the state that is not tensors: parameter groups, the scheduler and changed attributes."""
 
 
 def read_trailer(image: Buffer) -> StateTrailer:

@@ -9,6 +9,7 @@ from livestage.protocol.digests import Buffer
 from livestage.protocol.environment import Lane
 from livestage.protocol.errors import CorruptDataError
 from livestage.protocol.records import REDUCTION_SIZE, Reduction, StageResult, StepSpec
+from livestage.protocol.schedule import count_passes, get_pass
 from livestage.protocol.state import StageExecutor, StateImage
 from livestage.protocol.streams import PayloadStream
 from livestage.storage.step_records import StepRecord
@@ -57,7 +58,7 @@ class StepRun:
         self._context = context
         self._executor = executor
         self._batch = batch
-        self._forward_count = self._backward_count = 0
+        self._pass_count = 0
         self._own_reduction: Reduction | None = None
         if inputs.record is None and not spec.is_skipped:
             self._add_pipeline_end_inputs()
@@ -78,20 +79,18 @@ class StepRun:
         count = self.spec.microbatch_count
         forward_input, backward_input = self.inputs.streams
         forward_output, backward_output = self.outputs.streams
-        while True:
-            # A backward pass goes first: it frees activations, and earlier stages wait for it.
-            if (index := self._backward_count) < min(self._forward_count, len(backward_input)):
-                self._backward_count += 1
-                gradient = backward_input.payloads[index]
-                self._compute(partial(self._executor.backward, index, gradient), backward_output.append)
-                if self._backward_count == count:
-                    self._compute(self._executor.finish_backward, self._set_own_reduction)
-            elif (index := self._forward_count) < min(count, len(forward_input)):
-                self._forward_count += 1
-                activation = forward_input.payloads[index]
-                self._compute(partial(self._executor.forward, index, activation), forward_output.append)
-            else:
+        while (stage_pass := get_pass(self.spec, self._pass_count)) is not None:
+            is_forward, index = stage_pass
+            inputs, outputs = (
+                (forward_input, forward_output) if is_forward else (backward_input, backward_output)
+            )
+            if index >= len(inputs):
                 break
+            run_pass = self._executor.forward if is_forward else self._executor.backward
+            self._pass_count += 1
+            self._compute(partial(run_pass, index, inputs.payloads[index]), outputs.append)
+            if self._pass_count == count_passes(self.spec):
+                self._compute(self._executor.finish_backward, self._set_own_reduction)
         if self._own_reduction is not None and len(backward_output) == count < len(backward_input):
             partial_sum = self._decode_reduction(backward_input).add(self._own_reduction).encode()
             backward_output.append(partial_sum)

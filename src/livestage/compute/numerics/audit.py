@@ -72,7 +72,7 @@ def _can_compute_values(operator: OpOverload) -> bool:
     """Return false for views, and for queries of a size, data type or flag."""
     schema = operator._schema
     is_query = not schema.is_mutable and all(str(value.type) in ("int", "bool") for value in schema.returns)
-    return not (operator.is_view or is_query)
+    return not (operator.is_view or torch.Tag.inplace_view in operator.tags or is_query)
 
 
 @functools.cache

@@ -1,16 +1,6 @@
 """A QR decomposition from portable operators. It replaces LAPACK's, for `torch.nn.init.orthogonal_`."""
 
-import warnings
-
 import torch
-
-_library = torch.library.Library("aten", "IMPL")  # type: ignore[no-untyped-call]
-
-
-def replace_qr_kernel() -> None:
-    with warnings.catch_warnings():
-        warnings.filterwarnings("ignore", "(?s).*Overriding a previously registered kernel")
-        _library.impl("linalg_qr", decompose_qr, "CPU")  # type: ignore[no-untyped-call]
 
 
 def decompose_qr(matrix: torch.Tensor, mode: str = "reduced") -> tuple[torch.Tensor, torch.Tensor]:

@@ -1,0 +1,80 @@
+"""The values of plain attributes as data for `values.encode_values`, and byte tensors for the image.
+
+A scalar stands for itself. Any other value is a list that starts with a type tag.
+"""
+
+from collections import Counter, OrderedDict, deque
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+import torch
+
+from livestage.compute.object_graph import MISSING, ObjectGraph, fill_container, list_items
+from livestage.compute.tensors import view_as_bytes
+
+DISCARDED: Any = object()
+"""Replaces a value that a step wrote and did not carry to the next one."""
+
+_MUTABLE_TYPES = {kind.__name__: kind for kind in (list, set, dict, OrderedDict, Counter)}
+_IMMUTABLE_TYPES = {kind.__name__: kind for kind in (tuple, frozenset, torch.Size)}
+
+
+class UnsupportedValueError(Exception):
+    """The argument is the name of the value's type."""
+
+
+def encode_attribute(value: Any, graph: ObjectGraph, tensors: list[torch.Tensor]) -> Any:
+    """Return the data of `value`, and append the bytes of its arrays to `tensors`."""
+    kind: type = type(value)
+    if kind in (type(None), bool, int, float, str) or isinstance(value, np.floating | np.integer | np.bool_):
+        return value
+    if value is MISSING or value is DISCARDED:
+        return ["missing" if value is MISSING else "discarded"]
+    if kind in (torch.dtype, torch.device):
+        return [kind.__name__, str(value).removeprefix("torch.")]
+    if id(value) in graph.paths:
+        return ["object", graph.paths[id(value)]]
+    if kind is bytes:
+        return ["bytes", value.hex()]
+    if kind is torch.Tensor and value.layout is torch.strided:
+        tensors.append(view_as_bytes(value).clone())
+        return ["tensor", len(tensors) - 1, str(value.dtype).removeprefix("torch."), list(value.shape)]
+    if kind is np.ndarray and value.dtype.kind in "biufc":
+        tensors.append(torch.from_numpy(np.frombuffer(value.tobytes(), np.uint8).copy()))
+        return ["array", len(tensors) - 1, value.dtype.str, list(value.shape)]
+    if kind is deque or kind in (*_MUTABLE_TYPES.values(), *_IMMUTABLE_TYPES.values()):
+        items = [encode_attribute(item, graph, tensors) for item in list_items(value)]
+        return ["deque", items, value.maxlen] if kind is deque else [kind.__name__, items]
+    raise UnsupportedValueError(kind.__name__)
+
+
+def decode_attribute(data: Any, graph: ObjectGraph, tensors: Sequence[torch.Tensor]) -> Any:
+    """The inverse of `encode_attribute`. The result shares no memory with `tensors`."""
+    match data:
+        case ["missing"]:
+            return MISSING
+        case ["discarded"]:
+            return DISCARDED
+        case ["dtype", name]:
+            return getattr(torch, name)
+        case ["device", name]:
+            return torch.device(name)
+        case ["object", path]:
+            return graph.objects[path]
+        case ["bytes", digits]:
+            return bytes.fromhex(digits)
+        case ["tensor", index, dtype, shape]:
+            tensor = torch.empty(shape, dtype=getattr(torch, dtype))
+            view_as_bytes(tensor).copy_(tensors[index])
+            return tensor
+        case ["array", index, dtype, shape]:
+            return np.frombuffer(tensors[index].numpy().tobytes(), dtype).reshape(shape).copy()
+        case [name, encoded_items, *options]:
+            items = [decode_attribute(item, graph, tensors) for item in encoded_items]
+            if name in _IMMUTABLE_TYPES:
+                return _IMMUTABLE_TYPES[name](items)
+            container: Any = deque(maxlen=options[0]) if name == "deque" else _MUTABLE_TYPES[name]()
+            fill_container(container, items)
+            return container
+    return data

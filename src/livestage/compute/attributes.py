@@ -1,0 +1,153 @@
+"""Plain attributes that model code changes, such as counters, caches and generators, as part of the state.
+
+A version stores how the objects differ from newly built ones. After each step they are set from the
+stored form, so a holder that has run for a year and one that just loaded the image have the same objects.
+
+An attribute that a step overwrites without having read it, such as the last attention map, need not be
+state. If it is discarded, a later step that reads it first is refused.
+"""
+
+import contextlib
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
+from typing import Any
+
+import torch
+
+from livestage.compute.attribute_values import (
+    DISCARDED,
+    UnsupportedValueError,
+    decode_attribute,
+    encode_attribute,
+)
+from livestage.compute.object_graph import (
+    MISSING,
+    Change,
+    NamespaceNode,
+    ObjectGraph,
+    get_user_package,
+)
+from livestage.protocol.errors import InvalidInputError
+
+MAX_ATTRIBUTE_CHARACTERS = 512 << 10
+"""For one attribute, without its arrays' contents. A snapshot's header holds the text of all stages."""
+
+_tracked_objects: dict[int, tuple[NamespaceNode, dict[str, Any]]] = {}
+"""While model code runs: by `id`, each object's node and each attribute's value when it was first read."""
+
+
+@dataclass(frozen=True)
+class StoredAttributes:
+    values: list[Any] = field(default_factory=list)
+    """Each item is a node's path, the attribute's name or `None`, and the encoded value."""
+    tensors: Sequence[torch.Tensor] = ()
+    input_paths: frozenset[str] = frozenset()
+    """After `capture`, the attributes that the step may have read before it wrote them."""
+
+    def get_carried_values(self) -> dict[str, Any]:
+        return {
+            path if name is None else f"{path}.{name}": data
+            for path, name, data in self.values
+            if data != ["discarded"]
+        }
+
+
+class AttributeState:
+    def __init__(self, graph: ObjectGraph) -> None:
+        self.graph = graph
+        self._carried: set[tuple[str, str | None]] = set()
+        self._tracked: dict[int, tuple[NamespaceNode, dict[str, Any]]] = {}
+        for node in graph.nodes.values():
+            if isinstance(node, NamespaceNode) and get_user_package(type(node.target)) is not None:
+                _intercept_reads(type(node.target))
+                self._tracked[id(node.target)] = (node, {})
+
+    @contextlib.contextmanager
+    def track_reads(self) -> Iterator[None]:
+        global _tracked_objects
+        previous, _tracked_objects = _tracked_objects, self._tracked
+        try:
+            yield
+        finally:
+            _tracked_objects = previous
+
+    def list_read_paths(self) -> list[str]:
+        return [f"{node.path}.{name}" for node, reads in self._tracked.values() for name in reads]
+
+    def capture(self) -> StoredAttributes:
+        changes = self.graph.find_changes()
+        input_paths = {change.path for change in changes if self._is_step_input(change)}
+        values = []
+        tensors: list[torch.Tensor] = []
+        for change in changes:
+            is_input = change.path in input_paths
+            # A cache is written before it is read, but a carried length or flag vouches for it.
+            is_kept = is_input or ((input_paths or self._was_read(change)) and not change.holds_graph)
+            try:
+                data = encode_attribute(change.value if is_kept else DISCARDED, self.graph, tensors)
+            except UnsupportedValueError as error:
+                if is_input:
+                    raise _create_object_error(change, f"put a new {error} in") from None
+                data = encode_attribute(DISCARDED, self.graph, tensors)
+            if change.path.endswith("_hooks") and change.value:  # The keys differ between processes.
+                raise _create_object_error(change, "changed")
+            if len(repr(data)) > MAX_ATTRIBUTE_CHARACTERS:
+                raise InvalidInputError(
+                    f"{change.path} has grown beyond {MAX_ATTRIBUTE_CHARACTERS} characters of state; "
+                    "bound its length, or keep the values in one tensor"
+                )
+            values.append([change.node.path, change.name, data])
+        return StoredAttributes(values, tensors, frozenset(input_paths))
+
+    def _was_read(self, change: Change) -> bool:
+        return (
+            id(change.node.target) in self._tracked
+            and change.name in self._tracked[id(change.node.target)][1]
+        )
+
+    def _is_step_input(self, change: Change) -> bool:
+        """Return whether a step may depend on the value that the previous step left."""
+        if change.name is None or change.value is MISSING or (change.node.path, change.name) in self._carried:
+            return True
+        if id(change.node.target) not in self._tracked:
+            return not change.holds_graph  # A hook such as `weight_norm` recomputes that in every pass.
+        return (
+            self._was_read(change) and self._tracked[id(change.node.target)][1][change.name] is change.initial
+        )
+
+    def restore(self, stored: StoredAttributes) -> None:
+        self.graph.restore_initial()
+        self._carried.clear()
+        for path, name, data in stored.values:
+            value = decode_attribute(data, self.graph, stored.tensors)
+            self.graph.nodes[path].write_value(name, value)
+            if value is not DISCARDED:
+                self._carried.add((path, name))
+        for _, reads in self._tracked.values():
+            reads.clear()
+
+
+def _create_object_error(change: Change, action: str) -> InvalidInputError:
+    return InvalidInputError(
+        f"a step {action} {change.path}, which another holder could not restore; "
+        "create modules, parameters, hooks and other objects when the stage is built"
+    )
+
+
+def _intercept_reads(owner_type: Any) -> None:
+    get_attribute = owner_type.__getattribute__
+    if getattr(get_attribute, "__module__", None) == __name__:
+        return
+
+    def get_tracked_attribute(owner: object, name: str) -> Any:
+        if (tracked := _tracked_objects.get(id(owner))) is not None and name not in tracked[1]:
+            node, reads = tracked
+            if (value := node.namespace.get(name, MISSING)) is DISCARDED:
+                raise InvalidInputError(
+                    f"{node.path}.{name} was read, but it is not part of the state, because the step that "
+                    "wrote it did not read it first; keep it in a buffer"
+                )
+            reads[name] = value
+        return get_attribute(owner, name)
+
+    owner_type.__getattribute__ = get_tracked_attribute

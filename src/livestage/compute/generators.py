@@ -1,0 +1,93 @@
+"""The random generators that model code can reach. Each call of model code starts from a derived seed."""
+
+import contextlib
+import functools
+import itertools
+import random
+from collections.abc import Callable, Iterable, Iterator
+from contextvars import ContextVar
+from typing import Any
+
+import numpy as np
+import numpy.random.bit_generator
+import torch
+
+from livestage.protocol.digests import compute_digest
+
+Generator = random.Random | np.random.RandomState | np.random.Generator | torch.Generator
+
+_entropy: ContextVar[Iterator[int] | None] = ContextVar("entropy", default=None)
+
+
+def is_generator(value: object) -> bool:
+    return isinstance(value, Generator) and not isinstance(value, random.SystemRandom)
+
+
+def get_generator_state(generator: Generator) -> Any:
+    match generator:
+        case random.Random():
+            return generator.getstate()
+        case np.random.Generator():
+            return generator.bit_generator.state
+        case np.random.RandomState():
+            return generator.get_state(legacy=False)
+    return generator.get_state().numpy()
+
+
+def set_generator_state(generator: Generator, state: Any) -> None:
+    match generator:
+        case random.Random():
+            generator.setstate(state)
+        case np.random.Generator():
+            generator.bit_generator.state = state
+        case np.random.RandomState():
+            generator.set_state(state)
+        case _:
+            generator.set_state(torch.from_numpy(state))
+
+
+def _derive_seed(seed: int, name: object) -> int:
+    return int.from_bytes(compute_digest(f"{seed}/{name}".encode())[:4], "little")
+
+
+def seed_default_generators(seed: int) -> None:
+    torch.default_generator.manual_seed(seed)
+    # All three are Mersenne Twisters, so equal seeds would give correlated streams.
+    np.random.seed(_derive_seed(seed, "numpy"))
+    random.seed(_derive_seed(seed, "random"))
+
+
+@contextlib.contextmanager
+def seed_generators(seed: int, global_generators: Iterable[tuple[str, Generator]] = ()) -> Iterator[None]:
+    """Seed the default generators, `global_generators`, and those that the block creates without a seed."""
+    _replace_entropy_sources()
+    seed_default_generators(seed)
+    for name, generator in global_generators:
+        own_seed = _derive_seed(seed, name)
+        if isinstance(generator, torch.Generator):
+            generator.manual_seed(own_seed)
+        elif isinstance(generator, np.random.Generator):
+            generator.bit_generator.state = type(generator.bit_generator)(own_seed).state
+        else:
+            generator.seed(own_seed)
+    token = _entropy.set(_derive_seed(seed, index) for index in itertools.count())
+    try:
+        yield
+    finally:
+        _entropy.reset(token)
+
+
+@functools.cache
+def _replace_entropy_sources() -> None:
+    """Outside `seed_generators`, the replacements behave as the originals do."""
+    read_system_bits: Callable[[int], int] = vars(numpy.random.bit_generator)["randbits"]
+    seed_instance = random.Random.seed
+
+    def read_bits(bit_count: int) -> int:
+        return read_system_bits(bit_count) if (entropy := _entropy.get()) is None else next(entropy)
+
+    def seed(self: random.Random, a: Any = None, version: int = 2) -> None:
+        seed_instance(self, next(entropy) if a is None and (entropy := _entropy.get()) else a, version)
+
+    vars(numpy.random.bit_generator)["randbits"] = read_bits
+    random.Random.seed = seed  # type: ignore[method-assign]

@@ -1,0 +1,154 @@
+"""Runs one step's model code, and refuses what would differ from the unsplit model or between holders."""
+
+import contextlib
+from collections.abc import Iterator
+
+import torch
+
+from livestage.compute.backward_code import BackwardCall, record_backward_calls
+from livestage.compute.generators import seed_generators
+from livestage.compute.losses import Tensors, UnsplittableError
+from livestage.compute.object_graph import Change
+from livestage.compute.parameter_hooks import SuspendedHooks
+from livestage.compute.parameter_writes import ParameterWrites
+from livestage.compute.stage_state import MODEL_ROOT, StageState
+from livestage.protocol.errors import InvalidInputError
+
+
+class StepGuard:
+    """Runs model code as version 0.1 did, for the steps that it committed."""
+
+    retains_graph = False
+
+    def __init__(self, state: StageState) -> None:
+        self.writes = ParameterWrites(state.module_state.parameter_names)
+        self.backward_calls: dict[str, tuple[list[BackwardCall], Tensors]] = {}
+        """By name, the calls in the last microbatch that had any, and the roots that keep them valid."""
+
+    @contextlib.contextmanager
+    def run_update(self, seed: int) -> Iterator[None]:
+        torch.default_generator.manual_seed(seed)
+        yield
+
+    @contextlib.contextmanager
+    def run_pass(self, seed: int) -> Iterator[None]:
+        with self.run_update(seed), self.writes.intercept():
+            yield
+
+    def find_loss_side_channel(self) -> str | None:
+        """Return the path of an object that the step has changed, and that `compute_loss` can reach."""
+        return None
+
+    def check_forward(self, index: int, inputs: Tensors) -> None:
+        """Called after the module has run on a microbatch."""
+
+    def end_backward(self, roots: Tensors | None) -> None:
+        """Called after autograd has run from `roots`, which is `None` for the whole batch's loss."""
+
+    def check_passes(self) -> None:
+        """Called after the last backward pass."""
+        self.writes.discard_assignments()
+
+    def run_parameter_hooks(self) -> None:
+        """Called when the gradients are complete."""
+
+    def close(self) -> None:
+        """Called once, when the step is applied or discarded."""
+
+
+class ExactStepGuard(StepGuard):
+    def __init__(self, state: StageState, is_split: bool, is_last: bool) -> None:
+        super().__init__(state)
+        self._state = state
+        self._is_split = self.retains_graph = is_split
+        self._is_last = is_last
+        self._names = state.module_state.parameter_names
+        self._first_changes: set[tuple[str, int, bytes]] = set()
+        self._hooks = SuspendedHooks(self._names)
+        self._has_gradients = False
+        self._new_calls: list[BackwardCall] = []
+        state.global_variables.accept_changes()
+
+    @contextlib.contextmanager
+    def run_update(self, seed: int) -> Iterator[None]:
+        state = self._state
+        with seed_generators(seed, state.global_variables.generators), state.attributes.track_reads():
+            yield
+
+    @contextlib.contextmanager
+    def run_pass(self, seed: int) -> Iterator[None]:
+        with self.run_update(seed), self.writes.intercept(), record_backward_calls(self._new_calls):
+            yield
+
+    def find_loss_side_channel(self) -> str | None:
+        return next((change.path for change in self._find_shared_changes()), None)
+
+    def _find_shared_changes(self) -> list[Change]:
+        """Whether a global cache is filled depends on the process, so there only graph tensors count."""
+        changes = self._state.attributes.graph.find_changes()
+        return [
+            *(change for change in changes if change.node.path.startswith(MODEL_ROOT)),
+            *(change for change in self._state.global_variables.find_changes() if change.holds_graph),
+        ]
+
+    def check_forward(self, index: int, inputs: Tensors) -> None:
+        if not self._is_split:
+            return
+        if index == 0:
+            self._first_changes = self.writes.describe_changes()
+        else:
+            self._check_parameters_settled()
+        if not self._has_gradients and any(
+            tensor is not None and tensor.grad is not None for tensor in (*inputs, *self._names)
+        ):
+            raise UnsplittableError("the forward pass calls backward()")
+
+    def _check_parameters_settled(self) -> None:
+        """A write that only the first microbatch makes, such as a clamp, equals the unsplit model's."""
+        if changes := self.writes.describe_changes() ^ self._first_changes:
+            raise UnsplittableError(f"the forward or backward pass writes parameter {min(changes)[0]!r}")
+
+    def end_backward(self, roots: Tensors | None) -> None:
+        self._has_gradients = True
+        if self._is_split and roots is not None:
+            for name in dict.fromkeys(call.name for call in self._new_calls):
+                self.backward_calls[name] = ([call for call in self._new_calls if call.name == name], roots)
+        self._new_calls.clear()
+
+    def check_passes(self) -> None:
+        self.writes.check_writes()
+        self._hooks.check_unchanged()
+        for path, parameter in self._state.foreign_parameters.items():
+            if parameter.grad is not None:
+                raise InvalidInputError(
+                    f"{path} gets a gradient, but is not a parameter of this stage, so it is not trained; "
+                    "compute such a term in the parameter's own stage, or set requires_grad=False"
+                )
+        if not self._is_last:
+            self._check_no_lost_tensor()
+        if self._is_split:
+            self._check_parameters_settled()
+        if self.backward_calls:
+            with self._state.module_state.preserve_buffers():
+                for name, (calls, _) in self.backward_calls.items():
+                    if any(call.is_injecting() for call in calls):
+                        raise UnsplittableError(f"{name} injects a gradient, such as an auxiliary loss's")
+
+    def _check_no_lost_tensor(self) -> None:
+        for change in self._find_shared_changes():
+            # Hooks such as `weight_norm` keep tensors in PyTorch's own modules.
+            if not type(change.node.target).__module__.startswith("torch.") and change.holds_graph:
+                raise InvalidInputError(
+                    f"the forward pass stores a tensor with a gradient in {change.path}, but compute_loss "
+                    "runs in another stage and cannot see it; return it from the stage, or detach it"
+                )
+
+    def run_parameter_hooks(self) -> None:
+        with torch.no_grad():
+            self._hooks.run_hooks()
+        self.writes.check_writes()
+
+    def close(self) -> None:
+        self._hooks.resume()
+        for parameter in self._state.foreign_parameters.values():
+            parameter.grad = None

@@ -1,0 +1,159 @@
+"""One step of a new job on its example batch, which yields the facts in its manifest."""
+
+import contextlib
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from livestage.compute.executor import TorchStageExecutor, construct_model
+from livestage.compute.global_variables import list_user_classes
+from livestage.compute.losses import UnsplittableError, declares_loss_weight, find_row_mismatch
+from livestage.compute.numerics import find_unportable_operators
+from livestage.compute.registry import TensorRegistry
+from livestage.compute.splitting import find_microbatch_effect
+from livestage.compute.stage_state import MODEL_ROOT
+from livestage.compute.trial import (
+    ExampleStep,
+    create_batch_schema,
+    free_stage,
+    report_model_errors,
+    run_forward_passes,
+    run_stage_passes,
+)
+from livestage.protocol.digests import Buffer
+from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.job import JobConfig, StageManifest
+from livestage.protocol.records import Reduction
+from livestage.protocol.state import describe_state
+from livestage.storage.snapshots import SnapshotReader
+
+_MAX_REPORTED_NAMES = 8
+
+
+class JobTrial:
+    def __init__(self, config: JobConfig, microbatch_count: int) -> None:
+        self.microbatch_count = microbatch_count
+        self.model = construct_model(config)
+        with report_model_errors("create_example_batch"):
+            example = ExampleStep.create(self.model.create_example_batch(), microbatch_count)
+            self.batch_schema = create_batch_schema(self.model, example.batch)
+        self.stages: list[StageManifest] = []
+        self.used_modules: set[str] = set()
+        """The Python modules that define the layers, optimizers and schedulers."""
+        self.snapshot_digests: tuple[bytes, ...] = ()
+        self._config = config
+        self._registry = TensorRegistry()
+        self._example_row_count = example.spec.row_count
+        self._example = example.resize(
+            max(example.spec.row_count, min(2, microbatch_count)), microbatch_count
+        )
+        self._payloads: list[Buffer] = [b""] * self._example.spec.microbatch_count
+        # A dimension that equals a microbatch's row count by coincidence does not follow a second row count.
+        self._whole_example = self._example.resize(self._example.spec.row_count, 1)
+        is_joined = microbatch_count > 1 and not declares_loss_weight(self.model)
+        self._whole_payloads: list[Buffer] = [b""] if is_joined else []
+        self._may_depend_on_split = False
+        self._stages_by_path: dict[str, set[int]] = {}
+        self._changed_paths: dict[str, int] = {}
+
+    def run_stages(self, on_stage: Callable[[int], None]) -> None:
+        """Raises `UnsplittableError` if the model needs one microbatch, or `InvalidInputError`."""
+        for stage in range(self._config.stage_count):
+            with report_model_errors(f"stage {stage}"):
+                self._run_stage(stage)
+            on_stage(stage)
+        self._check_no_shared_attribute()
+        if self._config.initial_snapshot is not None:
+            self._check_snapshot(Path(self._config.initial_snapshot))
+        if self._may_depend_on_split:
+            with report_model_errors("the whole example batch as one microbatch"):
+                effect = find_microbatch_effect(self._config, self._example)
+            if effect is not None:
+                raise UnsplittableError(f"{effect} depends on the microbatch count")
+
+    def _run_stage(self, stage: int) -> None:
+        executor = TorchStageExecutor(self._config, stage, self.model, expects_pins=False)
+        with find_unportable_operators() as unportable:
+            with self._registry.record_parameters():
+                initial_digest = executor.initialize()
+            self._registry.add_stage(stage, executor.module)
+            image = executor.capture()
+            self._run_whole_batch(executor)
+            try:
+                self._run_step(executor)
+            finally:
+                executor.abort_step()
+        if unportable:
+            raise InvalidInputError(
+                f"operators {sorted(unportable)} can give different bits on different CPUs"
+            )
+        if describe_state(image.data) != image.descriptor:
+            raise InvalidInputError(
+                "the forward or backward pass wrote a parameter through a view; write to its `.data`"
+            )
+        activation_bytes = (
+            sum(map(len, self._payloads)) * self._example_row_count // self._example.spec.row_count
+        )
+        self.stages.append(
+            StageManifest(initial_digest, executor.capture().descriptor.size, activation_bytes)
+        )
+        self._record_modules(executor)
+        executor.built.state.attributes.graph.restore_initial()  # The next stage uses the same model object.
+        del image
+        free_stage(executor)
+
+    def _record_modules(self, executor: TorchStageExecutor) -> None:
+        optimizer = executor.built.state.optimizer
+        classes = [type(optimizer.optimizer), type(optimizer.scheduler)]
+        self.used_modules |= {
+            item.__module__ for item in classes + list_user_classes(self.model, executor.module)
+        }
+
+    def _run_whole_batch(self, executor: TorchStageExecutor) -> None:
+        inputs, self._whole_payloads = self._whole_payloads, []
+        outputs: list[Any] = []
+        # The step that follows reports a model's errors.
+        with (
+            executor.module.register_forward_hook(lambda *call: outputs.append(call[-1])),
+            contextlib.suppress(Exception),
+        ):
+            self._whole_payloads = run_forward_passes(executor, self._whole_example, inputs)
+        if executor.built.is_last and (
+            mismatch := find_row_mismatch(outputs, self._whole_example.spec.row_count)
+        ):
+            raise UnsplittableError(mismatch)
+
+    def _run_step(self, executor: TorchStageExecutor) -> None:
+        self._payloads = run_stage_passes(executor, self._example, self._payloads).outputs
+        state, guard, stage = executor.built.state, executor.passes.guard, executor.built.index
+        executor.passes.check_passes()
+        # A write that changes nothing yet, such as a norm limit, may do so in a later step.
+        if self.microbatch_count > 1 and (names := guard.writes.list_written_names()):
+            raise UnsplittableError(f"the forward or backward pass writes parameter {names[0]!r}")
+        attributes = state.capture_attributes(self._example.spec)
+        self._may_depend_on_split |= bool(guard.backward_calls or attributes.get_carried_values())
+        for path in state.attributes.list_read_paths():
+            self._stages_by_path.setdefault(path, set()).add(stage)
+        self._changed_paths |= {change.path: stage for change in state.attributes.graph.find_changes()}
+        if attributes.values or not state.has_fixed_layout:
+            # The optimizer's operators or the state's size are not known yet.
+            executor.finish_backward()
+            executor.apply(Reduction())
+
+    def _check_no_shared_attribute(self) -> None:
+        for path, writer in self._changed_paths.items():
+            if path.startswith(MODEL_ROOT) and (readers := self._stages_by_path.get(path, set()) - {writer}):
+                raise InvalidInputError(
+                    f"stage {writer} changes {path} and stage {min(readers)} reads it, but each stage has "
+                    "its own copy; pass the value as an output of the stage"
+                )
+
+    def _check_snapshot(self, path: Path) -> None:
+        with SnapshotReader(path) as reader:
+            self.snapshot_digests = tuple(reader.get_state_digests())
+            unused = sorted(set(reader.tensor_names) - self._registry.stages_by_name.keys())
+        if unused and not self.snapshot_digests:
+            raise InvalidInputError(
+                f"initial_snapshot {str(path)!r} has {len(unused)} tensors that the model lacks: "
+                f"{unused[:_MAX_REPORTED_NAMES]}"
+            )

@@ -1,0 +1,97 @@
+"""The loss of a whole batch, from the last stage's outputs for its microbatches."""
+
+import math
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import torch
+from torch.utils._pytree import tree_flatten, tree_leaves, tree_unflatten
+
+from livestage.compute.model import PipelineModel
+from livestage.protocol.errors import InvalidInputError
+
+Tensors = list[torch.Tensor | None]
+
+
+class UnsplittableError(InvalidInputError):
+    """With more than one microbatch, the model would not compute what it computes unsplit."""
+
+    def __init__(self, reason: str) -> None:
+        super().__init__(reason)
+        self.reason = reason
+
+    def __str__(self) -> str:
+        return f"{self.reason}, so the model needs microbatch_count = 1"
+
+
+def compute_scalar_loss(model: PipelineModel, output: Any, batch: Mapping[str, torch.Tensor]) -> torch.Tensor:
+    loss = model.compute_loss(output, batch)
+    if not isinstance(loss, torch.Tensor) or loss.ndim != 0:
+        found = f"shape {list(loss.shape)}" if isinstance(loss, torch.Tensor) else type(loss).__name__
+        raise InvalidInputError(f"compute_loss returned {found}; expected a scalar tensor")
+    return loss
+
+
+def declares_loss_weight(model: PipelineModel) -> bool:
+    return type(model).compute_loss_weight is not PipelineModel.compute_loss_weight
+
+
+def normalize_loss_weights(weights: Sequence[float]) -> list[float]:
+    """If every weight is zero the mean is undefined, as it is unsplit, and the results are NaN."""
+    if any(weight < 0 for weight in weights):
+        raise InvalidInputError(f"compute_loss_weight returned {min(weights)}; expected a number >= 0")
+    total = math.fsum(weights)
+    return [weight / total if total else math.nan for weight in weights]
+
+
+def find_row_mismatch(output: Any, row_count: int) -> str | None:
+    """Describe a part of `output` that is neither `None` nor a tensor with `row_count` rows."""
+    for leaf in tree_leaves(output):
+        if isinstance(leaf, torch.Tensor):
+            if leaf.shape[:1] != (row_count,):
+                return f"the last stage returns shape {list(leaf.shape)} for {row_count} rows"
+        elif leaf is not None:
+            return f"the last stage returns a {type(leaf).__name__}, which has no rows"
+    return None
+
+
+def may_be_time_major(output: Any) -> bool:
+    return any(
+        isinstance(leaf, torch.Tensor) and leaf.ndim > 2 and leaf.shape[0] == leaf.shape[1]
+        for leaf in tree_leaves(output)
+    )
+
+
+def join_outputs(outputs: Sequence[Any], row_counts: Sequence[int]) -> tuple[Any, list[Tensors]]:
+    """Concatenate the rows of `outputs`, which are tensors, or nested tuples, lists and dicts of them.
+
+    The result's graph starts at detached tensors. They are returned too, by microbatch, in leaf order.
+    """
+    structure = tree_flatten(outputs[0])[1]
+    leaves: list[Tensors] = []
+    parts: list[list[Any]] = []
+    for output, row_count in zip(outputs, row_counts, strict=True):
+        items, own_structure = tree_flatten(output)
+        leaves.append([_detach_leaf(item) for item in items])
+        parts.append([_restore_row(leaf) if row_count == 1 else leaf for leaf in leaves[-1]])
+        if (mismatch := find_row_mismatch(parts[-1], row_count)) is not None:
+            raise UnsplittableError(mismatch)
+        first, own = ([None if x is None else list(x.shape[1:]) for x in parts[index]] for index in (0, -1))
+        if own_structure != structure or own != first:
+            raise UnsplittableError(f"the last stage returns rows of shapes {first} and {own} in one batch")
+    joined: dict[tuple[int, ...], torch.Tensor | None] = {}
+    # A tensor that every microbatch returns twice stays one tensor.
+    identities = list(zip(*(map(id, tree_leaves(output)) for output in outputs), strict=True))
+    for identity, column in zip(identities, zip(*parts, strict=True), strict=True):
+        if identity not in joined:
+            joined[identity] = None if column[0] is None else torch.cat(column)
+    return tree_unflatten([joined[identity] for identity in identities], structure), leaves
+
+
+def _detach_leaf(leaf: Any) -> Any:
+    return leaf.detach().requires_grad_(leaf.requires_grad) if isinstance(leaf, torch.Tensor) else leaf
+
+
+def _restore_row(leaf: Any) -> Any:
+    """Undo what `squeeze()` does to a microbatch of one row."""
+    return leaf.unsqueeze(0) if isinstance(leaf, torch.Tensor) and leaf.shape[:1] != (1,) else leaf

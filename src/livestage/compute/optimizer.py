@@ -1,0 +1,136 @@
+"""A stage's optimizer and scheduler: their step, and their state as tensors and values."""
+
+from collections.abc import Mapping
+from typing import Any
+
+import torch
+from torch import nn
+from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
+
+from livestage.compute.model import PipelineModel
+from livestage.compute.object_graph import ObjectGraph, get_user_package
+from livestage.compute.tensors import get_dtype_name
+from livestage.protocol.errors import InvalidInputError
+from livestage.storage.state_layout import TensorEntry, TensorKind
+
+
+class StageOptimizer:
+    """`optimizer` is `None` for a stage without trainable parameters."""
+
+    def __init__(self, model: PipelineModel, module: nn.Module, names: Mapping[nn.Parameter, str]) -> None:
+        self._names = names
+        self.optimizer: torch.optim.Optimizer | None = None
+        self.scheduler: LRScheduler | None = None
+        if any(parameter.requires_grad for parameter in names):
+            self.optimizer = model.create_optimizer(module)
+            if not callable(getattr(self.optimizer, "step", None)):
+                raise InvalidInputError(
+                    f"create_optimizer returned {self.optimizer!r}; expected an optimizer"
+                )
+            self.scheduler = model.create_scheduler(self.optimizer)
+        for group in self.groups:
+            if not all(parameter in names for parameter in group["params"]):
+                raise InvalidInputError("create_optimizer used a parameter that is not in its module")
+            if isinstance(self.scheduler, ReduceLROnPlateau):
+                group.setdefault("initial_lr", group["lr"])  # As other schedulers do. A successor needs it.
+        packages = [package] if (package := get_user_package(type(self.scheduler))) else []
+        roots = {"groups": self.groups, "scheduler": self.scheduler}
+        self._settings = ObjectGraph(roots, packages, excluded=[self.optimizer, model, module])
+
+    @property
+    def groups(self) -> list[dict[str, Any]]:
+        return getattr(self.optimizer, "param_groups", [])
+
+    @property
+    def state(self) -> dict[Any, Any]:
+        """Empty for a wrapper that has no dict of its own. The wrapped optimizers are plain attributes."""
+        state: Any = getattr(self.optimizer, "state", None)
+        return state if state is getattr(self.optimizer, "state", None) and isinstance(state, dict) else {}
+
+    def list_stored_objects(self) -> list[object]:
+        """Return the objects whose contents `get_tensors` and `get_values` cover."""
+        return [self.state, self.groups, *self.groups, self.scheduler]
+
+    @property
+    def is_proportional_to_rate(self) -> bool:
+        """Whether the update is known to be a multiple of each group's `lr`. Rprop reads it only once."""
+        step_module = getattr(getattr(type(self.optimizer), "step", None), "__module__", "")
+        return step_module.startswith("torch.optim.") and not isinstance(self.optimizer, torch.optim.Rprop)
+
+    def step_with_scaled_rate(self, scale: float) -> None:
+        learning_rates = [group["lr"] for group in self.groups]
+        for group in self.groups:
+            group["lr"] = None if group["lr"] is None else group["lr"] * scale
+        if self.optimizer is not None:
+            self.optimizer.step()
+        # Many schedulers derive the next rate from the current one, so the scale must not stay in it.
+        for group, learning_rate in zip(self.groups, learning_rates, strict=True):
+            group["lr"] = learning_rate
+
+    def step_with_scaled_update(self, scale: float) -> None:
+        """Scale the change of the weights, which works however the optimizer chooses its rate."""
+        parameters = [parameter for parameter in self._names if parameter.requires_grad and scale != 1]
+        previous = [parameter.detach().clone() for parameter in parameters]
+        if self.optimizer is not None:
+            self.optimizer.step()
+        for parameter, weights in zip(parameters, previous, strict=True):
+            parameter.detach().sub_(weights).mul_(scale).add_(weights)
+
+    def advance_scheduler(self, loss: float) -> None:
+        if isinstance(self.scheduler, ReduceLROnPlateau):
+            self.scheduler.step(loss)
+        elif self.scheduler is not None:
+            vars(self.optimizer)["_opt_called"] = True  # The scheduler warns unless step() has set this.
+            self.scheduler.step()
+
+    def _list_state(self) -> list[tuple[str, Any]]:
+        """Return the parameters' values in `state` as (`key/parameter`, value), in a fixed order."""
+        state = self.state
+        keys = sorted({key for parameter in self._names for key in state.get(parameter, ())}) if state else []
+        return [
+            (f"{key}/{name}", state[parameter][key])
+            for key in keys
+            for parameter, name in self._names.items()
+            if key in state.get(parameter, ())
+        ]
+
+    def get_tensors(self) -> dict[TensorEntry, torch.Tensor]:
+        # SGD's momentum starts as a copy of the gradient, which may be sparse.
+        tensors = {name: value.to_dense() for name, value in self._list_state() if torch.is_tensor(value)}
+        return {
+            TensorEntry(TensorKind.OPTIMIZER, name, get_dtype_name(value, name), tuple(value.shape)): value
+            for name, value in tensors.items()
+        }
+
+    def set_state(self, values: Mapping[str, Any]) -> None:
+        parameters = {name: parameter for parameter, name in self._names.items()}
+        for name, value in values.items():
+            key, _, parameter_name = name.partition("/")
+            self.state.setdefault(parameters[parameter_name], {})[key] = value
+
+    def get_values(self) -> dict[str, Any]:
+        return {
+            "types": self._get_type_names(),
+            "groups": [{key: group[key] for key in group if key != "params"} for group in self.groups],
+            "optimizer": {name: value for name, value in self._list_state() if not torch.is_tensor(value)},
+            "scheduler": None if self.scheduler is None else self.scheduler.state_dict(),
+        }
+
+    def _get_type_names(self) -> list[str]:
+        return [type(self.optimizer).__name__, type(self.scheduler).__name__]
+
+    def load_values(self, values: dict[str, Any]) -> None:
+        """The inverse of `get_values`. It removes the tensors from `state`."""
+        self._settings.restore_initial()  # Removes whatever a later version added.
+        stored = (values["types"], len(values["groups"]))
+        if stored != (expected := (self._get_type_names(), len(self.groups))):
+            raise InvalidInputError(
+                f"the stored optimizer, scheduler and group count are {stored}, but the model has {expected}"
+            )
+        if self.scheduler is not None:
+            self.scheduler.load_state_dict(values["scheduler"])
+        for group, stored_group in zip(self.groups, values["groups"], strict=True):
+            group.update(stored_group)
+        for parameter in self._names:
+            self.state.pop(parameter, None)
+        self.set_state(values["optimizer"])

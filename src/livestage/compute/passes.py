@@ -1,0 +1,282 @@
+"""One stage's forward and backward passes in one step, in the order that `protocol.schedule` defines."""
+
+import contextlib
+import enum
+import struct
+import threading
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import Any
+
+import safetensors.torch
+import torch
+from torch import nn
+from torch.utils._pytree import tree_leaves
+
+from livestage.compute.aliases import create_view, merge_aliases
+from livestage.compute.gradients import StageGradients
+from livestage.compute.guards import ExactStepGuard, StepGuard
+from livestage.compute.losses import (
+    Tensors,
+    UnsplittableError,
+    compute_scalar_loss,
+    declares_loss_weight,
+    find_row_mismatch,
+    join_outputs,
+    may_be_time_major,
+    normalize_loss_weights,
+)
+from livestage.compute.model import PipelineModel
+from livestage.compute.stage_state import StageState
+from livestage.compute.tensors import decode_arguments, decode_payload, encode_payload
+from livestage.protocol.digests import Buffer, compute_digest
+from livestage.protocol.errors import CorruptDataError, InvariantError
+from livestage.protocol.job import JobConfig
+from livestage.protocol.records import LossMode, StepSpec
+from livestage.protocol.schedule import StagePass, get_microbatch_rows, get_pass
+
+MODEL_CODE_LOCK = threading.RLock()
+"""The default generators are global, so executors in one process take turns to run model code."""
+
+
+class Phase(enum.IntEnum):
+    """Selects a random stream. The values are part of every job's bits."""
+
+    BUILD = 0
+    FORWARD = 1
+    BACKWARD = 2
+    UPDATE = 3
+    LOSS = 4
+    FINISH = 5
+    CONSTRUCT = 6
+
+
+def derive_seed(config: JobConfig, phase: Phase, stage: int = 0, step: int = 0, index: int = 0) -> int:
+    key = struct.pack("<QQQQ", phase, step, stage, index) + str(config.seed).encode()
+    return int.from_bytes(compute_digest(key)[:8], "little")
+
+
+@dataclass(frozen=True)
+class BuiltStage:
+    config: JobConfig
+    index: int
+    model: PipelineModel
+    module: nn.Module
+    state: StageState
+    gradients: StageGradients
+
+    @property
+    def is_first(self) -> bool:
+        return self.index == 0
+
+    @property
+    def is_last(self) -> bool:
+        return self.index == self.config.stage_count - 1
+
+
+@dataclass
+class _Microbatch:
+    inputs: Tensors
+    """The leaves whose gradients go to the previous stage."""
+    roots: Tensors
+    """Where the backward pass starts. Empty once that has run."""
+    rows: dict[str, torch.Tensor]
+    output: Any = None
+    """The last stage's output, until the loss is computed."""
+    loss_gradients: Tensors | None = None
+    """In the last stage, the gradients of `roots`."""
+
+
+class StepPasses:
+    """The last stage joins its outputs and computes one loss, unless each microbatch has a loss weight.
+
+    With weights, a microbatch's loss and backward pass directly follow its forward pass, which frees its
+    output. `backward` then only returns the result.
+    """
+
+    def __init__(self, stage: BuiltStage, spec: StepSpec, batch: Buffer) -> None:
+        self.spec = spec
+        self.loss = 0.0
+        self.has_microbatch_seeds = True
+        self._stage = stage
+        self._batch: dict[str, torch.Tensor] = {}
+        if not spec.is_skipped and (stage.is_first or stage.is_last):
+            self._batch = dict(sorted(safetensors.torch.load(bytes(batch)).items()))
+            row_counts = {len(tensor) for tensor in self._batch.values()}
+            if row_counts != {spec.row_count} or spec.microbatch_count > spec.row_count:
+                raise CorruptDataError(f"the batch has row counts {row_counts}, which do not fit {spec}")
+        self._row_counts = [len(get_microbatch_rows(spec, index)) for index in range(spec.microbatch_count)]
+        self._pass_count = 0
+        self._microbatches: dict[int, _Microbatch] = {}
+        self._loss_weights: list[float] | None = None
+        self.guard = (
+            StepGuard(stage.state)
+            if spec.loss_mode is LossMode.MICROBATCH_MEAN
+            else ExactStepGuard(stage.state, spec.microbatch_count > 1, stage.is_last)
+        )
+
+    @contextlib.contextmanager
+    def run_model_code(self, phase: Phase, index: int = 0) -> Iterator[None]:
+        index = index if self.has_microbatch_seeds else 0
+        seed = derive_seed(self._stage.config, phase, self._stage.index, self.spec.step, index)
+        run = self.guard.run_update if phase is Phase.UPDATE else self.guard.run_pass
+        with MODEL_CODE_LOCK, torch.enable_grad(), run(seed):
+            yield
+
+    def _check_order(self, stage_pass: StagePass | None) -> None:
+        if stage_pass != get_pass(self.spec, self._pass_count):
+            raise InvariantError(
+                f"{stage_pass or 'finish_backward'} is out of order after {self._pass_count} passes"
+            )
+
+    def _copy_rows(self, index: int) -> dict[str, torch.Tensor]:
+        # Copies, because an in-place operator on one view would invalidate the graphs of the others.
+        rows = get_microbatch_rows(self.spec, index)
+        return {name: tensor[rows.start : rows.stop].clone() for name, tensor in self._batch.items()}
+
+    def forward(self, index: int, activation: Buffer) -> Buffer:
+        self._check_order(StagePass(True, index))
+        stage = self._stage
+        inputs, views = ([], None) if stage.is_first else decode_arguments(activation)
+        microbatch = self._microbatches[index] = _Microbatch(inputs, [], self._copy_rows(index))
+        payload = b""
+        with self.run_model_code(Phase.FORWARD, index):
+            if stage.is_first:
+                arguments = _list_tensors(stage.model.get_inputs(microbatch.rows))
+            else:  # Autograd forbids in-place operators on a leaf, such as ReLU(inplace=True).
+                copies = [
+                    item.clone() if item is not None and item.requires_grad else item for item in inputs
+                ]
+                arguments = copies if views is None else [create_view(copies, view) for view in views]
+            output = stage.module(*arguments)
+            self.guard.check_forward(index, inputs)
+            if stage.is_last:
+                microbatch.output = output
+                if index == 0:
+                    self._loss_weights = self._choose_loss_weights(output)
+                if self._loss_weights is not None:
+                    self._add_weighted_loss(microbatch, self._loss_weights[index])
+            else:
+                microbatch.roots, views = _list_tensors(output), None
+                if self.spec.loss_mode is not LossMode.MICROBATCH_MEAN:
+                    microbatch.roots, views = merge_aliases(microbatch.roots)
+                payload = encode_payload(microbatch.roots, views)
+        if microbatch.loss_gradients is not None:
+            self._run_backward(index, microbatch.loss_gradients)
+        self._pass_count += 1
+        return payload
+
+    def _get_row_weights(self) -> list[float]:
+        return [row_count / self.spec.row_count for row_count in self._row_counts]
+
+    def _choose_loss_weights(self, first_output: Any) -> list[float] | None:
+        model, spec = self._stage.model, self.spec
+        if spec.loss_mode is LossMode.MICROBATCH_MEAN or spec.microbatch_count == 1:
+            return self._get_row_weights()
+        if declares_loss_weight(model):
+            microbatches = map(self._copy_rows, range(spec.microbatch_count))
+            return normalize_loss_weights([float(model.compute_loss_weight(rows)) for rows in microbatches])
+        if spec.loss_mode is LossMode.WHOLE_BATCH_IF_JOINABLE and (
+            find_row_mismatch(first_output, self._row_counts[0])
+            or may_be_time_major(first_output)
+            or self.guard.find_loss_side_channel()
+        ):
+            return self._get_row_weights()
+        return None
+
+    def _add_weighted_loss(self, microbatch: _Microbatch, weight: float) -> None:
+        if weight != 0:  # The mean over no elements is NaN.
+            loss = compute_scalar_loss(self._stage.model, microbatch.output, microbatch.rows)
+            self.loss += loss.item() * weight
+            microbatch.roots = [loss * weight]
+        microbatch.output = None
+        microbatch.loss_gradients = [torch.ones_like(root) for root in microbatch.roots if root is not None]
+
+    def _compute_loss(self) -> None:
+        try:
+            self._compute_joined_loss()
+        except Exception:
+            if self.spec.loss_mode is not LossMode.WHOLE_BATCH_IF_JOINABLE:
+                raise
+            for microbatch, weight in zip(self._microbatches.values(), self._get_row_weights(), strict=True):
+                self._add_weighted_loss(microbatch, weight)
+
+    def _compute_joined_loss(self) -> None:
+        if (path := self.guard.find_loss_side_channel()) is not None:
+            raise UnsplittableError(
+                f"the last stage's forward pass changes {path}, which compute_loss can read"
+            )
+        microbatches = list(self._microbatches.values())
+        output, leaves = join_outputs([item.output for item in microbatches], self._row_counts)
+        # In a job of one stage, `get_inputs` and the module may have edited the rows.
+        batch = (
+            join_outputs([item.rows for item in microbatches], self._row_counts)[0]
+            if self._stage.is_first
+            else self._batch
+        )
+        loss = compute_scalar_loss(self._stage.model, output, batch)
+        if loss.requires_grad:
+            with self._stage.gradients.defer_weight_gradients():
+                torch.autograd.backward(loss)
+        self.guard.end_backward(None)
+        self.loss = loss.item()
+        for microbatch, own_leaves in zip(microbatches, leaves, strict=True):
+            microbatch.roots, microbatch.output = tree_leaves(microbatch.output), None
+            microbatch.loss_gradients = _list_gradients(own_leaves)
+
+    def backward(self, index: int, gradient: Buffer) -> Buffer:
+        self._check_order(StagePass(False, index))
+        microbatch = self._microbatches[index]
+        if not self._stage.is_last:
+            self._run_backward(index, decode_payload(gradient))
+        elif self._loss_weights is None:
+            if index == 0:
+                with self.run_model_code(Phase.LOSS):
+                    self._compute_loss()
+            self._run_backward(index, microbatch.loss_gradients or [])
+        del self._microbatches[index]
+        self._pass_count += 1
+        return b"" if self._stage.is_first else encode_payload(_list_gradients(microbatch.inputs))
+
+    def _run_backward(self, index: int, gradients: Tensors) -> None:
+        microbatch = self._microbatches[index]
+        if pairs := _pair_gradients(microbatch.roots, gradients):
+            roots, root_gradients = zip(*pairs, strict=True)
+            with self.run_model_code(Phase.BACKWARD, index), self._stage.gradients.defer_weight_gradients():
+                torch.autograd.backward(roots, root_gradients, retain_graph=self.guard.retains_graph)
+            self.guard.end_backward(microbatch.roots)
+        microbatch.roots = []
+
+    def check_passes(self) -> None:
+        self._check_order(None)
+        with self.run_model_code(Phase.FINISH), self._stage.gradients.defer_weight_gradients():
+            self.guard.check_passes()
+
+    def run_parameter_hooks(self) -> None:
+        with self.run_model_code(Phase.FINISH):
+            self.guard.run_parameter_hooks()
+
+
+def _list_tensors(value: object) -> Tensors:
+    return list(value) if isinstance(value, tuple) else [value]  # type: ignore[list-item]
+
+
+def _list_gradients(leaves: Tensors) -> Tensors:
+    return [None if leaf is None else leaf.grad for leaf in leaves]
+
+
+def _pair_gradients(outputs: Tensors, gradients: Tensors) -> list[tuple[torch.Tensor, torch.Tensor]]:
+    """Return the outputs that have a gradient, with it."""
+    if len(gradients) != len(outputs):
+        raise CorruptDataError(f"gradient payload has {len(gradients)} tensors, expected {len(outputs)}")
+    pairs = []
+    for output, gradient in zip(outputs, gradients, strict=True):
+        if gradient is None or output is None or not output.requires_grad:
+            continue
+        if (gradient.dtype, gradient.shape) != (output.dtype, output.shape):
+            raise CorruptDataError(
+                f"gradient is {gradient.dtype} {list(gradient.shape)}, "
+                f"expected {output.dtype} {list(output.shape)}"
+            )
+        pairs.append((output, gradient))
+    return pairs

@@ -1,0 +1,152 @@
+"""Compares a step in microbatches with the same step on the whole batch, one stage in memory at a time."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+import torch
+from torch.utils._python_dispatch import TorchDispatchMode
+
+from livestage.compute.executor import TorchStageExecutor
+from livestage.compute.numerics.audit import get_operator_name
+from livestage.compute.trial import ExampleStep, free_stage, run_forward_passes, run_stage_passes
+from livestage.protocol.batches import decode_batch
+from livestage.protocol.digests import Buffer
+from livestage.protocol.errors import LivestageError
+from livestage.protocol.job import JobConfig
+from livestage.protocol.records import StepSpec
+
+RELATIVE_TOLERANCE = 1e-3
+"""Far above the effect of the summation order in float32."""
+
+_CONSTANT_DRAWS = {"bernoulli": 1.0} | dict.fromkeys(
+    ("normal", "uniform", "exponential", "rand", "rand_like", "randn", "randn_like"), 0.5
+)
+
+
+class _ConstantDraws(TorchDispatchMode):  # type: ignore[no-untyped-call]
+    """Dropout masks and noise depend on the split, but their distribution does not."""
+
+    def __torch_dispatch__(self, operator: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        result = operator(*args, **kwargs or {})
+        value = _CONSTANT_DRAWS.get(get_operator_name(operator))
+        return result if value is None else result.fill_(value)
+
+
+class _UnvariedExecutor(TorchStageExecutor):
+    """Every microbatch has the same seeds, so that a draw such as LayerDrop's equals the whole batch's."""
+
+    def begin_step(self, spec: StepSpec, batch: Buffer) -> None:
+        super().begin_step(spec, batch)
+        self.passes.has_microbatch_seeds = False
+
+
+@dataclass(frozen=True)
+class _StageOutcome:
+    input_gradients: list[Buffer]
+    buffers: dict[str, torch.Tensor]
+    attributes: dict[str, Any]
+    gradients: dict[str, torch.Tensor]
+
+
+def find_microbatch_effect(config: JobConfig, example: ExampleStep) -> str | None:
+    """Name a result of a step that depends on the microbatch count, if there is one."""
+    if example.spec.microbatch_count == 1:
+        return None
+    try:
+        return _compare_steps(config, _vary_rows(example))
+    except LivestageError:
+        raise
+    except Exception:  # The model rejects the varied values.
+        return _compare_steps(config, example)
+
+
+def _vary_rows(example: ExampleStep) -> ExampleStep:
+    """Example batches are often all zeros, and equal rows hide a dependence between rows."""
+    arrays, generator = decode_batch(example.batch), np.random.default_rng(0)
+    for name, array in sorted(arrays.items()):
+        if not array.any():
+            values = generator.random(array.shape)
+            arrays[name] = (values if array.dtype.kind == "f" else values.round()).astype(array.dtype)
+    return ExampleStep.create(arrays, example.spec.microbatch_count)
+
+
+def _compare_steps(config: JobConfig, split: ExampleStep) -> str | None:
+    examples = (split, ExampleStep.create(decode_batch(split.batch), 1))
+    inputs: list[list[list[Buffer]]] = [[[b""] * example.spec.microbatch_count for example in examples]]
+    for stage in range(config.stage_count - 1):
+        executor = _create_executor(config, stage)
+        with _ConstantDraws():  # type: ignore[no-untyped-call]
+            inputs.append(
+                [run_forward_passes(executor, *pair) for pair in zip(examples, inputs[-1], strict=True)]
+            )
+        free_stage(executor)
+    gradients = inputs[0]
+    effect = None
+    for stage in reversed(range(config.stage_count)):
+        executor = _create_executor(config, stage)
+        first, second = (
+            _run_stage(executor, *item) for item in zip(examples, inputs[stage], gradients, strict=True)
+        )
+        free_stage(executor)
+        gradients = [first.input_gradients, second.input_gradients]
+        # State names the cause, while a gradient may only show the effect of another stage.
+        if name := _find_different_tensor(first.buffers, second.buffers, 0.0):
+            return f"buffer {name!r} of stage {stage}"
+        for path in first.attributes | second.attributes:
+            if first.attributes.get(path) != second.attributes.get(path):
+                return f"attribute {path} of stage {stage}"
+        # A gradient that is zero in exact arithmetic consists of rounding errors.
+        noise = RELATIVE_TOLERANCE * math.hypot(*map(_compute_norm, second.gradients.values()))
+        if effect is None and (name := _find_different_tensor(first.gradients, second.gradients, noise)):
+            effect = f"the gradient of {name!r} in stage {stage}"
+    return effect
+
+
+def _create_executor(config: JobConfig, stage: int) -> TorchStageExecutor:
+    executor = _UnvariedExecutor(config, stage, expects_pins=False)
+    executor.initialize()
+    return executor
+
+
+def _run_stage(
+    executor: TorchStageExecutor, example: ExampleStep, inputs: Sequence[Buffer], gradients: Sequence[Buffer]
+) -> _StageOutcome:
+    with _ConstantDraws():  # type: ignore[no-untyped-call]
+        run = run_stage_passes(executor, example, inputs, gradients)
+        executor.finish_backward()
+    state = executor.built.state
+    stored = state.capture_attributes(example.spec)
+    outcome = _StageOutcome(
+        run.gradients,
+        buffers={entry.name: value.clone() for entry, value in state.module_state.get_buffers().items()},
+        attributes={
+            path: data for path, data in stored.get_carried_values().items() if path in stored.input_paths
+        },
+        gradients={
+            name: parameter.grad.to_dense().clone()
+            for parameter, name in state.module_state.parameter_names.items()
+            if parameter.grad is not None
+        },
+    )
+    executor.abort_step()
+    return outcome
+
+
+def _compute_norm(tensor: torch.Tensor) -> float:
+    return float(tensor.double().nan_to_num(0, 0, 0).square().sum().sqrt())
+
+
+def _find_different_tensor(
+    first: dict[str, torch.Tensor], second: dict[str, torch.Tensor], min_norm: float
+) -> str | None:
+    zero = torch.zeros(())
+    for name in first | second:
+        actual, expected = first.get(name, zero).double(), second.get(name, zero)
+        precision = torch.finfo(expected.dtype).eps if expected.is_floating_point() else 0.0
+        tolerance = max(RELATIVE_TOLERANCE, 8 * precision)
+        if _compute_norm(actual - expected.double()) > tolerance * max(_compute_norm(expected), min_norm):
+            return name
+    return None
