@@ -1,4 +1,5 @@
-# Example alert rules. docs/operations.md has a runbook for each critical one.
+# The coordinators decide what is unhealthy, and report it as livestage_condition, so these rules only say
+# for how long each condition may last. `livestage status` gives the details and what to do.
 groups:
   - name: livestage
     rules:
@@ -12,78 +13,123 @@ groups:
           summary: "No coordinator leads. Check the coordinators and etcd."
       - alert: LivestageHalted
         expr: |
-          max by (job, reason) (livestage_halt) == 1
+          max by (job, reason) (livestage_halt == 1 and on (job, instance) livestage_condition{kind="halted"})
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "Training is halted: {{ $labels.reason }}. Run livestage status."
       - alert: LivestageDegraded
         expr: |
-          max by (job) (livestage_job_state{state="degraded"}) == 1
+          max by (job) (livestage_condition{kind="degraded"})
         for: 2m
         labels: {severity: critical}
         annotations:
           summary: "A stage has one holder, so commits wait. Start or uncordon a server."
       - alert: LivestageNotCommitting
         expr: |
-          max by (job) (changes(livestage_head_step[5m])) == 0
-          and max by (job) (livestage_backlog_steps) > 0
-          and max by (job) (livestage_job_state{state="running"}) == 1
-        for: 2m
+          max by (job) (livestage_condition{kind="step_stuck"})
+        for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "Batches wait, but no step has committed for 5 minutes."
+          summary: "Batches wait, but the next step does not commit."
       - alert: LivestageFeedIdle
         expr: |
-          max by (job) (changes(livestage_head_step[30m])) == 0
-          and max by (job) (livestage_backlog_steps) == 0
+          max by (job) (livestage_condition{kind="feed_idle", severity="critical"})
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "No batch has arrived for over 15 minutes. Check the feed."
+      - alert: LivestageEtcdAlarm
+        expr: |
+          max by (job) (livestage_condition{kind="store_alarm"})
+        for: 0m
+        labels: {severity: critical}
+        annotations:
+          summary: "etcd has raised an alarm, such as NOSPACE, and refuses writes."
+      - alert: LivestageMajorityLost
+        expr: |
+          max by (job) (livestage_condition{kind=~"store_majority_lost|coordinator_majority_lost"})
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "A coordinator reaches no majority of the coordinators or of etcd."
+      - alert: LivestageDataUnavailable
+        expr: |
+          max by (job) (livestage_condition{kind=~"store_behind|log_unavailable"})
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The metadata store or the live coordinators' logs lack committed data."
+      - alert: LivestageEtcdMemberUnhealthy
+        expr: |
+          max by (job) (livestage_condition{kind=~"store_member_down|store_member_lagging"})
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "No batch has arrived for 30 minutes. Check the feed."
+          summary: "An etcd member is down or lags. Stop no other coordinator host."
+      - alert: LivestageCoordinatorDown
+        expr: |
+          max by (job) (livestage_condition{kind="coordinator_down"})
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A coordinator is down. Stop no other."
+      - alert: LivestageCoordinatorLogIncomplete
+        expr: |
+          max by (job) (livestage_condition{kind=~"coordinator_refilling|coordinator_disk_problem|log_damaged"})
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A coordinator's log is refilling, damaged or not writable. Stop no other coordinator."
+      - alert: LivestageCertificatesExpiring
+        expr: |
+          max by (job) (livestage_condition{kind="certificates_expiring"})
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The fleet's certificates expire within 90 days. Run livestage renew."
+      - alert: LivestageNotStarting
+        expr: |
+          max by (job) (livestage_condition{kind="starting"})
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Some stage still lacks two holders for the first step."
+      - alert: LivestageDrainAtRisk
+        expr: |
+          max by (job) (livestage_condition{kind="drain_at_risk"})
+        for: 0m
+        labels: {severity: warning}
+        annotations:
+          summary: "A draining server has no replacement in time. Start or uncordon a server."
+      - alert: LivestageLowRedundancy
+        expr: |
+          max by (job) (livestage_condition{kind="low_redundancy"})
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "A stage has fewer holders than configured."
+      - alert: LivestageWorkerProblem
+        expr: |
+          max by (job) (livestage_condition{kind=~"worker_problem|worker_quarantined"})
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A worker has a problem or is quarantined. Run livestage status --workers."
       - alert: LivestageBacklogHigh
         expr: |
-          livestage_backlog_steps / livestage_backlog_limit_steps > 0.8
+          max by (job) (livestage_condition{kind="backlog_high"})
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "The batch queue is over 80% full. At the limit, producers get backpressure."
-      - alert: LivestageLowRedundancy
-        expr: |
-          min by (job) (livestage_stage_holders) < max by (job) (livestage_target_holders)
-        for: 15m
-        labels: {severity: warning}
-        annotations:
-          summary: "A stage has fewer holders than the target."
-      # The target falls with the fleet, so LivestageLowRedundancy alone misses the loss of many workers.
       - alert: LivestageFleetTooSmall
         expr: |
-          livestage_target_holders < livestage_configured_holders
+          max by (job) (livestage_condition{kind="fleet_too_small"})
         for: 15m
-        labels: {severity: warning}
+        labels: {severity: notice}
         annotations:
-          summary: "Too few workers are in service for holders_per_stage. Start or uncordon servers."
-      - alert: LivestageCoordinatorDown
-        expr: |
-          livestage_live_coordinators < livestage_coordinators
-        for: 5m
-        labels: {severity: warning}
-        annotations:
-          summary: "The leader does not hear every coordinator."
-      - alert: LivestageWorkerProblem
-        expr: |
-          livestage_worker_conditions{condition=~"quarantined|problem"} > 0
-        for: 5m
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $value }} workers have condition {{ $labels.condition }}. Run livestage status --workers."
-      - alert: LivestageCorruption
-        expr: |
-          increase(livestage_worker_corruptions_total[1h]) > 0
-        for: 0m
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $labels.worker }} detected corrupt data. Check its disk and memory."
+          summary: "Too few workers are registered for holders_per_stage. Add servers."
       - alert: LivestageNonFiniteSteps
         expr: |
           increase(livestage_non_finite_steps_total[15m]) > 3
@@ -91,3 +137,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Updates are skipped for a non-finite loss or gradient. Check the feed."
+      - alert: LivestageCorruption
+        expr: |
+          increase(livestage_worker_corruptions_total[1h]) > 0
+        for: 0m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.worker }} detected corrupt data. Check its disk and memory."
+      # Conditions that alternate never last long enough for their own alerts.
+      - alert: LivestageUnhealthy
+        expr: |
+          max by (job) (livestage_healthy) == 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The job has not been healthy for 30 minutes. Run livestage status."

@@ -7,10 +7,11 @@ from typing import Annotated
 import typer
 
 from livestage.cli.options import ConfigOption, JsonOption, create_client
-from livestage.cli.output import escape_text, format_names, format_table, print_json, show_progress
+from livestage.cli.output import escape_text, format_table, print_json, show_progress
 from livestage.client import Client, WaitTimeoutError
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.status import DrainStatus
+from livestage.protocol.text import format_names
 
 EXIT_AT_RISK = 3
 RELEASE_GRACE_S = 1.0

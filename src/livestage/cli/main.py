@@ -41,6 +41,7 @@ COMMAND_GROUPS: dict[str, dict[str, str]] = {
         "evaluate": "Measure a forecaster snapshot's error on a data set.",
     },
     "Operate": {
+        "safe-to-stop": "Say whether workers, coordinators or etcd members may be stopped now.",
         "drain": "Move stages off servers, and wait until they are safe to take.",
         "uncordon": "Return drained or quarantined servers to service.",
         "revoke": "Refuse a certificate from now on.",

@@ -6,10 +6,11 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from typing import TYPE_CHECKING
 
+from livestage.protocol.text import format_names as format_names
+
 if TYPE_CHECKING:
     from rich.progress import Progress, ProgressColumn
 
-MAX_LISTED_NAMES = 8
 _PLAIN_PROGRESS_INTERVAL_S = 5.0
 
 
@@ -24,11 +25,6 @@ def print_json(value: object) -> None:
 def escape_text(text: str) -> str:
     """Return `text` with control characters escaped, so that a node's report cannot drive the terminal."""
     return "".join(c if c.isprintable() or c == "\n" else repr(c)[1:-1] for c in text)
-
-
-def format_names(names: Sequence[str]) -> str:
-    extra_count = len(names) - MAX_LISTED_NAMES
-    return ", ".join(names[:MAX_LISTED_NAMES]) + (f" and {extra_count} more" if extra_count > 0 else "")
 
 
 def format_table(header: Sequence[str], rows: Sequence[Sequence[object]]) -> str:

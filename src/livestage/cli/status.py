@@ -1,17 +1,30 @@
 """`livestage status`."""
 
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from typing import Annotated
 
 import typer
 
 from livestage.cli.options import ConfigOption, JsonOption, create_client
-from livestage.cli.output import MAX_LISTED_NAMES, escape_text, format_names, format_table, print_json
-from livestage.protocol.status import ClusterStatus, HaltReason, JobState, MigrationStatus, WorkerStatus
+from livestage.cli.output import escape_text, format_table, print_json
+from livestage.protocol.health import Severity
+from livestage.protocol.status import (
+    ClusterStatus,
+    HaltReason,
+    MigrationStatus,
+    StoreMemberState,
+    WorkerStatus,
+)
+from livestage.protocol.text import MAX_LISTED_NAMES, format_duration, format_names
 
-EXIT_NOT_COMMITTING = 3
-_STATE_COLORS = {JobState.RUNNING: "green", JobState.DEGRADED: "red", JobState.HALTED: "red"}
+EXIT_NOT_HEALTHY = 3
+_COLORS = {
+    Severity.CRITICAL: "red",
+    Severity.WARNING: "yellow",
+    Severity.NOTICE: "blue",
+    Severity.OK: "green",
+}
 
 app = typer.Typer()
 
@@ -21,7 +34,7 @@ def show_status(
     config: ConfigOption = None,
     shows_workers: Annotated[bool, typer.Option("--workers", help="List every worker.")] = False,
     is_check: Annotated[
-        bool, typer.Option("--check", help="Exit with 3 if the job is halted or degraded.")
+        bool, typer.Option("--check", help="Exit with 3 if there is a warning or a critical condition.")
     ] = False,
     timeout_s: Annotated[float, typer.Option("--timeout", min=0, help="Seconds to wait for a leader.")] = 5.0,
     is_json: JsonOption = False,
@@ -29,26 +42,19 @@ def show_status(
     """Show whether training is healthy and, if not, why and what to do."""
     with create_client(config, timeout_s) as client:
         status = client.get_status()
-        holders_per_stage = client.get_manifest().config.holders_per_stage
     if is_json:
         print_json(status)
     else:
-        typer.secho(
-            status.state.value.upper(), fg=_STATE_COLORS.get(status.state, "yellow"), bold=True, nl=False
-        )
+        typer.secho(status.state.value.upper(), fg=_COLORS[status.severity], bold=True, nl=False)
         print(escape_text(f"  {status.summary}"))
-        coordinator_names = [endpoint.name for endpoint in client.config.coordinators]
-        print(escape_text("\n".join(format_details(status, coordinator_names, holders_per_stage))))
+        print(escape_text("\n".join(format_details(status))))
         if shows_workers:
             print(f"\n{_format_workers(status)}")
-    if is_check and status.state in (JobState.HALTED, JobState.DEGRADED):
-        raise typer.Exit(EXIT_NOT_COMMITTING)
+    if is_check and not status.severity.is_healthy:
+        raise typer.Exit(EXIT_NOT_HEALTHY)
 
 
-def format_details(
-    status: ClusterStatus, coordinator_names: Sequence[str], holders_per_stage: int
-) -> Iterator[str]:
-    """`holders_per_stage` is the job's setting. The one in `status` is lower if the fleet is too small."""
+def format_details(status: ClusterStatus) -> Iterator[str]:
     if status.advice:
         yield f"What to do: {status.advice}"
     if status.halt is not None:
@@ -58,16 +64,22 @@ def format_details(
         yield f"Reason: {status.halt.reason.value}.{holders}"
     if status.halt is not None and status.halt.reason is HaltReason.MODEL_ERROR:
         yield f"\n{status.halt.detail.rstrip()}"
+    for condition in status.conditions:
+        if condition.message != status.summary:
+            advice = f" {condition.advice}" if condition.advice else ""
+            yield f"{condition.severity.value.capitalize()}: {condition.message}{advice}"
     yield ""
-    for label, text in _describe_rows(status, coordinator_names, holders_per_stage):
+    for label, text in _describe_rows(status):
         yield f"{label:<14}{text}"
 
 
-def _describe_rows(
-    status: ClusterStatus, coordinator_names: Sequence[str], holders_per_stage: int
-) -> Iterator[tuple[str, str]]:
+def _describe_rows(status: ClusterStatus) -> Iterator[tuple[str, str]]:
     yield "Job", f"{status.job_name} ({status.job_id})"
     figures = [f"{status.head} committed", f"{status.tail - status.head} waiting"]
+    if status.last_commit_time is not None:
+        figures.insert(
+            1, f"the last {format_duration(max(0.0, status.unix_time - status.last_commit_time))} ago"
+        )
     if status.step_time_s is not None:
         figures.append(f"{status.step_time_s:.2f} s each")
     if status.loss is not None:
@@ -83,6 +95,7 @@ def _describe_rows(
             f"{status.non_finite_step_count} updates skipped, last at step {status.last_non_finite_step}",
         )
     holder_counts = " ".join(str(len(stage.holders)) for stage in status.stages)
+    holders_per_stage = status.configured_holders
     target = f"the target is {holders_per_stage}"
     if status.holders_per_stage < holders_per_stage:
         target += f", which needs {holders_per_stage * len(status.stages)} workers in service"
@@ -91,9 +104,12 @@ def _describe_rows(
     yield "Workers", ", ".join(f"{count} {role}" for role, count in roles.most_common()) or "none registered"
     yield (
         "Coordinators",
-        f"{len(status.live_coordinators)} of {len(coordinator_names)} live, led by {status.leader}",
+        f"{len(status.live_coordinators)} of {len(status.coordinators)} live, led by {status.leader}",
     )
-    offline_coordinators = [name for name in coordinator_names if name not in status.live_coordinators]
+    if status.store_members:
+        healthy_count = sum(member.state is StoreMemberState.HEALTHY for member in status.store_members)
+        yield "etcd", f"{healthy_count} of {len(status.store_members)} members healthy"
+    offline_coordinators = [item.name for item in status.coordinators if not item.is_live]
     for label, names in (
         ("Offline", offline_coordinators + [worker.name for worker in status.workers if not worker.is_live]),
         ("Draining", [worker.name for worker in status.workers if worker.is_draining]),

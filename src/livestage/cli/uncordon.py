@@ -5,7 +5,7 @@ from typing import Annotated
 import typer
 
 from livestage.cli.options import ConfigOption, create_client
-from livestage.cli.output import format_names
+from livestage.protocol.text import format_names
 
 app = typer.Typer()
 

@@ -14,6 +14,7 @@ from livestage.client.session import ApiSession, compute_deadline
 from livestage.protocol import api
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.health import StopAssessment
 from livestage.protocol.job import JobManifest
 from livestage.protocol.nodes import ClientConfig
 from livestage.protocol.records import CommitRecord, ControlKind
@@ -113,6 +114,10 @@ class ApiClient:
         return self._call("GET", "/v1/manifest", JobManifest, coordinator=coordinator)
 
     # Servers.
+
+    def assess_stop(self, nodes: Sequence[str]) -> StopAssessment:
+        """Return whether these workers, coordinators and etcd members may be stopped together now."""
+        return self._post("/v1/safe-to-stop", StopAssessment, api.NodesRequest(tuple(nodes)))
 
     def drain_workers(
         self, workers: Sequence[str], deadline_s: float = DEFAULT_DRAIN_DEADLINE_S, is_dry_run: bool = False

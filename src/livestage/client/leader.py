@@ -87,18 +87,21 @@ class LeaderTracker:
             if self._leading_terms:
                 return max(self._leading_terms.items(), key=lambda item: item[1])
             if len(self._denying_pools) > len(self._pools) // 2:
-                raise AccessDeniedError(f"access denied: {self._describe_problems()}")
+                raise AccessDeniedError(f"access denied:{self.describe_problems()}")
             remaining_s = deadline - time.monotonic()
             if remaining_s <= 0:
-                raise UnavailableError(f"no coordinator answers as leader: {self._describe_problems()}")
+                raise UnavailableError(f"no coordinator answers as leader:{self.describe_problems()}")
             self._condition.wait(min(remaining_s, WATCH_WAIT_S))
         raise UnavailableError("the client is closed")
 
-    def _describe_problems(self) -> str:
-        return "; ".join(
-            f"{pool.endpoint.name} at {pool.endpoint.api_address}: {self._problems.get(pool, 'no response')}"
-            for pool in self._pools
-        )
+    def describe_problems(self) -> str:
+        """Return what each coordinator last reported, or why it did not answer."""
+        with self._condition:
+            return "".join(
+                f"\n{pool.endpoint.name} at {pool.endpoint.api_address}: {problem}"
+                for pool in self._pools
+                if (problem := self._problems.get(pool, "no response"))
+            )
 
     def _watch_coordinator(self, pool: ConnectionPool) -> None:
         known_term: int | None = None
@@ -110,12 +113,16 @@ class LeaderTracker:
                 known_term = None
                 is_denied = isinstance(error, AccessDeniedError | ssl.SSLCertVerificationError)
                 pool.close_idle_connections()
-                self._record_result(pool, 0, str(error) or type(error).__name__, is_denied)
+                self._record_result(
+                    pool, 0, getattr(error, "strerror", None) or str(error) or repr(error), is_denied
+                )
                 with self._condition:
                     self._condition.wait_for(lambda: self.is_closed, WATCH_RETRY_S)
             else:
                 known_term = response.leading_term
-                problem = response.problem or "running, but it needs a majority of coordinators and of etcd"
+                problem = response.problem or (
+                    "" if response.leader else "running, but no leader is elected yet"
+                )
                 self._record_result(pool, known_term, problem, is_denied=False)
         pool.close_idle_connections()
 

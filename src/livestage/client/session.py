@@ -91,7 +91,7 @@ class ApiSession:
                 failure = (BackpressureError if is_full else UnavailableError)(error.message)
             delay_s = BACKPRESSURE_RETRY_DELAY_S if isinstance(failure, BackpressureError) else retry_delay_s
             if time.monotonic() + delay_s >= deadline:
-                raise failure
+                raise type(failure)(f"{failure}{'' if coordinator else self._tracker.describe_problems()}")
             time.sleep(delay_s)
             retry_delay_s = min(2 * retry_delay_s, MAX_RETRY_DELAY_S)
 

@@ -2,14 +2,16 @@
 
 import math
 from collections.abc import Callable, Sequence
+from itertools import pairwise
 from typing import TypeVar
 
 from livestage.coordinator.context import TICK_INTERVAL_S, Context
 from livestage.coordinator.election import STORE_TIMEOUT_S
 from livestage.coordinator.errors import BackpressureError, NotLeaderError, ResultCallback, UnavailableError
+from livestage.coordinator.health import assess_cluster, list_conditions
 from livestage.coordinator.leader import drains
 from livestage.coordinator.leader.commands import CommandRequest, add_command_once
-from livestage.coordinator.leader.status import create_status
+from livestage.coordinator.leader.status import collect_facts, is_step_due
 from livestage.coordinator.leader.term import Leader
 from livestage.coordinator.log.base_snapshot import SnapshotVerifier
 from livestage.coordinator.members import DrainKind
@@ -20,12 +22,19 @@ from livestage.protocol.commands import TICKETS_PER_TERM, Command, CommandKind, 
 from livestage.protocol.digests import Buffer
 from livestage.protocol.environment import Environment, FileSystem, Lane
 from livestage.protocol.errors import InvalidInputError, LivestageError
+from livestage.protocol.health import Condition
 from livestage.protocol.job import JobManifest
 from livestage.protocol.messages import Message
 from livestage.protocol.metadata import MetadataStore
 from livestage.protocol.nodes import CoordinatorConfig
 from livestage.protocol.records import CommitRecord, ControlKind, ControlRecord
-from livestage.protocol.status import ClusterStatus, DrainStatus, JobState
+from livestage.protocol.status import (
+    ClusterStatus,
+    CoordinatorFacts,
+    DrainStatus,
+    JobState,
+    StoreMemberStatus,
+)
 from livestage.storage import log_format
 from livestage.storage.log import LogEntry
 
@@ -69,9 +78,18 @@ class Coordinator:
         self._waiting_requests: dict[object, Callable[[LivestageError], None]] = {}
         self._has_resigned = False
         self._issued_ticket = 0
+        self._store_members: tuple[StoreMemberStatus, ...] = ()
+        self._certificate_expiry_time: float | None = None
+        self._step_due_time = 0.0
+        """Since when the next step has had its batch. Followers keep it too, for a failover."""
 
     def report_disk_problem(self, problem: str) -> None:
         self._context.report_disk_problem(problem)
+
+    def record_probes(
+        self, store_members: tuple[StoreMemberStatus, ...], certificate_expiry_time: float | None
+    ) -> None:
+        self._store_members, self._certificate_expiry_time = store_members, certificate_expiry_time
 
     def start(self) -> None:
         for peer in self._context.config.coordinators:
@@ -168,11 +186,23 @@ class Coordinator:
         leader, node = self._get_working_leader(), self._get_node()
         if (evidence := leader.fleet.get_rollback_evidence()) is not None:
             raise UnavailableError(evidence)
-        status = create_status(leader, tuple(sorted([self._context.name, *node.peers.get_live_peers()])))
+        times = [record.committed_unix_s for _, record in sorted(node.log.records.items())]
+        longest_interval_s = max((later - earlier for earlier, later in pairwise(times)), default=0.0)
+        status = assess_cluster(
+            collect_facts(leader, self._collect_own_facts(), self.get_step_wait(), longest_interval_s)
+        )
         is_stopped = status.state in (JobState.HALTED, JobState.DEGRADED)
         if is_stopped and node.election.get_unconfirmed_time() > MAX_HALT_CONFIRMATION_AGE_S:
             raise NotLeaderError(None)
         return status
+
+    def get_step_wait(self) -> float:
+        """Return `ClusterFacts.step_wait_s`. A commit listener gets that of the committed step."""
+        return self._context.get_time() - self._step_due_time
+
+    def list_own_conditions(self) -> tuple[Condition, ...]:
+        """Return the conditions that a coordinator knows without leading."""
+        return list_conditions(self._collect_own_facts())
 
     def read_commits(
         self, first_step: int, last_step: int, callback: ResultCallback[list[CommitRecord]]
@@ -352,10 +382,26 @@ class Coordinator:
         self._context.record_tick()
         if self.node is not None:
             self.node.handle_tick()
+        node = self.node
+        has_batch = node is not None and node.election.known.tail > node.log.head
+        if node is None or not has_batch or (node.leader is not None and not is_step_due(node.leader)):
+            self._step_due_time = self._context.get_time()
+
+    def _collect_own_facts(self) -> CoordinatorFacts:
+        node = self.node
+        return CoordinatorFacts(
+            unix_time=self._environment.get_unix_time(),
+            coordinators=() if node is None else node.get_coordinator_statuses(),
+            store_members=self._store_members,
+            store_problem=None if node is None else node.election.store_problem,
+            unavailable_step=None if node is None else node.find_unavailable_step(),
+            certificate_expiry_time=self._certificate_expiry_time,
+        )
 
     def _notify_listeners(self, record: CommitRecord) -> None:
         for listener in self._listeners:
             listener(record)
+        self._step_due_time = self._context.get_time()
 
     def _create_ticket(self) -> int:
         self._issued_ticket = self.get_last_ticket() + 1

@@ -55,7 +55,7 @@ class LeaderResponse(Struct, frozen=True):
     """The term in which it leads, or 0."""
     leader: str | None
     problem: str | None
-    """Why it cannot lead, if the metadata store is the cause."""
+    """The critical conditions that it knows of the store and the coordinators, with advice."""
 
 
 class SubmitResponse(Struct, frozen=True):
@@ -73,6 +73,13 @@ class _Request(Struct, frozen=True, forbid_unknown_fields=True):
 
 class WorkersRequest(_Request, frozen=True):
     workers: WorkerNames
+
+
+class NodesRequest(_Request, frozen=True):
+    nodes: Annotated[
+        tuple[Annotated[str, Meta(max_length=300)], ...],
+        Meta(min_length=1, max_length=MAX_WORKERS_PER_REQUEST),
+    ]
 
 
 class TicketResponse(Struct, frozen=True):

@@ -4,6 +4,7 @@ import enum
 
 from msgspec import Struct
 
+from livestage.protocol.health import Condition, Severity
 from livestage.protocol.messages import Role, WorkerCounters
 
 
@@ -51,6 +52,8 @@ class WorkerStatus(Struct, frozen=True, kw_only=True):
     problem: str | None
     """A refusal, a disk error or a failed migration."""
     counters: WorkerCounters
+    drain_deadline: float | None = None
+    """The Unix time at which a draining server will be taken."""
 
 
 class StageStatus(Struct, frozen=True, kw_only=True):
@@ -96,14 +99,50 @@ class Incident(Struct, frozen=True, kw_only=True):
     message: str
 
 
-class ClusterStatus(Struct, frozen=True, kw_only=True):
+class DrainStatus(Struct, frozen=True, kw_only=True):
+    worker: str
+    is_released: bool
+    expected_release_s: float
+    risk: str | None
+    """Set if the deadline is too short for a needed copy, or no server can take the stage."""
+
+
+class StoreMemberState(enum.Enum):
+    HEALTHY = "healthy"
+    LAGGING = "lagging"
+    """It answers, but serves no linearizable read."""
+    DOWN = "down"
+
+
+class StoreMemberStatus(Struct, frozen=True):
+    name: str
+    state: StoreMemberState
+    problem: str | None = None
+    alarms: tuple[str, ...] = ()
+
+
+class CoordinatorFacts(Struct, frozen=True, kw_only=True):
+    """What every coordinator knows. Timestamps are Unix times."""
+
+    unix_time: float
+    """The coordinator's clock."""
+    coordinators: tuple[CoordinatorStatus, ...]
+    store_members: tuple[StoreMemberStatus, ...]
+    """Empty with SQLite."""
+    store_problem: str | None
+    """Set while the metadata store is lost or behind."""
+    unavailable_step: int | None
+    """The first committed step that is in no live coordinator's log."""
+    certificate_expiry_time: float | None
+
+
+class ClusterFacts(CoordinatorFacts, frozen=True, kw_only=True):
+    """What the leader knows."""
+
     job_name: str
     job_id: str
+    has_initial_snapshot: bool
     state: JobState
-    summary: str
-    """One sentence: whether training is healthy and, if not, why."""
-    advice: str | None
-    """What the operator should do, if anything."""
     halt: Halt | None
     leader: str
     live_coordinators: tuple[str, ...]
@@ -116,17 +155,39 @@ class ClusterStatus(Struct, frozen=True, kw_only=True):
     """The last step that has an acknowledged batch."""
     loss: float | None
     step_time_s: float | None
+    step_wait_s: float
+    """For how long the next step has had its batch, while the job was neither starting nor paused."""
+    last_commit_time: float | None
+    longest_commit_interval_s: float
+    """Among the recent steps."""
+    backlog_limit: int
+    is_waiting_for_logs: bool
+    """Commits wait until a majority of coordinators has more of the log."""
     throttle_s: float
     learning_rate_scale: float
     non_finite_step_count: int
     last_non_finite_step: int | None
+    configured_holders: int
     holders_per_stage: int
     """The current target, which a small fleet lowers."""
     stages: tuple[StageStatus, ...]
     workers: tuple[WorkerStatus, ...]
     migrations: tuple[MigrationStatus, ...]
     """Running migrations, and the latest that ended."""
+    drains_at_risk: tuple[DrainStatus, ...]
     incidents: tuple[Incident, ...]
+    """The latest that the leader's process has seen."""
+
+
+class ClusterStatus(ClusterFacts, frozen=True, kw_only=True):
+    severity: Severity
+    """That of the first condition."""
+    summary: str
+    """One sentence: whether training is healthy and, if not, why."""
+    advice: str | None
+    """What the operator should do, if anything."""
+    conditions: tuple[Condition, ...]
+    """The most severe first."""
 
 
 class CommitSummary(Struct, frozen=True, kw_only=True):
@@ -141,11 +202,3 @@ class CommitSummary(Struct, frozen=True, kw_only=True):
     committed_unix_s: float
     voters: tuple[tuple[str, ...], ...]
     state_digests: tuple[str, ...]
-
-
-class DrainStatus(Struct, frozen=True, kw_only=True):
-    worker: str
-    is_released: bool
-    expected_release_s: float
-    risk: str | None
-    """Set if the deadline is too short for a needed copy, or no server can take the stage."""

@@ -120,8 +120,7 @@ async def await_callback(start: Callable[[errors.ResultCallback[T]], None]) -> T
             result = await future
     except TimeoutError:
         raise errors.UnavailableError(
-            f"no result within {OPERATION_TIMEOUT_S} s: a majority of coordinators or the metadata store "
-            "does not answer"
+            f"the coordinators and the metadata store gave no result within {OPERATION_TIMEOUT_S} s"
         ) from None
     if isinstance(result, LivestageError):
         raise result

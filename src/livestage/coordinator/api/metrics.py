@@ -1,16 +1,17 @@
-"""Prometheus metrics. The leader reports the cluster, and a follower only that it is up."""
+"""Prometheus metrics. The leader reports the cluster, and a follower only the conditions that it knows."""
 
 from collections import Counter
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 
 from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from livestage.protocol.health import Condition
 from livestage.protocol.job import JobConfig
 from livestage.protocol.messages import Role
 from livestage.protocol.nodes import CoordinatorConfig
-from livestage.protocol.status import ClusterStatus, HaltReason, JobState
+from livestage.protocol.status import ClusterStatus, HaltReason, JobState, StoreMemberState
 
 _WORKER_COUNTERS = {
     "step_count": ("steps", "Steps computed."),
@@ -23,8 +24,10 @@ _WORKER_COUNTERS = {
 }
 
 
-def format_metrics(status: ClusterStatus | None, config: CoordinatorConfig, job: JobConfig) -> bytes:
-    return generate_latest(_StatusCollector(status, config, job))
+def format_metrics(
+    status: ClusterStatus | None, conditions: Sequence[Condition], config: CoordinatorConfig, job: JobConfig
+) -> bytes:
+    return generate_latest(_StatusCollector(status, conditions, config, job))
 
 
 def _create_gauge(name: str, description: str, value: float | None) -> Metric:
@@ -39,8 +42,15 @@ def _create_labelled_gauge(name: str, description: str, label: str, values: Mapp
 
 
 class _StatusCollector(Collector):
-    def __init__(self, status: ClusterStatus | None, config: CoordinatorConfig, job: JobConfig) -> None:
+    def __init__(
+        self,
+        status: ClusterStatus | None,
+        conditions: Sequence[Condition],
+        config: CoordinatorConfig,
+        job: JobConfig,
+    ) -> None:
         self._status = status
+        self._conditions = conditions
         self._config = config
         self._job = job
 
@@ -49,12 +59,19 @@ class _StatusCollector(Collector):
         yield _create_gauge("coordinators", "Configured coordinators.", len(self._config.coordinators))
         yield _create_gauge("backlog_limit_steps", "max_pending_batches.", self._config.max_pending_batches)
         yield _create_gauge("configured_holders", "The job's holders_per_stage.", self._job.holders_per_stage)
+        family = GaugeMetricFamily(
+            "livestage_condition", "1 for each current condition.", labels=["kind", "severity"]
+        )
+        for labels in dict.fromkeys((item.kind.value, item.severity.value) for item in self._conditions):
+            family.add_metric(labels, 1)
+        yield family
         if self._status is not None:
             yield from _collect_job_metrics(self._status)
             yield from _collect_fleet_metrics(self._status)
 
 
 def _collect_job_metrics(status: ClusterStatus) -> Iterator[Metric]:
+    yield _create_gauge("healthy", "1 if `livestage status --check` passes.", status.severity.is_healthy)
     states = {state.value: state is status.state for state in JobState}
     yield _create_labelled_gauge("job_state", "1 for the current state.", "state", states)
     reasons = {
@@ -82,6 +99,13 @@ def _collect_fleet_metrics(status: ClusterStatus) -> Iterator[Metric]:
     )
     yield _create_gauge(
         "target_holders", "The current target of holders per stage.", status.holders_per_stage
+    )
+    members = {member.name: member.state is StoreMemberState.HEALTHY for member in status.store_members}
+    yield _create_labelled_gauge("etcd_member_healthy", "1 if it serves current reads.", "member", members)
+    yield _create_gauge(
+        "certificate_expiry_timestamp_seconds",
+        "When the first certificate expires.",
+        status.certificate_expiry_time,
     )
     holder_counts = {str(stage.stage): len(stage.holders) for stage in status.stages}
     yield _create_labelled_gauge("stage_holders", "Live holders.", "stage", holder_counts)

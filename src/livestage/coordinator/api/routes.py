@@ -19,20 +19,26 @@ from livestage.coordinator.api.http import (
 )
 from livestage.coordinator.api.metrics import format_metrics
 from livestage.coordinator.api.observers import ChangeNotifier, StatusSampler
+from livestage.coordinator.api.probes import Probes
 from livestage.coordinator.errors import BackpressureError, NotLeaderError, UnavailableError
 from livestage.coordinator.machine import Coordinator
+from livestage.coordinator.stop_safety import assess_stop
 from livestage.protocol import api
 from livestage.protocol.batches import MAX_BATCH_BYTES, validate_batch
 from livestage.protocol.commands import CommandOrder
 from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.health import Severity
 from livestage.protocol.nodes import CoordinatorConfig
 from livestage.protocol.records import CommitRecord, ControlKind, ControlRecord
 from livestage.protocol.status import DrainStatus
 from livestage.protocol.summaries import summarize_commit
+from livestage.protocol.timeouts import TIMEOUTS
 
 MAX_UPLOAD_BYTES = 4 * MAX_BATCH_BYTES
 """The total size of the batches that are being received or stored."""
 MAX_INLINE_VALIDATION_BYTES = 1 << 20
+FAILURE_DETECTION_S = 2 * TIMEOUTS.silence_s
+"""After this long, the status shows a holder or a coordinator that has died."""
 
 _WaitSeconds = Annotated[float, Meta(ge=0, le=api.MAX_WAIT_S)]
 
@@ -61,10 +67,13 @@ class _RecordQuery(Struct, forbid_unknown_fields=True):
 
 
 class ClusterRoutes:
-    def __init__(self, coordinator: Coordinator, config: CoordinatorConfig, notifier: ChangeNotifier) -> None:
+    def __init__(
+        self, coordinator: Coordinator, config: CoordinatorConfig, notifier: ChangeNotifier, probes: Probes
+    ) -> None:
         self._coordinator = coordinator
         self._config = config
         self._notifier = notifier
+        self._probes = probes
         self._sampler = StatusSampler(coordinator.get_status)
         self._upload_bytes = 0
 
@@ -78,6 +87,7 @@ class ClusterRoutes:
             web.get("/v1/record", self._get_record),
             web.get("/metrics", self._get_metrics),
             web.post("/v1/batches", self._submit_batch),
+            web.post("/v1/safe-to-stop", self._assess_stop),
             web.post("/v1/tickets", self._issue_ticket),
             web.post("/v1/drain", self._drain_workers),
             web.post("/v1/drain/status", self._get_drain_statuses),
@@ -95,7 +105,9 @@ class ClusterRoutes:
         query = parse_query(request, _LeaderQuery)
         await self._notifier.wait_for_leadership_change(query.known_term, query.wait_s)
         term, node = self._notifier.get_leading_term(), self._coordinator.node
-        problem = "opening its log" if node is None else node.election.store_problem
+        critical = [c for c in self._coordinator.list_own_conditions() if c.severity is Severity.CRITICAL]
+        sentences = [text for condition in critical for text in (condition.message, condition.advice) if text]
+        problem = "opening its log" if node is None else " ".join(sentences) or None
         return create_json_response(
             api.LeaderResponse(self._config.name, term, self._coordinator.get_leader(), problem)
         )
@@ -104,8 +116,17 @@ class ClusterRoutes:
         return create_json_response(self._coordinator.manifest)
 
     async def _get_status(self, request: web.Request) -> web.Response:
+        await self._probes.has_run.wait()
         await await_callback(self._coordinator.confirm_leadership)
         return web.Response(body=(await self._sampler.get_sample()).json, content_type="application/json")
+
+    async def _assess_stop(self, request: web.Request) -> web.Response:
+        """The answer counts only on nodes that were alive after the request arrived."""
+        nodes = (await parse_json_body(request, api.NodesRequest)).nodes
+        self._check_leadership()
+        await asyncio.gather(asyncio.sleep(FAILURE_DETECTION_S), self._probes.run_probes())
+        await await_callback(self._coordinator.confirm_leadership)
+        return create_json_response(assess_stop((await self._sampler.get_sample()).status, nodes))
 
     async def _get_metrics(self, request: web.Request) -> web.Response:
         try:
@@ -113,8 +134,9 @@ class ClusterRoutes:
             status = (await self._sampler.get_sample()).status
         except (NotLeaderError, UnavailableError):
             status = None
+        conditions = self._coordinator.list_own_conditions() if status is None else status.conditions
         body = await asyncio.to_thread(
-            format_metrics, status, self._config, self._coordinator.manifest.config
+            format_metrics, status, conditions, self._config, self._coordinator.manifest.config
         )
         return web.Response(body=body, headers={"Content-Type": "text/plain; version=0.0.4; charset=utf-8"})
 

@@ -11,6 +11,7 @@ from aiohttp.typedefs import Handler
 from livestage.coordinator.api.http import ApiError, create_error_response
 from livestage.coordinator.api.log_routes import LogRoutes
 from livestage.coordinator.api.observers import ChangeNotifier
+from livestage.coordinator.api.probes import Probes
 from livestage.coordinator.api.routes import ClusterRoutes
 from livestage.coordinator.dashboard import list_dashboard_routes
 from livestage.coordinator.errors import UnavailableError
@@ -19,6 +20,7 @@ from livestage.protocol.api import ErrorCode
 from livestage.protocol.config_files import format_value
 from livestage.protocol.errors import InvariantError, LivestageError
 from livestage.protocol.nodes import CoordinatorConfig
+from livestage.transport.event_log import abort_process
 from livestage.transport.identity import CertificateRole, TlsContext, create_server_context, parse_identity
 from livestage.transport.sockets import LISTEN_BACKLOG, create_listener
 
@@ -105,17 +107,23 @@ class _RequestGuard:
         return name
 
 
+def _check_task(task: asyncio.Task[None]) -> None:
+    if not task.cancelled() and (error := task.exception()) is not None:
+        abort_process(error)
+
+
 @contextlib.asynccontextmanager
 async def serve_api(
     coordinator: Coordinator, config: CoordinatorConfig, address: str, is_revoked: Callable[[str], bool]
 ) -> AsyncIterator[None]:
     """Serve the API on `address` while the context is open."""
     notifier = ChangeNotifier(coordinator)
+    probes = Probes(coordinator, config)
     context = create_server_context(config.tls)
     application = web.Application(
         middlewares=[_RequestGuard(coordinator, config, context, is_revoked).handle_request]
     )
-    application.add_routes(ClusterRoutes(coordinator, config, notifier).list_routes())
+    application.add_routes(ClusterRoutes(coordinator, config, notifier, probes).list_routes())
     application.add_routes(LogRoutes(coordinator, config).list_routes())
     application.add_routes(list_dashboard_routes())
     runner = web.AppRunner(application, shutdown_timeout=SHUTDOWN_TIMEOUT_S)
@@ -133,9 +141,13 @@ async def serve_api(
         return connection
 
     async with contextlib.AsyncExitStack() as stack:
+        stack.push_async_callback(probes.close)
         await runner.setup()
         stack.push_async_callback(runner.cleanup)
-        stack.callback(asyncio.create_task(notifier.watch_leadership()).cancel)
+        for coroutine in (notifier.watch_leadership(), probes.repeat_probes()):
+            task = asyncio.create_task(coroutine)
+            task.add_done_callback(_check_task)
+            stack.callback(task.cancel)
         listener = create_listener(address, config.listen_host)
         server = await loop.create_server(
             accept_connection, sock=listener, ssl=context, backlog=LISTEN_BACKLOG

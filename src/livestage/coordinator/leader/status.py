@@ -1,49 +1,45 @@
-"""Builds the status that operators see."""
+"""Reads the facts for the status from the leader's parts. `coordinator.health` judges them."""
 
 import math
+from collections import Counter
+
+from msgspec.structs import asdict, replace
 
 from livestage.coordinator.leader.committer import MAX_UNARCHIVED_STEPS
 from livestage.coordinator.leader.controls import get_learning_rate_scale
 from livestage.coordinator.leader.fleet import WorkerState
 from livestage.coordinator.leader.term import Leader
 from livestage.coordinator.members import DrainKind
-from livestage.coordinator.votes import REQUIRED_VOTE_COUNT
 from livestage.protocol.messages import Role, WorkerCounters
-from livestage.protocol.status import ClusterStatus, Halt, HaltReason, JobState, StageStatus, WorkerStatus
-
-MAX_LISTED_ITEMS = 8
-_HALT_ADVICE = {
-    HaltReason.STAGE_LOST: (
-        "Restart or uncordon a server that held the stage, with its disk. If every copy is gone, run "
-        "`livestage recover`."
-    ),
-    HaltReason.MODEL_ERROR: "Read the traceback. Run `livestage skip-step` to continue without this batch.",
-    HaltReason.VOTES_DISAGREE: (
-        "Add a server so that a majority can identify the faulty one, or run `livestage check` to test "
-        "whether the model is deterministic."
-    ),
-    HaltReason.BATCH_UNAVAILABLE: "Restart the coordinators that stored the batch, or submit it again.",
-}
+from livestage.protocol.quorum import QUORUM_SIZE
+from livestage.protocol.status import (
+    ClusterFacts,
+    CoordinatorFacts,
+    DrainStatus,
+    MigrationStatus,
+    StageStatus,
+    WorkerStatus,
+)
 
 
-def create_status(leader: Leader, live_coordinators: tuple[str, ...]) -> ClusterStatus:
+def collect_facts(
+    leader: Leader, common: CoordinatorFacts, step_wait_s: float, longest_commit_interval_s: float
+) -> ClusterFacts:
     context, state, fleet = leader.context, leader.state, leader.fleet
     halt = leader.health.find_halt()
-    job_state = leader.health.get_job_state(halt)
-    summary, advice = _describe_job(leader, job_state, halt)
     head_record = state.commits.get(state.head)
     loss = None if head_record is None or head_record.spec.is_skipped else head_record.reduction.loss
     workers = tuple(_create_worker_status(fleet.workers[name], state.term) for name in sorted(fleet.workers))
     usable_count = sum(w.is_live and not w.is_draining and w.role is not Role.RELEASED for w in workers)
-    return ClusterStatus(
+    return ClusterFacts(
+        **asdict(common),
         job_name=context.job.name,
         job_id=context.manifest.job_id,
-        state=job_state,
-        summary=summary,
-        advice=advice,
+        has_initial_snapshot=context.job.initial_snapshot is not None,
+        state=leader.health.get_job_state(halt),
         halt=halt,
         leader=context.name,
-        live_coordinators=live_coordinators,
+        live_coordinators=tuple(item.name for item in common.coordinators if item.is_live),
         term=state.term,
         membership_version=state.membership_version,
         generation=state.generation,
@@ -51,12 +47,18 @@ def create_status(leader: Leader, live_coordinators: tuple[str, ...]) -> Cluster
         tail=state.tail,
         loss=loss if loss is not None and math.isfinite(loss) else None,
         step_time_s=leader.history.step_time_s,
+        step_wait_s=step_wait_s,
+        last_commit_time=None if head_record is None else head_record.committed_unix_s,
+        longest_commit_interval_s=longest_commit_interval_s,
+        backlog_limit=context.config.max_pending_batches,
+        is_waiting_for_logs=state.head - state.archived_step >= MAX_UNARCHIVED_STEPS,
         throttle_s=leader.throttle.delay_s,
         learning_rate_scale=get_learning_rate_scale(state, state.head + 1),
         non_finite_step_count=state.progress.non_finite_step_count,
         last_non_finite_step=state.progress.last_non_finite_step,
+        configured_holders=context.job.holders_per_stage,
         holders_per_stage=max(
-            REQUIRED_VOTE_COUNT, min(context.job.holders_per_stage, usable_count // context.job.stage_count)
+            QUORUM_SIZE, min(context.job.holders_per_stage, usable_count // context.job.stage_count)
         ),
         stages=tuple(
             StageStatus(
@@ -68,7 +70,8 @@ def create_status(leader: Leader, live_coordinators: tuple[str, ...]) -> Cluster
             for index, stage in enumerate(fleet.stages)
         ),
         workers=workers,
-        migrations=leader.migrations.get_statuses(),
+        migrations=tuple(_end_offline_migration(leader, item) for item in leader.migrations.get_statuses()),
+        drains_at_risk=_list_drains_at_risk(leader, workers),
         incidents=tuple(context.incidents),
     )
 
@@ -93,53 +96,33 @@ def _create_worker_status(worker: WorkerState, term: int) -> WorkerStatus:
         durable_version=worker.version,
         problem=problem,
         counters=WorkerCounters() if heartbeat is None else heartbeat.counters,
+        drain_deadline=None if member.role is Role.RELEASED else member.drain_deadline_unix_s,
     )
 
 
-def _format_stages(stages: list[int] | tuple[int, ...]) -> str:
-    listed = ", ".join(map(str, stages[:MAX_LISTED_ITEMS]))
-    if len(stages) > MAX_LISTED_ITEMS:
-        return f"stages {listed} and {len(stages) - MAX_LISTED_ITEMS} more"
-    return f"stage {listed}" if len(stages) == 1 else f"stages {listed}"
+def is_step_due(leader: Leader) -> bool:
+    """Return whether the next step should commit once it has a batch: the job is not starting or paused."""
+    state = leader.state
+    is_paused = state.settings.pause_step is not None and state.settings.pause_step <= state.head + 1
+    return not (is_paused or (state.head == 0 and leader.health.get_short_stages()))
 
 
-def _describe_halt(halt: Halt) -> str:
-    prefix = f"Halted after step {halt.last_committed_step}:"
-    if halt.reason is HaltReason.STAGE_LOST:
-        return f"{prefix} no live server has an up-to-date copy of {_format_stages(halt.stages)}."
-    if halt.reason is HaltReason.MODEL_ERROR:
-        return f"{prefix} model code raised an exception in {_format_stages(halt.stages)}."
-    return f"{prefix} {halt.detail}."
+def _end_offline_migration(leader: Leader, migration: MigrationStatus) -> MigrationStatus:
+    """An offline learner keeps its stage in case it returns, but nothing is being copied."""
+    worker, context = leader.fleet.workers.get(migration.learner), leader.context
+    if migration.ended_unix_s is not None or worker is None or worker.is_live:
+        return migration
+    heard_time = context.environment.get_unix_time() - (context.get_time() - worker.heard_s)
+    return replace(migration, ended_unix_s=max(migration.started_unix_s, heard_time))
 
 
-def _describe_job(leader: Leader, job_state: JobState, halt: Halt | None) -> tuple[str, str | None]:
-    state, fleet = leader.state, leader.fleet
-    if halt is not None:
-        return _describe_halt(halt), _HALT_ADVICE[halt.reason]
-    short_stages = leader.health.get_short_stages()
-    if job_state is JobState.STARTING:
-        needed_count, live_count = REQUIRED_VOTE_COUNT * len(fleet.stages), fleet.count_live_workers()
-        advice = f"Start more workers: {live_count} are live, and the job needs {needed_count}."
-        summary = f"Starting: waiting for two holders of {_format_stages(short_stages)}."
-        if live_count < needed_count:
-            return summary, advice
-        if leader.context.job.initial_snapshot is not None:
-            return summary, "Run `livestage recover` to send the job's initial_snapshot to the workers."
-        return summary, None
-    if job_state is JobState.DEGRADED:
-        is_copying = all(any(w.is_live for w in fleet.stages[index].learners) for index in short_stages)
-        summary = f"Degraded: commits wait for a second holder of {_format_stages(short_stages)}."
-        return summary, None if is_copying else "Start or uncordon a server."
-    if job_state is JobState.PAUSED:
-        return f"Paused after step {state.head}.", "Run `livestage resume` to continue."
-    if state.head - state.archived_step >= MAX_UNARCHIVED_STEPS:
-        summary = f"Commits wait: no majority of coordinators has the log after step {state.archived_step}."
-        return summary, "Check the coordinators' disks."
-    if (stuck_s := leader.health.get_stuck_time()) is not None:
-        summary = f"Step {state.head + 1} has not committed for {stuck_s:.0f} s."
-        return summary, "Check the links between adjacent stages, and the incidents."
-    if state.head > 0 and state.progress.last_non_finite_step == state.head:
-        return f"Step {state.head} was not applied: its loss or gradient is not finite.", "Check the feed."
-    if state.head == state.tail:
-        return f"Healthy at step {state.head}, waiting for the next batch.", None
-    return f"Healthy at step {state.head}.", None
+def _list_drains_at_risk(leader: Leader, workers: tuple[WorkerStatus, ...]) -> tuple[DrainStatus, ...]:
+    """The forecast costs a placement, so it is made only while some stage would lack its quorum."""
+    staying_counts = Counter(
+        w.stage for w in workers if w.role is Role.HOLDER and w.is_live and not w.is_draining
+    )
+    names = [worker.name for worker in workers if worker.is_draining and not worker.is_quarantined]
+    stages = range(leader.context.job.stage_count)
+    if not names or all(staying_counts[stage] >= QUORUM_SIZE for stage in stages):
+        return ()
+    return tuple(status for status in leader.membership.get_forecast().get_statuses(names) if status.risk)

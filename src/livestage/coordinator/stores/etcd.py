@@ -10,17 +10,13 @@ test therefore makes every kind of guard fail.
 import asyncio
 import contextlib
 import time
-from urllib.parse import urlsplit
 
-import aiohttp
-import msgspec
 from msgspec import Struct
 
 from livestage.coordinator.stores.base import AsyncioStore, StoreUnavailableError
-from livestage.protocol.errors import InvalidInputError
+from livestage.coordinator.stores.etcd_gateway import EtcdGateway
 from livestage.protocol.metadata import Transaction, TransactionResult
 from livestage.protocol.nodes import StoreConfig
-from livestage.transport.identity import create_client_context
 
 MIN_TIMEOUT_S = 0.5
 MAX_TIMEOUT_S = 8.0
@@ -59,7 +55,7 @@ class _Response(Struct):
 class EtcdStore(AsyncioStore):
     def __init__(self, config: StoreConfig, job_id: str) -> None:
         super().__init__(job_id)
-        self._endpoints = _validate_endpoints(config)
+        self._gateway = EtcdGateway(config)
         self._endpoint: str | None = None
         """`None` until a probe finds a member that is in a quorum."""
         self._probe_lock = asyncio.Lock()
@@ -67,14 +63,10 @@ class EtcdStore(AsyncioStore):
         self._timeout_s = MIN_TIMEOUT_S
         self._compaction_revision: str | None = None
         self._compaction_time = time.monotonic()
-        self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=create_client_context(config.tls) if config.tls else True),
-            timeout=aiohttp.ClientTimeout(total=None),
-        )
 
     async def close(self) -> None:
         await super().close()
-        await self._session.close()
+        await self._gateway.close()
 
     async def _attempt_transaction(self, transaction: Transaction) -> TransactionResult:
         timeout_s = self._timeout_s
@@ -104,7 +96,6 @@ class EtcdStore(AsyncioStore):
         return TransactionResult(response.succeeded, values)
 
     def _build_request(self, transaction: Transaction) -> dict[str, object]:
-        """msgspec encodes bytes as base64, which is what the gateway expects."""
         compares = [
             {"key": self._encode_key(key), "result": "EQUAL"}
             | (
@@ -137,7 +128,9 @@ class EtcdStore(AsyncioStore):
             raise StoreUnavailableError(f"no etcd member is in a quorum: {self._probe_error}") from None
 
     async def _probe_endpoints(self) -> str:
-        probes = [self._loop.create_task(self._probe_endpoint(endpoint)) for endpoint in self._endpoints]
+        probes = [
+            self._loop.create_task(self._probe_endpoint(endpoint)) for endpoint in self._gateway.endpoints
+        ]
         try:
             await asyncio.wait(probes, return_when=asyncio.FIRST_COMPLETED)
             return next(probe for probe in probes if probe.done()).result()
@@ -155,20 +148,7 @@ class EtcdStore(AsyncioStore):
                 await asyncio.sleep(PROBE_INTERVAL_S)
 
     async def _post_request(self, endpoint: str, method: str, request: object, timeout_s: float) -> _Response:
-        url = f"{endpoint}/v3/kv/{method}"
-        try:
-            async with (
-                asyncio.timeout(timeout_s),
-                self._session.post(url, data=msgspec.json.encode(request), allow_redirects=False) as response,
-            ):
-                body = await response.read()
-            if response.status != 200:
-                raise StoreUnavailableError(f"{url}: status {response.status}: {body[:200]!r}")
-            return msgspec.json.decode(body, type=_Response)
-        except TimeoutError:
-            raise StoreUnavailableError(f"{url}: timeout") from None
-        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
-            raise StoreUnavailableError(f"{url}: {error}") from None
+        return await self._gateway.post_request(endpoint, f"kv/{method}", request, _Response, timeout_s)
 
     def _compact_periodically(self, endpoint: str, revision: str) -> None:
         """Discard the history before the revision of one interval ago. Nothing reads old revisions."""
@@ -182,19 +162,3 @@ class EtcdStore(AsyncioStore):
         # Another client may have compacted further. After any other failure, the next interval catches up.
         with contextlib.suppress(StoreUnavailableError):
             await self._post_request(endpoint, "compaction", {"revision": revision}, MAX_TIMEOUT_S)
-
-
-def _validate_endpoints(config: StoreConfig) -> list[str]:
-    if not config.endpoints:
-        raise InvalidInputError("store.endpoints = []: etcd needs at least one client URL")
-    for endpoint in config.endpoints:
-        try:
-            url = urlsplit(endpoint)
-        except ValueError as error:
-            raise InvalidInputError(f"store.endpoints has {endpoint!r}: {error}") from None
-        is_loopback = url.scheme == "http" and url.hostname in ("localhost", "127.0.0.1", "::1")
-        if not is_loopback and not (url.scheme == "https" and url.hostname and config.tls):
-            raise InvalidInputError(
-                f"store.endpoints has {endpoint!r}: expected https://host:port with store.tls, or loopback"
-            )
-    return [endpoint.rstrip("/") for endpoint in config.endpoints]

@@ -1,0 +1,243 @@
+"""The one definition of health: pure functions from facts to conditions."""
+
+import math
+from collections.abc import Iterator
+
+from msgspec.structs import asdict
+
+from livestage.protocol.health import Condition, Severity
+from livestage.protocol.health import ConditionKind as Kind
+from livestage.protocol.quorum import QUORUM_SIZE
+from livestage.protocol.status import (
+    ClusterFacts,
+    ClusterStatus,
+    CoordinatorFacts,
+    Halt,
+    HaltReason,
+    JobState,
+    StoreMemberState,
+)
+from livestage.protocol.text import format_duration, format_names, format_stages
+
+MIN_STUCK_S = 5.0
+"""The longest stall that a planned change may cause."""
+FIRST_STEP_STUCK_S = 15.0
+"""Applies until the leader has measured a step."""
+OVERDUE_FACTOR = 3.0
+"""A step or a batch is overdue after this multiple of its usual time."""
+FEED_IDLE_NOTICE_S = 30.0
+FEED_IDLE_CRITICAL_S = 900.0
+HIGH_BACKLOG_SHARE = 0.8
+CERTIFICATE_WARNING_S = 90 * 86400.0
+
+CRITICAL, WARNING, NOTICE = Severity.CRITICAL, Severity.WARNING, Severity.NOTICE
+_HALT_ADVICE = {
+    HaltReason.STAGE_LOST: (
+        "Restart or uncordon a server that held the stage, with its disk. If every copy is gone, run "
+        "`livestage recover`."
+    ),
+    HaltReason.MODEL_ERROR: "Read the traceback. Run `livestage skip-step` to continue without this batch.",
+    HaltReason.VOTES_DISAGREE: (
+        "Add a server so that a majority can identify the faulty one, or run `livestage check` to test "
+        "whether the model is deterministic."
+    ),
+    HaltReason.BATCH_UNAVAILABLE: "Restart the coordinators that stored the batch, or submit it again.",
+}
+_ALARM_ADVICE = {
+    "NOSPACE": "Its database is at its quota. Run `etcdctl compact`, `defrag --cluster` and `alarm disarm`.",
+    "CORRUPT": "Its data differs from the others'. Replace that member, then run `etcdctl alarm disarm`.",
+}
+
+
+def get_majority(count: int) -> int:
+    return count // 2 + 1
+
+
+def list_conditions(facts: CoordinatorFacts) -> tuple[Condition, ...]:
+    """Return the conditions, the most severe first, and among equals a cause before its effects.
+
+    Only the leader has `ClusterFacts`. Another coordinator reports the store and the coordinators.
+    """
+    conditions = [*_check_store(facts), *_check_coordinators(facts)]
+    if isinstance(facts, ClusterFacts):
+        conditions += [*_check_progress(facts), *_check_feed(facts), *_check_workers(facts)]
+    return tuple(sorted(conditions, key=lambda condition: list(Severity).index(condition.severity)))
+
+
+def assess_cluster(facts: ClusterFacts) -> ClusterStatus:
+    conditions = list_conditions(facts)
+    severity = conditions[0].severity if conditions else Severity.OK
+    waiting = ", waiting for the next batch" if facts.head == facts.tail else ""
+    summary, advice = f"Healthy at step {facts.head}{waiting}.", None
+    if not severity.is_healthy or facts.state is JobState.PAUSED:
+        summary, advice = conditions[0].message, conditions[0].advice
+    return ClusterStatus(
+        **asdict(facts), severity=severity, summary=summary, advice=advice, conditions=conditions
+    )
+
+
+def _check_store(facts: CoordinatorFacts) -> Iterator[Condition]:
+    members = facts.store_members
+    for alarm in sorted({alarm for member in members for alarm in member.alarms}):
+        names = format_names([member.name for member in members if alarm in member.alarms])
+        message = f"etcd refuses writes: alarm {alarm} on {names}."
+        yield Condition(Kind.STORE_ALARM, CRITICAL, message, _ALARM_ADVICE.get(alarm))
+    healthy_count = sum(member.state is StoreMemberState.HEALTHY for member in members)
+    if members and healthy_count == 0:  # A healthy member has served a read, which takes a majority.
+        down = [member.name for member in members if member.state is StoreMemberState.DOWN]
+        cause = f"no answer from {format_names(down)}" if down else "its members do not reach each other"
+        advice = "Start the etcd members, or restore the network between them."
+        yield Condition(Kind.STORE_MAJORITY_LOST, CRITICAL, f"etcd has no majority: {cause}.", advice)
+    for member in members:
+        share = f"{healthy_count} of {len(members)} members are healthy"
+        if member.state is StoreMemberState.DOWN:
+            message = f"etcd member {member.name} is down ({member.problem}): {share}."
+            advice = "Start it before you stop another coordinator's host. If it lost its disk, replace it."
+            yield Condition(Kind.STORE_MEMBER_DOWN, WARNING, message, advice)
+        elif member.state is StoreMemberState.LAGGING and healthy_count:
+            message = f"etcd member {member.name} lags ({member.problem}): {share}."
+            advice = "Check its disk, and its links to the other members."
+            yield Condition(Kind.STORE_MEMBER_LAGGING, WARNING, message, advice)
+    if facts.store_problem is not None:
+        yield Condition(Kind.STORE_BEHIND, CRITICAL, f"No coordinator may lead: {facts.store_problem}.", None)
+
+
+def _check_coordinators(facts: CoordinatorFacts) -> Iterator[Condition]:
+    count = len(facts.coordinators)
+    live = [coordinator for coordinator in facts.coordinators if coordinator.is_live]
+    down = format_names([coordinator.name for coordinator in facts.coordinators if not coordinator.is_live])
+    # A coordinator is silent until it has registered, which an alarm prevents.
+    if down and not any(member.alarms for member in facts.store_members):
+        if len(live) < get_majority(count):
+            message = f"No batch is accepted: {len(live)} of {count} coordinators is no majority."
+            advice = f"Start {down}, or restore the network between the coordinators."
+            yield Condition(Kind.COORDINATOR_MAJORITY_LOST, CRITICAL, message, advice)
+        else:
+            message = f"Only {len(live)} of {count} coordinators are live: no answer from {down}."
+            yield Condition(Kind.COORDINATOR_DOWN, WARNING, message, f"Start {down} before you stop another.")
+    if facts.unavailable_step is not None:
+        message = f"No live coordinator has step {facts.unavailable_step} in its log."
+        advice = "Start the coordinators with their disks, or restore a log from a `livestage log copy`."
+        yield Condition(Kind.LOG_UNAVAILABLE, CRITICAL, message, advice)
+    for coordinator in live:
+        name = coordinator.name
+        if coordinator.disk_problem is not None:
+            message = f"The disk of {name} has a problem: {coordinator.disk_problem}."
+            yield Condition(
+                Kind.COORDINATOR_DISK_PROBLEM, WARNING, message, "Free space, or replace the disk."
+            )
+        if coordinator.damaged_step_count:
+            message = f"The log of {name} is damaged in {coordinator.damaged_step_count} of its steps."
+            advice = "It repairs them from its peers. If this persists, run `livestage log verify`."
+            yield Condition(Kind.LOG_DAMAGED, WARNING, message, advice)
+        if coordinator.is_refilling:
+            message = f"{name} is refilling its log and queue, and is at step {coordinator.last_log_step}."
+            advice = "Do not stop another coordinator or replace its disk until this ends."
+            yield Condition(Kind.COORDINATOR_REFILLING, WARNING, message, advice)
+    remaining_s = (facts.certificate_expiry_time or math.inf) - facts.unix_time
+    if remaining_s < CERTIFICATE_WARNING_S:
+        message = f"The fleet's certificates expire in {format_duration(max(0.0, remaining_s))}."
+        yield Condition(Kind.CERTIFICATES_EXPIRING, WARNING, message, "Run `livestage renew`.")
+
+
+def _check_progress(facts: ClusterFacts) -> Iterator[Condition]:
+    short_stages = [stage for stage in facts.stages if len(stage.holders) < QUORUM_SIZE]
+    short_names = format_stages([stage.stage for stage in short_stages])
+    if facts.halt is not None:
+        yield Condition(Kind.HALTED, CRITICAL, _describe_halt(facts.halt), _HALT_ADVICE[facts.halt.reason])
+    elif facts.state is JobState.STARTING:
+        message = f"Starting: waiting for two holders of {short_names}."
+        yield Condition(Kind.STARTING, WARNING, message, _get_starting_advice(facts))
+    elif facts.state is JobState.DEGRADED:
+        message = f"Degraded: commits wait for a second holder of {short_names}."
+        is_copying = all(stage.learners for stage in short_stages)
+        yield Condition(
+            Kind.DEGRADED, CRITICAL, message, None if is_copying else "Start or uncordon a server."
+        )
+    elif facts.state is JobState.PAUSED:
+        message = f"Paused after step {facts.head}."
+        yield Condition(Kind.PAUSED, NOTICE, message, "Run `livestage resume` to continue.")
+    elif facts.step_wait_s > _get_stuck_timeout(facts):
+        message = f"Step {facts.head + 1} has not committed for {format_duration(facts.step_wait_s)}."
+        advice = "Check the links between adjacent stages, and `livestage events`."
+        if facts.is_waiting_for_logs:
+            advice = "No majority of coordinators has the recent steps in its log. Check their disks."
+        yield Condition(Kind.STEP_STUCK, CRITICAL, message, advice)
+
+
+def _get_stuck_timeout(facts: ClusterFacts) -> float:
+    if facts.step_time_s is None:
+        return FIRST_STEP_STUCK_S
+    return facts.throttle_s + max(MIN_STUCK_S + facts.step_time_s, OVERDUE_FACTOR * facts.step_time_s)
+
+
+def _describe_halt(halt: Halt) -> str:
+    prefix = f"Halted after step {halt.last_committed_step}:"
+    if halt.reason is HaltReason.STAGE_LOST:
+        return f"{prefix} no live server has an up-to-date copy of {format_stages(halt.stages)}."
+    if halt.reason is HaltReason.MODEL_ERROR:
+        return f"{prefix} model code failed in {format_stages(halt.stages)}."
+    return f"{prefix} {halt.detail}."
+
+
+def _get_starting_advice(facts: ClusterFacts) -> str | None:
+    needed_count = QUORUM_SIZE * len(facts.stages)
+    live_count = sum(worker.is_live for worker in facts.workers)
+    if live_count < needed_count:
+        return f"Start more workers: {live_count} are live, and the job needs {needed_count}."
+    if facts.has_initial_snapshot:
+        return "Run `livestage recover` to send the job's initial_snapshot to the workers."
+    return None
+
+
+def _check_feed(facts: ClusterFacts) -> Iterator[Condition]:
+    backlog = facts.tail - facts.head
+    if facts.last_non_finite_step == facts.head:
+        message = f"Step {facts.head} was not applied: its loss or gradient is not finite."
+        yield Condition(Kind.NON_FINITE_STEP, WARNING, message, "Check the feed.")
+    if backlog > HIGH_BACKLOG_SHARE * facts.backlog_limit:
+        message = f"{backlog} batches wait. At {facts.backlog_limit}, producers get backpressure."
+        yield Condition(Kind.BACKLOG_HIGH, WARNING, message, "If this persists, feed fewer batches.")
+    if backlog == 0 and facts.last_commit_time is not None and facts.state is JobState.RUNNING:
+        idle_s = facts.unix_time - facts.last_commit_time
+        if idle_s > max(FEED_IDLE_NOTICE_S, OVERDUE_FACTOR * facts.longest_commit_interval_s):
+            severity = CRITICAL if idle_s > FEED_IDLE_CRITICAL_S else NOTICE
+            message = f"No batch has arrived for {format_duration(idle_s)}."
+            yield Condition(Kind.FEED_IDLE, severity, message, "Check that the feed runs and has new data.")
+
+
+def _check_workers(facts: ClusterFacts) -> Iterator[Condition]:
+    for drain in facts.drains_at_risk:
+        deadline = next(worker.drain_deadline for worker in facts.workers if worker.name == drain.worker)
+        message = f"The drain of {drain.worker} is at risk: {drain.risk}."
+        if deadline is not None:
+            remaining = format_duration(abs(deadline - facts.unix_time))
+            is_ahead = deadline > facts.unix_time
+            message += (
+                f" Its deadline is in {remaining}." if is_ahead else f" Its deadline was {remaining} ago."
+            )
+        advice = "Start or uncordon another server, or cancel the drain."
+        yield Condition(Kind.DRAIN_AT_RISK, WARNING, message, advice)
+    configured_count = facts.configured_holders
+    possible_count = min(configured_count, len(facts.workers) // len(facts.stages))
+    reduced = [stage for stage in facts.stages if QUORUM_SIZE <= len(stage.holders) < possible_count]
+    if reduced:
+        names = format_stages([stage.stage for stage in reduced])
+        message = f"Fewer than the configured {configured_count} holders are live in {names}."
+        is_copying = all(stage.learners for stage in reduced)
+        advice = "Wait for the migrations to end." if is_copying else "Start or uncordon servers."
+        yield Condition(Kind.LOW_REDUNDANCY, WARNING, message, advice)
+    if faulty := [worker for worker in facts.workers if worker.is_live and worker.problem]:
+        others = f" {len(faulty) - 1} more have a problem." if len(faulty) > 1 else ""
+        message = f"{faulty[0].name} has a problem: {faulty[0].problem}.{others}"
+        yield Condition(Kind.WORKER_PROBLEM, WARNING, message, "See `livestage status --workers`.")
+    if quarantined := [worker.name for worker in facts.workers if worker.is_live and worker.is_quarantined]:
+        message = f"Quarantined for a wrong result: {format_names(quarantined)}."
+        advice = "Test the memory and CPU, then run `livestage uncordon`."
+        yield Condition(Kind.WORKER_QUARANTINED, WARNING, message, advice)
+    if possible_count < configured_count:
+        message = (
+            f"The fleet has {len(facts.workers)} workers, and {configured_count} holders for each stage "
+            f"need {configured_count * len(facts.stages)}."
+        )
+        yield Condition(Kind.FLEET_TOO_SMALL, NOTICE, message, "Add servers.")

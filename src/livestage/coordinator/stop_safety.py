@@ -1,0 +1,80 @@
+"""Whether nodes may be stopped together now: training continues, and the others keep all data."""
+
+from collections.abc import Iterator, Sequence
+
+from livestage.coordinator.health import get_majority
+from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.health import StopAssessment
+from livestage.protocol.quorum import QUORUM_SIZE
+from livestage.protocol.status import ClusterFacts, StoreMemberState
+from livestage.protocol.text import format_names, format_stages
+
+COORDINATOR_PREFIX = "coordinator/"
+STORE_PREFIX = "etcd/"
+"""A name without a prefix means the host: its coordinator and its etcd member have the same name."""
+
+
+def assess_stop(facts: ClusterFacts, nodes: Sequence[str]) -> StopAssessment:
+    groups = {
+        "": {worker.name for worker in facts.workers},
+        COORDINATOR_PREFIX: {coordinator.name for coordinator in facts.coordinators},
+        STORE_PREFIX: {member.name for member in facts.store_members},
+    }
+    for node in nodes:
+        if not any(node.removeprefix(prefix) in names for prefix, names in groups.items()):
+            raise InvalidInputError(f"node = {node!r}: no worker, coordinator or etcd member has this name")
+    workers, coordinators, members = (
+        names.intersection(node.removeprefix(prefix) for node in nodes) for prefix, names in groups.items()
+    )
+    reasons = (
+        *_check_workers(facts, workers),
+        *_check_coordinators(facts, coordinators),
+        *_check_store(facts, members),
+    )
+    return StopAssessment(not reasons, reasons)
+
+
+def _check_workers(facts: ClusterFacts, stopped: set[str]) -> Iterator[str]:
+    leaving = stopped | {worker.name for worker in facts.workers if worker.is_draining or worker.problem}
+    lost_stages = [stage.stage for stage in facts.stages if facts.head and not stage.holders]
+    for stage in facts.stages:
+        names = sorted(stopped.intersection((*stage.holders, *stage.learners, *stage.offline)))
+        remaining_count = len(set(stage.holders) - leaving)
+        lost_neighbors = [index for index in lost_stages if abs(index - stage.stage) == 1]
+        if names and remaining_count < QUORUM_SIZE:
+            yield (
+                f"Stage {stage.stage} would keep {remaining_count} of the {QUORUM_SIZE} holders that "
+                f"commits need. Run `livestage drain {' '.join(names)}` first."
+            )
+        elif names and lost_neighbors:
+            yield (
+                f"The lost {format_stages(lost_neighbors)} may need the outputs of {format_names(names)}. "
+                "End the halt first."
+            )
+
+
+def _check_coordinators(facts: ClusterFacts, stopped: set[str]) -> Iterator[str]:
+    unfit = {
+        item.name
+        for item in facts.coordinators
+        if not item.is_live or item.is_refilling or item.damaged_step_count or item.disk_problem
+    }
+    return _check_majority("coordinators with a complete log", len(facts.coordinators), stopped, unfit)
+
+
+def _check_store(facts: ClusterFacts, stopped: set[str]) -> Iterator[str]:
+    unfit = {item.name for item in facts.store_members if item.state is not StoreMemberState.HEALTHY}
+    return _check_majority("healthy etcd members", len(facts.store_members), stopped, unfit)
+
+
+def _check_majority(description: str, count: int, stopped: set[str], unfit: set[str]) -> Iterator[str]:
+    remaining_count = count - len(stopped | unfit)
+    if stopped and remaining_count < get_majority(count):
+        others = format_names(sorted(unfit - stopped))
+        advice = (
+            f"Wait until `livestage status` reports nothing about {others}."
+            if others
+            else "Training would stop."
+        )
+        share = f"{remaining_count} of the {get_majority(count)}"
+        yield f"The job would keep {share} {description} that it needs. {advice}"

@@ -1,0 +1,67 @@
+"""Requests to etcd's JSON gateway."""
+
+import asyncio
+from typing import TypeVar
+from urllib.parse import urlsplit
+
+import aiohttp
+import msgspec
+
+from livestage.coordinator.stores.base import StoreUnavailableError
+from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.nodes import StoreConfig
+from livestage.transport.identity import create_client_context
+
+T = TypeVar("T")
+
+
+class EtcdGateway:
+    def __init__(self, config: StoreConfig) -> None:
+        self.endpoints = _validate_endpoints(config)
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=create_client_context(config.tls) if config.tls else True),
+            timeout=aiohttp.ClientTimeout(total=None),
+        )
+
+    async def close(self) -> None:
+        await self._session.close()
+
+    async def post_request(
+        self, endpoint: str, path: str, request: object, response_type: type[T], timeout_s: float
+    ) -> T:
+        """Raise `StoreUnavailableError` for every failure. Bytes are sent as base64."""
+        url, data = f"{endpoint}/v3/{path}", msgspec.json.encode(request)
+        try:
+            async with (
+                asyncio.timeout(timeout_s),
+                self._session.post(url, data=data, allow_redirects=False) as response,
+            ):
+                body = await response.read()
+            if response.status != 200:
+                raise StoreUnavailableError(f"{url}: status {response.status}: {body[:200]!r}")
+            return msgspec.json.decode(body, type=response_type)
+        except TimeoutError:
+            raise StoreUnavailableError(f"{endpoint}: timeout") from None
+        except aiohttp.ClientConnectorError as error:
+            is_refused = isinstance(error.__cause__, ConnectionRefusedError)
+            raise StoreUnavailableError(
+                f"{endpoint}: {'connection refused' if is_refused else error.__cause__}"
+            ) from None
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+            raise StoreUnavailableError(f"{endpoint}: {error}") from None
+
+
+def _validate_endpoints(config: StoreConfig) -> list[str]:
+    if not config.endpoints:
+        raise InvalidInputError("store.endpoints = []: etcd needs at least one client URL")
+    for endpoint in config.endpoints:
+        try:
+            url = urlsplit(endpoint)
+        except ValueError as error:
+            raise InvalidInputError(f"store.endpoints has {endpoint!r}: {error}") from None
+        is_loopback = url.scheme == "http" and url.hostname in ("localhost", "127.0.0.1", "::1")
+        if not is_loopback and not (url.scheme == "https" and url.hostname and config.tls):
+            raise InvalidInputError(
+                f"store.endpoints has {endpoint!r}: expected https://host:port with store.tls, or loopback"
+            )
+    return [endpoint.rstrip("/") for endpoint in config.endpoints]

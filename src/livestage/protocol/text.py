@@ -1,0 +1,22 @@
+"""Formats the names, stages and durations in messages for operators."""
+
+from collections.abc import Sequence
+
+MAX_LISTED_NAMES = 8
+
+
+def format_names(names: Sequence[object]) -> str:
+    extra_count = len(names) - MAX_LISTED_NAMES
+    listed = ", ".join(map(str, names[:MAX_LISTED_NAMES]))
+    return f"{listed} and {extra_count} more" if extra_count > 0 else listed
+
+
+def format_stages(stages: Sequence[int]) -> str:
+    return f"{'stage' if len(stages) == 1 else 'stages'} {format_names(stages)}"
+
+
+def format_duration(duration_s: float) -> str:
+    for unit, unit_s in (("days", 86400), ("h", 3600), ("min", 60)):
+        if duration_s >= 2 * unit_s:
+            return f"{duration_s / unit_s:.0f} {unit}"
+    return f"{duration_s:.0f} s" if duration_s >= 10 else f"{duration_s:.1f} s"

@@ -1,0 +1,123 @@
+"""The definition of health, the answer to "is it safe to stop?", and the alert rules."""
+
+import json
+import shutil
+import subprocess
+
+import pytest
+
+from livestage.coordinator.api.metrics import format_metrics
+from livestage.coordinator.health import assess_cluster
+from livestage.coordinator.stop_safety import assess_stop
+from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.health import ConditionKind, Severity
+from livestage.protocol.nodes import CoordinatorConfig, StoreConfig, TlsConfig
+from tests.commands import ROOT
+from tests.operations.facts import CASES, DOWN, LAGGING, LOST_STAGE, OFFLINE, UNIX_TIME, create_facts
+from tests.operations.helpers import create_job
+
+
+@pytest.mark.parametrize(("facts", "kind", "severity", "text"), CASES, ids=[case[1] for case in CASES])
+def test_fault_gives_its_condition(facts, kind, severity, text):
+    status = assess_cluster(facts)
+    assert (status.conditions[0].kind.value, status.severity.value) == (kind, severity)
+    assert text in status.conditions[0].message
+    assert status.severity.is_healthy or "Healthy" not in status.summary
+
+
+def test_every_kind_has_a_case():
+    assert {case[1] for case in CASES} == {kind.value for kind in ConditionKind}
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {},
+        {"workers": {"w6": OFFLINE}},
+        {"tail": 101, "step_time_s": 60.0, "step_wait_s": 100.0},
+        {"tail": 101, "throttle_s": 4.0, "step_wait_s": 8.0},
+        {"last_commit_time": UNIX_TIME - 3000, "longest_commit_interval_s": 3600.0},
+        {"last_non_finite_step": 99},
+    ],
+)
+def test_normal_operation_gives_no_condition(fields):
+    status = assess_cluster(create_facts(**fields))
+    assert (status.conditions, status.severity, status.advice) == ((), Severity.OK, None)
+
+
+def test_alarm_is_not_reported_as_a_lost_majority():
+    facts = create_facts(
+        coordinators={"c1": OFFLINE, "c2": OFFLINE}, members={"c1": {"alarms": ("NOSPACE",)}}
+    )
+    assert [condition.kind for condition in assess_cluster(facts).conditions] == [ConditionKind.STORE_ALARM]
+
+
+@pytest.mark.parametrize(
+    ("facts", "safe", "unsafe"),
+    [
+        (create_facts(), ["w0 w3 w6 c0", "etcd/c0 coordinator/c1"], ["w0 w1", "c0 c1", "etcd/c0 etcd/c1"]),
+        (create_facts({"w0": OFFLINE}), ["w0", "w3"], ["w1"]),
+        (create_facts({"w0": {"is_draining": True}}), ["w0"], ["w1"]),
+        (LOST_STAGE, ["w6"], ["w0", "w3"]),
+        (create_facts(members={"c1": DOWN}), ["c1", "coordinator/c0"], ["c0", "etcd/c2"]),
+        (create_facts(members={"c1": LAGGING}), ["c1"], ["c0"]),
+        (create_facts(coordinators={"c1": OFFLINE}), ["c1", "etcd/c0"], ["c0"]),
+        (create_facts(coordinators={"c1": {"is_refilling": True}}), ["c1"], ["coordinator/c2"]),
+        (create_facts(coordinators={"c1": {"damaged_step_count": 1}}), ["c1"], ["c0"]),
+    ],
+)
+def test_nodes_are_safe_to_stop_only_if_the_others_suffice(facts, safe, unsafe):
+    assert [nodes for nodes in safe + unsafe if assess_stop(facts, nodes.split()).is_safe] == safe
+
+
+@pytest.mark.parametrize("node", ["w9", "etcd/w0", "coordinator/", "etcd/coordinator/c0"])
+def test_unknown_node_is_an_error_and_not_safe(node):
+    with pytest.raises(InvalidInputError, match=node):
+        assess_stop(create_facts(), ["w0", node])
+
+
+def create_alert_test(facts, expected_severity):
+    """Return a promtool test that scrapes the metrics of `facts` for 25 minutes."""
+    status = assess_cluster(facts)
+    config = CoordinatorConfig(
+        tls=TlsConfig(authority="", certificate="", key=""),
+        coordinators=(),
+        name="c0",
+        manifest="",
+        data_directory="",
+        store=StoreConfig(kind="etcd"),
+    )
+    series = []
+    for line in format_metrics(status, status.conditions, config, create_job()).decode().splitlines():
+        if not line.startswith("#"):
+            name, value = line.rsplit(" ", 1)
+            increment = int("non_finite_steps" in name and facts.last_non_finite_step == facts.head)
+            series.append({"series": name, "values": f"{value}+{increment}x25"})
+    selector = f', severity="{expected_severity}"' if expected_severity else ""
+    query = {
+        "expr": f'max(ALERTS{{alertstate="firing"{selector}}})',
+        "eval_time": "25m",
+        "exp_samples": [{"labels": "{}", "value": 1}] if expected_severity else [],
+    }
+    return {
+        "name": repr(status.conditions),
+        "interval": "1m",
+        "input_series": series,
+        "promql_expr_test": [query],
+    }
+
+
+@pytest.mark.skipif(not shutil.which("promtool"), reason="needs promtool")
+def test_each_lasting_condition_fires_an_alert_of_its_severity(tmp_path):
+    silent_cases = {("paused", "notice"), ("feed_idle", "notice")}
+    tests = [create_alert_test(create_facts(), None)]
+    for facts, kind, severity, _ in CASES:
+        tests.append(create_alert_test(facts, None if (kind, severity) in silent_cases else severity))
+    path = tmp_path / "tests.yml"
+    path.write_text(json.dumps({"rule_files": [str(ROOT / "deploy" / "alerts.yml")], "tests": tests}))
+    for arguments in (
+        ["test", "rules", path],
+        ["check", "config", "--syntax-only", ROOT / "deploy" / "prometheus.yml"],
+    ):
+        result = subprocess.run(["promtool", *arguments], capture_output=True, text=True)
+        assert result.returncode == 0, result.stdout + result.stderr
