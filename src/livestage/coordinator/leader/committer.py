@@ -154,7 +154,7 @@ class Committer:
             if state.head
             else compute_genesis_hash(job_id),
             batch=state.batches[step],
-            spec=create_step_spec(state, step, self._context.job.microbatch_count),
+            spec=create_step_spec(state, step, self._context.manifest),
             reduction=quorums[0].reduction,
             results=tuple(quorum.result for quorum in quorums),
             voters=tuple(quorum.voters for quorum in quorums),

@@ -14,7 +14,9 @@ from livestage.coordinator.leader.commands import CommandRequest, add_command_on
 from livestage.coordinator.schema import StoredState
 from livestage.coordinator.transactions import Draft
 from livestage.protocol.errors import InvalidInputError, LivestageError
+from livestage.protocol.job import JobManifest
 from livestage.protocol.records import ControlKind, ControlRecord, StepSpec
+from livestage.protocol.schedule import plan_step
 from livestage.protocol.status import SKIPPABLE_HALT_REASONS, Halt
 
 PIPELINE_DEPTH = 2
@@ -45,13 +47,9 @@ def get_step_controls(state: StoredState, step: int) -> tuple[ControlRecord, ...
     return tuple(control for control in state.settings.controls if control.step == step)
 
 
-def create_step_spec(state: StoredState, step: int, max_microbatch_count: int) -> StepSpec:
-    batch = state.batches[step]
+def create_step_spec(state: StoredState, step: int, manifest: JobManifest) -> StepSpec:
     is_skipped = any(control.kind is ControlKind.SKIP_STEP for control in get_step_controls(state, step))
-    microbatch_count = 0 if is_skipped else min(max_microbatch_count, batch.row_count)
-    return StepSpec(
-        step, batch.batch_digest, batch.row_count, microbatch_count, get_learning_rate_scale(state, step)
-    )
+    return plan_step(manifest, state.batches[step], get_learning_rate_scale(state, step), is_skipped)
 
 
 def get_last_runnable_step(state: StoredState) -> int:

@@ -40,9 +40,7 @@ class Views:
         """Send a new view to each worker whose part of the state has changed."""
         state, fleet = self._state, self._fleet
         steps = range(state.head + 1, last_runnable_step + 1)
-        self._specs = tuple(
-            create_step_spec(state, step, self._context.job.microbatch_count) for step in steps
-        )
+        self._specs = tuple(create_step_spec(state, step, self._context.manifest) for step in steps)
         published = (state.head, state.generation, self._specs)
         stages = set(range(len(fleet.stages))) if published != self._published else set()
         for stage in fleet.changed_stages:
