@@ -25,13 +25,14 @@ class ApiClient:
         """Of each response."""
         self.delay_probability = 0.0
         """That a request reaches the leader of a much later time, in half of the cases as a duplicate."""
+        self.is_cut_off = False
         self._cluster = cluster
         self._random = generator
         self._target = cluster.coordinators[0]
 
     def call(self, request: Request, on_result: Callable[[Any], None]) -> None:
         """Repeat `request` until it succeeds or is refused for good. Pass the result or that error."""
-        scheduler, process = self._cluster.scheduler, self._target.process
+        scheduler, process = self._cluster.scheduler, None if self.is_cut_off else self._target.process
         is_settled = False
         response_count = 0
 

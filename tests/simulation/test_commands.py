@@ -154,7 +154,8 @@ def test_skip_is_refused_while_the_step_runs_and_while_a_stage_is_lost(simulatio
     assert not any(record.spec.is_skipped for record in simulation.history.commits.values())
 
 
-def run_concurrent_operators(seed: int) -> None:
+@pytest.mark.parametrize("seed", range(6))
+def test_replies_to_concurrent_operators_agree_with_the_log(seed: int) -> None:
     """Three operators give commands over a network that delays, duplicates and loses, while leaders fail."""
     with create_simulation(seed) as simulation:
         generator = simulation.random
@@ -176,31 +177,63 @@ def run_concurrent_operators(seed: int) -> None:
         heal_and_require_progress(simulation, "faults")
 
 
-SEEDS = range(6)
+def scale_learning_rate(operator: Operator, scale: float) -> None:
+    operator.apply_control(ControlKind.SCALE_LEARNING_RATE, scale, lambda result: None)
+
+
+def run_lost_reply(simulation: Simulation, operator: Operator) -> None:
+    scale_learning_rate(operator, 10)
+    (call,), scheduler = simulation.commands.calls, simulation.scheduler
+    assert scheduler.run_until(lambda: call.send_time <= scheduler.now, 5, poll_s=0.0005)
+    operator.api.loss_probability = 1.0
+    scheduler.run_for(1)
+    replace_leader(simulation)
+    operator.api.loss_probability = 0.0
+
+
+def run_delayed_scale(simulation: Simulation, operator: Operator) -> None:
+    scale_learning_rate(operator, 10)
+    operator.api.is_cut_off = True  # Its request for a ticket is already on its way.
+    simulation.scheduler.run_for(1)
+    scale_learning_rate(simulation.operator, 2)
+
+
+def run_delayed_uncordon(simulation: Simulation, operator: Operator) -> None:
+    operator.uncordon_workers(["w0"])
+    operator.api.is_cut_off = True
+    simulation.scheduler.run_for(1)
+    simulation.operator.drain_workers(["w0"], 60.0)
+
+
 MUTATIONS = {
-    "receipt": (
+    run_lost_reply: (
         Substitution(commands._apply_command, "history.find_receipt(ticket)", "None"),
         "command_once",
     ),
-    "order_of_scales": (
+    run_delayed_scale: (
         Substitution(Command.can_undo, "self.value != later.value", "False"),
         "command_order: .* replaced a scale",
     ),
-    "order_of_drains": (
+    run_delayed_uncordon: (
         Substitution(Command.can_undo, "not set(self.targets).isdisjoint(later.targets)", "False"),
         "command_order: w0 has drain",
     ),
 }
 
 
-@pytest.mark.parametrize("seed", SEEDS)
-def test_replies_to_concurrent_operators_agree_with_the_log(seed: int) -> None:
-    run_concurrent_operators(seed)
+@pytest.mark.parametrize("scenario", MUTATIONS)
+def test_scenario_passes_only_with_its_rule(scenario: Callable[[Simulation, Operator], None]) -> None:
+    def run_scenario() -> None:
+        with create_simulation() as simulation:
+            simulation.warm_up()
+            operator = Operator(simulation.cluster, "remote", simulation.commands)
+            scenario(simulation, operator)
+            simulation.scheduler.run_for(3)
+            operator.api.is_cut_off = False
+            simulation.scheduler.run_for(10)
+            assert all(call.reply_time < simulation.scheduler.now for call in simulation.commands.calls)
 
-
-@pytest.mark.parametrize("name", MUTATIONS)
-def test_replies_disagree_with_the_log_without_the_rule(name: str) -> None:
-    substitution, expected = MUTATIONS[name]
+    run_scenario()
+    substitution, expected = MUTATIONS[scenario]
     with mutate(substitution), pytest.raises(Violation, match=expected):
-        for seed in SEEDS:
-            run_concurrent_operators(seed)
+        run_scenario()
