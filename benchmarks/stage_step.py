@@ -20,7 +20,7 @@ from livestage.compute import executor, gradients, images, stage_state
 from livestage.compute.model import load_model
 from livestage.compute.numerics import activate_profile
 from livestage.compute.tensors import encode_payload
-from livestage.protocol.records import StepSpec
+from livestage.protocol.records import LossMode, StepPlan, StepSpec
 
 WARM_UP_STEPS = 2
 
@@ -50,6 +50,9 @@ def measure_steps(arguments):
     row_count = arguments.tokens // arguments.tokens_per_row
     values = torch.randn(row_count // arguments.microbatches, arguments.tokens_per_row, arguments.width)
     gradient, activation = encode_payload([values]), encode_payload([values.requires_grad_()])
+    plan = StepPlan(arguments.microbatches, LossMode.WHOLE_BATCH)
+    if arguments.without == "guards":  # A step of version 0.1 has none.
+        plan = arguments.microbatches
     phases = defaultdict(list)
     fault_counts = []
     pinned = None
@@ -58,7 +61,7 @@ def measure_steps(arguments):
         pinned = pinned or parent  # One image stays referenced, as during a migration.
         fault_count = resource.getrusage(resource.RUSAGE_SELF).ru_minflt
         times = [time.perf_counter()]
-        stage.begin_step(StepSpec(step, b"", row_count, arguments.microbatches), b"")
+        stage.begin_step(StepSpec(step, b"", row_count, plan), b"")
         for index in range(arguments.microbatches):
             stage.forward(index, activation)
         times.append(time.perf_counter())
@@ -96,7 +99,7 @@ def main():
     parser.add_argument("--microbatches", type=int, default=16)
     parser.add_argument("--cores", type=int, default=1)
     parser.add_argument("--steps", type=int, default=20)
-    parser.add_argument("--without", choices=["deferred-gradients", "blockwise-adam", "image-pool"])
+    parser.add_argument("--without", choices=["deferred-gradients", "blockwise-adam", "image-pool", "guards"])
     arguments = parser.parse_args()
     disable_optimization(arguments.without)
     print(json.dumps(measure_steps(arguments)))

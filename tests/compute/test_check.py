@@ -7,6 +7,7 @@ from livestage.cli.main import main
 from livestage.compute.check import JobProfile, StageProfile, profile_job
 from livestage.protocol.config_files import save_config
 from livestage.protocol.errors import InvalidInputError
+from tests.compute import components, composed
 from tests.compute.models import create_job
 
 
@@ -47,3 +48,28 @@ def test_estimates_follow_link_rate_and_utilization():
     assert estimate_fleet(JobProfile(None, 4, 1, 1, [stage]), 1e9, 0, 4).migration_s is None
     # A larger `max_lag_steps` shortens the checkpoint interval.
     assert estimate_fleet(profile, 1000, 2, max_lag_steps=16).disk_bytes_per_day > estimate.disk_bytes_per_day
+
+
+@pytest.mark.parametrize(
+    ("layer", "effect"),
+    [
+        ("BatchNorm", "buffer '1.layer.1.running_mean' of stage 1"),
+        ("CheckpointedBatchNorm", "buffer '1.layer.layer.1.running_mean' of stage 1"),
+        ("StatelessBatchNorm", "the gradient of"),
+    ],
+)
+def test_command_warns_that_the_microbatch_count_changes_the_result(tmp_path, capsys, layer, effect):
+    for microbatch_count in (4, 1):
+        save_config(
+            tmp_path / "job.toml", composed.create_job(microbatch_count=microbatch_count, layers=[layer])
+        )
+        with pytest.raises(SystemExit, match="0"):
+            main(["check", str(tmp_path / "job.toml")])
+        is_warned = f"changes the result: {effect}" in capsys.readouterr().out
+        assert is_warned == (microbatch_count > 1)
+
+
+@pytest.mark.parametrize("layer", [*components.RANDOM_LAYERS, "Transformer", "Caches", "Gru"])
+def test_random_draws_and_rounding_are_no_microbatch_effect(layer):
+    profile = profile_job(composed.create_job(layers=[layer], loss="contrastive"))
+    assert profile.microbatch_effect is None

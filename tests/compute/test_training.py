@@ -4,6 +4,7 @@ import pytest
 import torch
 
 from livestage.compute.model import load_model
+from tests.compute import composed
 from tests.compute.models import create_batch, create_job
 from tests.compute.pipeline import LocalPipeline
 
@@ -78,3 +79,10 @@ def test_model_structures_match(tmp_path, model, optimizer):
 def test_weights_larger_than_an_update_block_match(tmp_path):
     job = create_job(width=613, max_gradient_norm=1)
     assert_matches_plain_pytorch(job, [create_batch(seed) for seed in range(3)], tmp_path)
+
+
+def test_sparse_embedding_with_momentum_matches(tmp_path):
+    job = create_job("SparseEmbedding", optimizer="sgd")
+    batches = [create_batch(seed) for seed in range(4)]
+    composed.assert_equals_unsplit(composed.start_pipeline(job), batches, tmp_path)
+    composed.assert_restarts_keep_the_bits(job, batches, tmp_path)

@@ -66,6 +66,12 @@ class GlobalVariables:
         if self.find_changes():
             self._graph = _GlobalGraph(self._module_names, self.packages)
 
+    def discard_graph_tensors(self) -> None:
+        """An aborted step may have left auxiliary losses in a list, which the next step would add."""
+        for change in self.find_changes():
+            if change.name is None and change.holds_graph:
+                change.node.restore_initial()
+
     def check_no_state(self) -> None:
         for change in self.find_changes():
             if _is_state(change):

@@ -92,6 +92,8 @@ class ExactStepGuard(StepGuard):
         ]
 
     def check_forward(self, index: int, inputs: Tensors) -> None:
+        if index == 0:
+            self._hooks.check_unchanged()
         if not self._is_split:
             return
         if index == 0:
@@ -150,5 +152,6 @@ class ExactStepGuard(StepGuard):
 
     def close(self) -> None:
         self._hooks.resume()
+        self._state.global_variables.discard_graph_tensors()
         for parameter in self._state.foreign_parameters.values():
             parameter.grad = None

@@ -62,6 +62,12 @@ def may_be_time_major(output: Any) -> bool:
     )
 
 
+def compute_flat_gradient(loss: torch.Tensor, leaves: Tensors) -> torch.Tensor:
+    inputs = [leaf for leaf in leaves if leaf is not None and leaf.requires_grad]
+    gradients = torch.autograd.grad(loss, inputs, retain_graph=True, materialize_grads=True)
+    return torch.cat([gradient.flatten() for gradient in gradients])
+
+
 def join_outputs(outputs: Sequence[Any], row_counts: Sequence[int]) -> tuple[Any, list[Tensors]]:
     """Concatenate the rows of `outputs`, which are tensors, or nested tuples, lists and dicts of them.
 

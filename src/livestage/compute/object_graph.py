@@ -81,7 +81,7 @@ class Node:
         raise NotImplementedError
 
     def has_changed(self) -> bool:
-        raise NotImplementedError
+        return not _is_same_value(self.read_content(), self.initial)
 
     def find_changes(self) -> list[Change]:
         return [Change(self, None, self.initial, self.read_content())] if self.has_changed() else []
@@ -210,6 +210,16 @@ class GeneratorNode(Node):
             return repr(self.read_content()) != repr(self.initial)
 
 
+class TrainableNode(Node):
+    """A parameter's `requires_grad`."""
+
+    def read_content(self) -> Any:
+        return self.target.requires_grad
+
+    def write_value(self, name: str | None, value: Any) -> None:
+        self.target.requires_grad_(value)
+
+
 class CellNode(Node):
     """A variable of a closure."""
 
@@ -224,9 +234,6 @@ class CellNode(Node):
             del self.target.cell_contents
         else:
             self.target.cell_contents = value
-
-    def has_changed(self) -> bool:
-        return not _is_same_value(self.read_content(), self.initial)
 
     def list_children(self) -> Iterable[tuple[str, Any]]:
         return [(self.path.removesuffix(" (closure)"), self.initial)]
@@ -281,6 +288,8 @@ class ObjectGraph:
             yield from self._add_node(ContainerNode(path, value))
         elif is_generator(value):
             self._add_node(GeneratorNode(path, value))
+        elif isinstance(value, nn.Parameter):
+            self._add_node(TrainableNode(f"{path}.requires_grad", value))
         elif type(value) is torch.Tensor:
             if value.layout is torch.strided and value.grad_fn is None and value.is_cpu:
                 self._add_node(ArrayNode(path, value))

@@ -51,13 +51,8 @@ class StageOptimizer:
         """Return the objects whose contents `get_tensors` and `get_values` cover."""
         return [self.state, self.groups, *self.groups, self.scheduler]
 
-    @property
-    def is_proportional_to_rate(self) -> bool:
-        """Whether the update is known to be a multiple of each group's `lr`. Rprop reads it only once."""
-        step_module = getattr(getattr(type(self.optimizer), "step", None), "__module__", "")
-        return step_module.startswith("torch.optim.") and not isinstance(self.optimizer, torch.optim.Rprop)
-
     def step_with_scaled_rate(self, scale: float) -> None:
+        """The step of version 0.1. Adafactor, ASGD and Rprop do not follow `lr`."""
         learning_rates = [group["lr"] for group in self.groups]
         for group in self.groups:
             group["lr"] = None if group["lr"] is None else group["lr"] * scale

@@ -19,6 +19,7 @@ from livestage.compute.guards import ExactStepGuard, StepGuard
 from livestage.compute.losses import (
     Tensors,
     UnsplittableError,
+    compute_flat_gradient,
     compute_scalar_loss,
     declares_loss_weight,
     find_row_mismatch,
@@ -177,9 +178,7 @@ class StepPasses:
             microbatches = map(self._copy_rows, range(spec.microbatch_count))
             return normalize_loss_weights([float(model.compute_loss_weight(rows)) for rows in microbatches])
         if spec.loss_mode is LossMode.WHOLE_BATCH_IF_JOINABLE and (
-            find_row_mismatch(first_output, self._row_counts[0])
-            or may_be_time_major(first_output)
-            or self.guard.find_loss_side_channel()
+            find_row_mismatch(first_output, self._row_counts[0]) or self.guard.find_loss_side_channel()
         ):
             return self._get_row_weights()
         return None
@@ -215,6 +214,8 @@ class StepPasses:
             else self._batch
         )
         loss = compute_scalar_loss(self._stage.model, output, batch)
+        if self.spec.loss_mode is LossMode.WHOLE_BATCH_IF_JOINABLE and all(map(may_be_time_major, leaves)):
+            self._check_row_order(loss, leaves)
         if loss.requires_grad:
             with self._stage.gradients.defer_weight_gradients():
                 torch.autograd.backward(loss)
@@ -223,6 +224,16 @@ class StepPasses:
         for microbatch, own_leaves in zip(microbatches, leaves, strict=True):
             microbatch.roots, microbatch.output = tree_leaves(microbatch.output), None
             microbatch.loss_gradients = _list_gradients(own_leaves)
+
+    def _check_row_order(self, joined_loss: torch.Tensor, leaves: list[Tensors]) -> None:
+        """In any weighted mean, a microbatch's gradient is a multiple of its own loss's gradient."""
+        gradients = [compute_flat_gradient(joined_loss, own_leaves) for own_leaves in leaves]
+        index = int(torch.stack([gradient.norm() for gradient in gradients]).argmax())
+        output, (own_leaves,) = join_outputs([self._microbatches[index].output], [self._row_counts[index]])
+        own_loss = compute_scalar_loss(self._stage.model, output, self._copy_rows(index))
+        joined, own = gradients[index], compute_flat_gradient(own_loss, own_leaves)
+        if not torch.allclose(joined / joined.norm(), own / own.norm(), atol=1e-4):
+            raise UnsplittableError("the first dimension of the last stage's output is not the rows")
 
     def backward(self, index: int, gradient: Buffer) -> Buffer:
         self._check_order(StagePass(False, index))

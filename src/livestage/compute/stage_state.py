@@ -208,7 +208,7 @@ class StageState:
         for parameter in self._entries:
             if parameter.grad is not None and divisor != 1:
                 parameter.grad.div_(divisor)
-        if self.optimizer.is_proportional_to_rate or spec.loss_mode is LossMode.MICROBATCH_MEAN:
+        if spec.loss_mode is LossMode.MICROBATCH_MEAN:
             self.optimizer.step_with_scaled_rate(spec.learning_rate_scale)
         else:
             self.optimizer.step_with_scaled_update(spec.learning_rate_scale)

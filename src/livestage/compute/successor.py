@@ -93,4 +93,4 @@ def _merge_settings(owner: object, stored: dict[str, Any], new: dict[str, Any]) 
     names = _HYPERPARAMETERS.union(
         *(inspect.signature(item).parameters for item in constructors if inspect.isfunction(item))
     )
-    return new | {key: value for key, value in stored.items() if key not in names}
+    return new | {key: value for key, value in stored.items() if key not in names or key == "last_epoch"}

@@ -1,0 +1,71 @@
+"""What cannot equal the unsplit model or be replayed is refused by name, whenever it first happens."""
+
+import pytest
+
+from livestage.compute.check import profile_job
+from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.state import describe_state
+from tests.compute.composed import create_batch, create_job, start_pipeline
+from tests.compute.hazards import TRIGGER_VALUE, LateReader, Triggered
+from tests.compute.pipeline import LocalPipeline
+
+UNSPLITTABLE_ACTIONS = {
+    "inject": "AttachLoss.backward injects a gradient",
+    "write": "writes parameter '0.linear.bias'",
+}
+REFUSED_ACTIONS = {
+    "resize": r"parameter '0.frozen' changed from torch.float32 \[6\]",
+    "unfreeze": "parameter '0.frozen' has a gradient, but no optimizer state",
+    "global": "hazards.total_call_count, which another holder could not restore",
+    "global_dict": "hazards.CALL_COUNTS, which",
+    "class": "hazards.TriggeredLayer.class_call_count, which",
+    "module": "a new Identity in stage.0._modules",
+    "parameter": "a new Parameter in stage.0._parameters",
+    "parameter_hook": "gradient hook of parameter '0.linear.bias'",
+    "module_hook": "stage.0.linear._forward_hooks",
+    "grow": "stage.0.history has grown",
+}
+
+
+def create_triggering_batch(row):
+    batch = create_batch(1)
+    batch["features"][row] = TRIGGER_VALUE
+    return batch
+
+
+@pytest.mark.parametrize(("action", "message"), (UNSPLITTABLE_ACTIONS | REFUSED_ACTIONS).items())
+def test_running_job_refuses_the_step_and_keeps_its_state(action, message):
+    pipeline = start_pipeline(create_job(Triggered, action=action))
+    undisturbed = LocalPipeline(pipeline.job)
+    for current in (pipeline, undisturbed):
+        current.run_step(create_batch(0))
+    with pytest.raises(InvalidInputError, match=message):
+        pipeline.run_step(create_triggering_batch(4 if action in UNSPLITTABLE_ACTIONS else 0))
+    for executor in pipeline.executors:
+        executor.abort_step()
+        assert describe_state(executor.capture().data) == executor.capture().descriptor
+    for current in (pipeline, undisturbed):
+        current.run_step(create_batch(2))
+    assert pipeline.results == undisturbed.results
+
+
+@pytest.mark.parametrize(("action", "message"), REFUSED_ACTIONS.items())
+def test_check_refuses_the_model(action, message):
+    with pytest.raises(InvalidInputError, match=f"stage 0: .*{message}"):
+        profile_job(create_job(Triggered, action=action, threshold=0))
+
+
+@pytest.mark.parametrize(("action", "message"), UNSPLITTABLE_ACTIONS.items())
+def test_check_names_why_a_model_gets_one_microbatch(action, message):
+    profile = profile_job(create_job(Triggered, action=action, threshold=0))
+    assert profile.microbatch_count == 1
+    assert message in profile.manifest.single_microbatch_reason
+
+
+def test_reading_a_discarded_attribute_is_refused():
+    pipeline = start_pipeline(create_job(LateReader))
+    pipeline.run_step(create_batch(0))
+    with pytest.raises(
+        InvalidInputError, match=r"stage\.0\.hidden was read, but it is not part of the state"
+    ):
+        pipeline.run_step(create_triggering_batch(0))

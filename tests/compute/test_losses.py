@@ -1,0 +1,108 @@
+"""Outputs that cannot be joined, declared loss weights, and jobs that version 0.1 started."""
+
+import math
+
+import pytest
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from livestage.compute.check import profile_job
+from livestage.compute.manifest import build_manifest
+from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.records import BatchRecord, LossMode
+from livestage.protocol.schedule import plan_step
+from tests.compute import hazards
+from tests.compute.composed import (
+    IGNORED_LABEL,
+    assert_equals_unsplit,
+    create_batch,
+    create_job,
+    start_pipeline,
+)
+from tests.compute.hazards import OutputForm, SideChannel, WeightedOutputForm
+from tests.compute.pipeline import LocalPipeline
+
+# With 12 rows, a microbatch has as many rows as time steps.
+BATCHES = [create_batch(seed, row_count) for seed, row_count in enumerate([12, 10, 5, 3])]
+JOINABLE_FORMS = ("nested", "squeezed")
+
+
+@pytest.fixture(autouse=True)
+def clear_auxiliary_losses():
+    hazards.AUXILIARY_LOSSES.clear()
+
+
+@pytest.mark.parametrize("form", hazards.OUTPUT_FORMS)
+def test_masked_loss_is_exact_for_any_output(tmp_path, form):
+    pipeline = start_pipeline(create_job(OutputForm, form=form, loss="masked"))
+    assert pipeline.job.microbatch_count == (4 if form in JOINABLE_FORMS else 1)
+    assert_equals_unsplit(pipeline, BATCHES, tmp_path)
+
+
+@pytest.mark.parametrize("form", ["flattened", "time_major", "dataclass"])
+def test_declared_weights_keep_the_microbatches(tmp_path, form):
+    pipeline = start_pipeline(create_job(WeightedOutputForm, form=form, loss="masked"))
+    assert pipeline.job.microbatch_count == 4
+    assert_equals_unsplit(pipeline, BATCHES, tmp_path)
+
+
+def test_check_finds_weights_that_do_not_fit_the_loss():
+    assert profile_job(create_job(WeightedOutputForm, form="nested", loss="masked")).microbatch_effect is None
+    assert (
+        "gradient"
+        in profile_job(create_job(WeightedOutputForm, form="nested", loss="contrastive")).microbatch_effect
+    )
+
+
+@pytest.mark.parametrize("model", [OutputForm, WeightedOutputForm])
+def test_batch_without_labels_changes_nothing(model):
+    pipeline = LocalPipeline(create_job(model, form="nested", loss="masked"))
+    digests, batch = pipeline.digests, create_batch(0)
+    batch["labels"][:] = IGNORED_LABEL
+    assert math.isnan(pipeline.run_step(batch).loss)
+    assert pipeline.digests == digests
+
+
+@pytest.mark.parametrize(("channel", "microbatch_count"), [("attribute", 1), ("global", 1), ("parameter", 4)])
+def test_auxiliary_loss_of_the_last_stage_is_exact(tmp_path, channel, microbatch_count):
+    job = create_job(SideChannel, channel=channel, position=2)
+    pipeline = start_pipeline(job)
+    assert pipeline.job.microbatch_count == microbatch_count
+    assert_equals_unsplit(pipeline, BATCHES, tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("channel", "message"),
+    [
+        ("attribute", "stage 1: .* gradient in model.auxiliary_loss, but compute_loss runs in another stage"),
+        ("global", "stage 1: .* gradient in tests.compute.hazards.AUXILIARY_LOSSES"),
+        ("number", "stage 1 changes model.auxiliary_loss and stage 2 reads it"),
+        ("parameter", r"stage 2: model.penalized\[0\] gets a gradient, but is not a parameter of this stage"),
+    ],
+)
+def test_auxiliary_loss_that_cannot_reach_the_last_stage_is_refused(channel, message):
+    with pytest.raises(InvalidInputError, match=message):
+        build_manifest(create_job(SideChannel, channel=channel, position=1))
+
+
+def test_running_job_refuses_outputs_that_it_cannot_join():
+    with pytest.raises(InvalidInputError, match=r"shape \[9, 6\] for 3 rows, .* microbatch_count = 1"):
+        LocalPipeline(create_job(OutputForm, form="flattened")).run_step(BATCHES[0])
+
+
+@pytest.mark.parametrize(
+    "job",
+    [
+        *(create_job(OutputForm, form=form) for form in hazards.OUTPUT_FORMS),
+        *(create_job(SideChannel, channel=channel, position=2) for channel in ("attribute", "global")),
+    ],
+)
+def test_job_of_version_0_1_continues_with_a_mean_over_rows(tmp_path, job):
+    assert_equals_unsplit(LocalPipeline(job, LossMode.WHOLE_BATCH_IF_JOINABLE), BATCHES, tmp_path)
+
+
+def test_job_of_version_0_1_continues_with_the_exact_loss(tmp_path):
+    job = create_job(loss="masked")
+    spec = plan_step(replace(build_manifest(job), microbatch_count=UNSET), BatchRecord(1, b"", 16, "feed", 1))
+    assert spec.microbatch_count == 4
+    assert_equals_unsplit(LocalPipeline(job, spec.loss_mode), [create_batch(0, 16), *BATCHES], tmp_path)
