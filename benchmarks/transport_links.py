@@ -2,6 +2,7 @@
 
 Each burst is the four microbatch tensors of one step, after an idle gap. The first burst includes the dial.
 The bound is the wire time, with packet headers. The whole round trip is on the return path.
+`product-cubic` is the product where the kernel refuses BBR. The other variants have one connection.
 """
 
 import argparse
@@ -25,7 +26,7 @@ from pathlib import Path
 from livestage.protocol.messages import BatchResponse
 from livestage.testbed.namespaces import run_batch, run_isolated
 from livestage.testbed.network import ShapedNetwork
-from livestage.transport import sockets
+from livestage.transport import sockets, stripes
 from livestage.transport.certificates import CertificateAuthority
 from livestage.transport.environment import AsyncioEnvironment, run_event_loop
 from livestage.transport.frames import Channel
@@ -39,6 +40,7 @@ PACKET_OVERHEAD = 1514 / 1448
 PRODUCT_OPTIONS = sockets.OPTIONAL_TCP_OPTIONS[Channel.LIVE]
 VARIANTS = {
     "product": PRODUCT_OPTIONS,
+    "product-cubic": (*PRODUCT_OPTIONS[1:], (socket.TCP_CONGESTION, b"cubic")),
     **{
         name + suffix: ((socket.TCP_CONGESTION, name.encode()), *options)
         for name in ("cubic", "bbr")
@@ -133,14 +135,15 @@ async def send_bursts(tls, address, arrivals, network, burst_bytes, arguments):
 
 def measure_case(arguments, variant, sender_mbps, receiver_mbps):
     sockets.OPTIONAL_TCP_OPTIONS[Channel.LIVE] = VARIANTS[variant]
-    if variant != "product":
-        sockets.BBR_RESTART_INTERVAL_S = float("inf")
+    stripes.STRIPE_COUNT = arguments.stripes
+    if not variant.startswith("product"):
+        sockets.BBR_RESTART_INTERVAL_S = stripes.MIN_ROUND_TRIP_S = float("inf")
     network = ShapedNetwork({"sender": sender_mbps, "receiver": receiver_mbps})
     receiver_host = network.get_namespace("receiver")
     if arguments.loss_percent:
         receiver_host.call(partial(add_packet_loss, arguments.loss_percent))
     link_mbps = min(sender_mbps, receiver_mbps)
-    burst_bytes = int(min(16e6, 16e3 * link_mbps))
+    burst_bytes = int(arguments.burst_mb * 1e3 * min(1000, link_mbps))
     address = f"{network.get_address('receiver')}:{PORT}"
     context = multiprocessing.get_context("fork")
     arrivals = context.Queue()
@@ -185,6 +188,8 @@ def main():
     parser.add_argument("--links", nargs="+", default=["10:10", "100:10", "1000:1000", "10000:1000"])
     parser.add_argument("--round-trip-ms", type=float, default=10)
     parser.add_argument("--loss-percent", type=float, default=0)
+    parser.add_argument("--stripes", type=int, default=stripes.STRIPE_COUNT)
+    parser.add_argument("--burst-mb", type=float, default=16, help="On links of at least 1 Gbit/s.")
     parser.add_argument("--bursts", type=int, default=15)
     parser.add_argument("--idle-s", type=float, default=2)
     parser.add_argument("--outages-s", type=float, nargs="*", default=[1.7, 12])

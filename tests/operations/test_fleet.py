@@ -7,6 +7,8 @@ import re
 import shlex
 import shutil
 import stat
+import subprocess
+import sys
 
 import msgspec
 import pytest
@@ -62,6 +64,12 @@ def read_files(directory, pattern="*"):
         for path in directory.rglob(pattern)
         if path.is_file()
     }
+
+
+def read_service(name):
+    unit = configparser.ConfigParser(interpolation=None)
+    unit.read(ROOT / "deploy" / f"livestage-{name}.service")
+    return unit["Service"]
 
 
 def test_node_directory_is_self_contained_and_has_only_its_own_key(tmp_path):
@@ -187,11 +195,22 @@ def test_control_characters_from_a_node_are_escaped():
 
 @pytest.mark.parametrize("name", ["coordinator", "worker", "feed", "export"])
 def test_systemd_unit_passes_valid_arguments(name):
-    unit = configparser.ConfigParser(interpolation=None)
-    unit.read(ROOT / "deploy" / f"livestage-{name}.service")
-    _, command, *arguments = shlex.split(unit["Service"]["ExecStart"])
+    _, command, *arguments = shlex.split(read_service(name)["ExecStart"])
     assert command == name
     typer.main.get_command(importlib.import_module(f"livestage.cli.{name}").app).make_context(name, arguments)
+
+
+@pytest.mark.parametrize("name", ["coordinator"])
+def test_node_unit_loads_bbr_as_root_and_starts_without_it(name):
+    assert read_service(name)["ExecStartPre"] == "-+/sbin/modprobe tcp_bbr"
+
+
+@pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="needs systemd-analyze")
+def test_systemd_accepts_every_unit(tmp_path):
+    for path in (ROOT / "deploy").glob("*.service"):
+        (tmp_path / path.name).write_text(re.sub(r"(?<=ExecStart=)\S+", sys.executable, path.read_text()))
+    command = ["systemd-analyze", "verify", *tmp_path.iterdir()]
+    assert "livestage-" not in subprocess.check_output(command, stderr=subprocess.STDOUT, text=True)
 
 
 def test_manual_covers_every_setting_and_halt():

@@ -7,7 +7,7 @@ import time
 
 from livestage.protocol.messages import BatchRequest
 from livestage.transport.certificates import CertificateAuthority
-from livestage.transport.environment import AsyncioEnvironment
+from livestage.transport.environment import AsyncioEnvironment, run_event_loop
 from livestage.transport.identity import CertificateRole
 
 
@@ -44,6 +44,25 @@ class Fleet:
     def close(self):
         for node in self.nodes:
             node.close()
+
+
+def run_with_fleet(test):
+    def run_test(tmp_path, monkeypatch):
+        async def run_and_close():
+            fleet = Fleet(tmp_path)
+            try:
+                await test(fleet, monkeypatch)
+                assert not [error for node in fleet.nodes for error in node.failures]
+            finally:
+                fleet.close()
+
+        run_event_loop(run_and_close())
+
+    return run_test
+
+
+def count_connections(node):
+    return len(node._network._states)
 
 
 async def wait_until(condition, action=lambda: None, timeout_s=20.0, interval_s=0.01):

@@ -37,22 +37,7 @@ from livestage.transport.event_log import ABORT_EXIT_CODE
 from livestage.transport.frames import Hello, encode_frame, list_message_types
 from livestage.transport.identity import CertificateRole, create_client_context
 from livestage.transport.permissions import PERMITTED_TYPES
-from tests.transport.nodes import Fleet, deliver_message, wait_until
-
-
-def run_with_fleet(test):
-    def run_test(tmp_path, monkeypatch):
-        async def run_and_close():
-            fleet = Fleet(tmp_path)
-            try:
-                await test(fleet, monkeypatch)
-                assert not [error for node in fleet.nodes for error in node.failures]
-            finally:
-                fleet.close()
-
-        run_event_loop(run_and_close())
-
-    return run_test
+from tests.transport.nodes import Fleet, count_connections, deliver_message, run_with_fleet, wait_until
 
 
 async def open_raw_connection(tls, node, protocol_version=PROTOCOL_VERSION):
@@ -61,10 +46,6 @@ async def open_raw_connection(tls, node, protocol_version=PROTOCOL_VERSION):
     reader, writer = await asyncio.open_connection("127.0.0.1", node.port, ssl=context)
     writer.write(encode_frame(Hello(protocol_version=protocol_version, job_id="job")).head)
     return reader, writer
-
-
-def count_connections(node):
-    return len(node._network._states)
 
 
 @run_with_fleet
@@ -318,7 +299,7 @@ def test_keys_are_private_and_an_authority_is_never_replaced(tmp_path):
     "method",
     [
         "network.Network._sweep_connections",
-        "network.Network._accept_connections",
+        "listener.Listener._accept_connections",
         "network.Network._dial_once",
         "connection.Connection._continue_handshake",
         "connection.Connection._read_turn",

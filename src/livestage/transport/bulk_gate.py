@@ -31,7 +31,7 @@ class BulkGate:
         self._tensor_times: dict[socket.socket, float] = {}
         self._held_writes: list[Callable[[], None]] = []
         self._hold_time = self._open_until_time = self._shared_until_time = self._last_write_time = 0.0
-        self._last_socket: socket.socket | None = None
+        self._last_reader: object = None
 
     def record_tensor(self, live_socket: socket.socket) -> None:
         self._tensor_times[live_socket] = time.monotonic()
@@ -39,13 +39,13 @@ class BulkGate:
     def forget_socket(self, live_socket: socket.socket) -> None:
         self._tensor_times.pop(live_socket, None)
 
-    def request_write(self, bulk_socket: socket.socket, write: Callable[[], None]) -> None:
+    def request_write(self, reader: object, write: Callable[[], None]) -> None:
         """Call `write` now, or once the tensors are acknowledged, or after `MAX_HOLD_S`."""
         now = time.monotonic()
-        if bulk_socket is not self._last_socket:
+        if reader is not self._last_reader:
             if now - self._last_write_time < _SHARED_S:
                 self._shared_until_time = now + _SHARED_S
-            self._last_socket = bulk_socket
+            self._last_reader = reader
         self._last_write_time = now
         if not self._held_writes:
             if (

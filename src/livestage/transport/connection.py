@@ -42,6 +42,9 @@ class ConnectionOwner(Protocol):
     def handle_frame(self, connection: "Connection", frame: Frame) -> None:
         """May raise `InvalidInputError`, which closes the connection."""
 
+    def handle_drained(self, connection: "Connection") -> None:
+        """A write that had to wait has emptied the queue."""
+
     def handle_close(self, connection: "Connection", error: Exception | None) -> None: ...
 
 
@@ -49,6 +52,8 @@ class Connection:
     def __init__(self, owner: ConnectionOwner, tls_socket: ssl.SSLSocket, channel: Channel) -> None:
         self.socket = tls_socket
         self.channel = channel
+        self.gate_key = object()
+        """Identifies the reader to the `BulkGate`. Stripes share their primary's."""
         self.is_closed = False
         self.send_time = self._bbr_start_time = time.monotonic()
         self.receive_time = float("-inf")
@@ -62,7 +67,7 @@ class Connection:
         self._unsent_parts: deque[memoryview] = deque()
         self._retry_size = 0
         """After a write that would block, OpenSSL requires the same bytes again."""
-        self._is_write_pending = False
+        self.is_write_pending = False
         self._loop.call_soon(self._run_callback, self._continue_handshake)
 
     def send_frame(self, frame: EncodedFrame) -> bool:
@@ -73,7 +78,7 @@ class Connection:
             self._avoid_bbr_pause()
         self._queue.append(frame)
         self._queued_bytes += frame.size
-        if self._is_write_pending:
+        if self.is_write_pending:
             return True
         if frame.size <= UNTHROTTLED_FRAME_BYTES and self.channel is Channel.LIVE:
             self._write_turn()
@@ -168,8 +173,8 @@ class Connection:
 
     def _request_write_turn(self) -> None:
         if self.channel is Channel.BULK and (self._unsent_parts or self._queued_bytes >= MIN_TENSOR_BYTES):
-            self._is_write_pending = True
-            self._owner.bulk_gate.request_write(self.socket, self._request_limiter_turn)
+            self.is_write_pending = True
+            self._owner.bulk_gate.request_write(self.gate_key, self._request_limiter_turn)
         else:
             self._request_limiter_turn()
 
@@ -178,7 +183,7 @@ class Connection:
         if limiter is None:
             self._write_turn()
         else:
-            self._is_write_pending = True
+            self.is_write_pending = True
             limiter.request_turn(self.channel, self._write_turn)
 
     def _handle_writable(self) -> None:
@@ -213,9 +218,11 @@ class Connection:
             self._owner.bulk_gate.record_tensor(self.socket)
         if limiter is not None:
             limiter.charge(total_size)
-        self._is_write_pending = bool(parts or self._queue)
-        if self._is_write_pending:
+        was_pending, self.is_write_pending = self.is_write_pending, bool(parts or self._queue)
+        if self.is_write_pending:
             self._loop.add_writer(self._descriptor, self._run_callback, self._handle_writable)
+        elif was_pending:
+            self._owner.handle_drained(self)
 
     def _dequeue_frames(self) -> None:
         """Move the next frame to `_unsent_parts`, with the following ones that fit the same TLS record."""

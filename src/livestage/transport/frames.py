@@ -46,6 +46,16 @@ class Hello(Struct, frozen=True, kw_only=True):
     channel: Channel = Channel.LIVE
     session: Annotated[str, Meta(pattern=r"^[0-9a-f]{0,32}\Z")] = ""
     """Random for each process. It distinguishes clients that share one operator certificate."""
+    connection_id: int = 0
+    """Random, and chosen by the dialer. A stripe has that of its primary connection."""
+    is_stripe: bool = False
+
+
+class Segment(Message, frozen=True):
+    """A part of the byte stream that a `StripeSet` spreads over its connections."""
+
+    index: int
+    payload: memoryview
 
 
 class EncodedFrame(NamedTuple):
@@ -73,7 +83,9 @@ def list_message_types() -> list[type[Message]]:
     ]
 
 
-_MESSAGE_TYPES = {message_type.__name__: message_type for message_type in list_message_types()}
+_MESSAGE_TYPES: dict[str, type[Message]] = {
+    message_type.__name__: message_type for message_type in list_message_types()
+} | {Segment.__name__: Segment}
 _PAYLOAD_TYPES = frozenset(
     message_type
     for message_type in _MESSAGE_TYPES.values()

@@ -2,6 +2,7 @@
 
 A connection is *open* after the TCP handshake, *authenticated* after the TLS handshake, and *established*
 once the peer's `Hello` is accepted. The dialer sends messages as soon as it has authenticated the peer.
+It also adds stripes to a connection once either side sends a `Segment` on it.
 """
 
 import asyncio
@@ -11,13 +12,15 @@ import socket
 import ssl
 import time
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Coroutine, Sequence
 from dataclasses import dataclass, field
+from functools import partial
+from typing import Any
 
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.messages import PROTOCOL_VERSION, BulkMessage, Message
 from livestage.protocol.nodes import TlsConfig
-from livestage.transport import sockets
+from livestage.transport import sockets, stripes
 from livestage.transport.bulk_gate import BulkGate
 from livestage.transport.connection import MAX_QUEUED_BYTES, MAX_QUEUED_FRAMES, Connection
 from livestage.transport.frames import (
@@ -26,6 +29,7 @@ from livestage.transport.frames import (
     EncodedFrame,
     Frame,
     Hello,
+    Segment,
     decode_hello,
     decode_message,
     encode_frame,
@@ -34,9 +38,9 @@ from livestage.transport.identity import (
     CertificateRole,
     Identity,
     create_client_context,
-    create_server_context,
     parse_identity,
 )
+from livestage.transport.listener import Listener
 from livestage.transport.permissions import PERMITTED_TYPES
 from livestage.transport.rate_limiter import RateLimiter
 
@@ -49,7 +53,8 @@ SWEEP_INTERVAL_S = 1.0
 ERROR_LOG_INTERVAL_S = 10.0
 MAX_UNESTABLISHED_CONNECTIONS = 4096
 MAX_CONNECTIONS_PER_LINK = 2
-MAX_ACCEPTS_PER_TURN = 16
+
+_DIAL_ERRORS = (OSError, ValueError, InvalidInputError)
 
 
 @dataclass(eq=False, slots=True)
@@ -86,6 +91,9 @@ class _ConnectionState:
     issuer: object = None
     permitted_types: frozenset[type[Message]] | None = None
     """Set once the connection is established."""
+    connection_id: int = 0
+    is_stripe: bool = False
+    stripe_set: stripes.StripeSet | None = None
 
 
 class Network:
@@ -121,7 +129,8 @@ class Network:
         self._unestablished: set[Connection] = set()
         self._errors: dict[str, str] = {}
         self._log_times: dict[tuple[str, str], float] = {}
-        self._listener: socket.socket | None = None
+        self._listener: Listener | None = None
+        self._tasks: set[asyncio.Task[None]] = set()
         self._is_closed = False
         self._sweep_timer = self._loop.call_later(
             SWEEP_INTERVAL_S, self.run_callback, self._sweep_connections
@@ -129,21 +138,19 @@ class Network:
 
     def listen(self, address: str, listen_host: str | None) -> int:
         """Accept connections, and return the port."""
-        self._server_context = create_server_context(self._tls)
-        self._listener = sockets.create_listener(address, listen_host)
-        self._resume_accepting()
-        return int(self._listener.getsockname()[1])
+        on_error = partial(self._log_problem, "accept_failed", "")
+        self._listener = Listener(
+            address, listen_host, self._tls, self._accept_socket, on_error, self.run_callback
+        )
+        return self._listener.port
 
     def close(self) -> None:
         self._is_closed = True
         self._sweep_timer.cancel()
         if self._listener is not None:
-            self._loop.remove_reader(self._listener.fileno())
             self._listener.close()
-            self._listener = None
-        for link in (*self._live_links.values(), *self._bulk_links.values()):
-            if link.dial_task is not None:
-                link.dial_task.cancel()
+        for task in self._tasks:
+            task.cancel()
         for connection in list(self._states):
             connection.close()
 
@@ -177,7 +184,7 @@ class Network:
             return
         link = self._get_link(peer, Channel.BULK if isinstance(message, BulkMessage) else Channel.LIVE)
         if link.connections:
-            if not link.connections[0].send_frame(frame):
+            if not self._send_frame(link.connections[0], frame):
                 self._log_problem("send_queue_full", peer, f"dropped {type(message).__name__}")
         elif peer in self._addresses:
             now = time.monotonic()
@@ -185,8 +192,7 @@ class Network:
             link.waiting_bytes += frame.size
             link.drop_waiting_frames(now - MAX_WAITING_AGE_S)
             if link.dial_task is None:
-                link.dial_task = self._loop.create_task(self._dial_link(link))
-                link.dial_task.add_done_callback(self._check_dial_result)
+                link.dial_task = self._start_task(self._dial_link(link))
 
     def handle_handshake(self, connection: Connection) -> None:
         state = self._states[connection]
@@ -208,22 +214,29 @@ class Network:
             job_id=self._job_id,
             channel=connection.channel,
             session=self._session,
+            connection_id=state.connection_id,
+            is_stripe=state.is_stripe,
         )
         connection.send_frame(encode_frame(hello))
-        if link is not None and not connection.is_closed:
+        if link is not None and not connection.is_closed and not state.is_stripe:
             self._attach_connection(connection, link)
 
     def handle_frame(self, connection: Connection, frame: Frame) -> None:
         state = self._states[connection]
-        if state.permitted_types is None or state.link is None:
+        if state.permitted_types is None:
             self._accept_hello(connection, state, decode_hello(frame))
             return
         message = decode_message(frame)
-        if type(message) in state.permitted_types:
-            self._deliver(state.link.peer, message)
-        else:
-            problem = f"type = {type(message).__name__!r}: the certificate's role may not send it"
-            self._log_problem("message_forbidden", state.label, problem)
+        if type(message) is not Segment:
+            self._deliver_message(state, message)
+            return
+        for inner_frame in self._get_stripe_set(connection, state).receive_segment(message):
+            if not connection.is_closed:
+                self._deliver_message(state, decode_message(inner_frame))
+
+    def handle_drained(self, connection: Connection) -> None:
+        if (stripe_set := self._states[connection].stripe_set) is not None:
+            stripe_set.schedule_segments()
 
     def handle_close(self, connection: Connection, error: Exception | None) -> None:
         state = self._states.pop(connection)
@@ -236,6 +249,31 @@ class Network:
         if error is not None:
             is_refusal = isinstance(error, InvalidInputError)
             self._log_problem("connection_refused" if is_refusal else "connection_lost", state.label, error)
+        for other in state.stripe_set.connections if state.stripe_set is not None else ():
+            other.close()
+
+    def _deliver_message(self, state: _ConnectionState, message: Message) -> None:
+        assert state.link is not None and state.permitted_types is not None
+        if type(message) in state.permitted_types:
+            self._deliver(state.link.peer, message)
+        else:
+            problem = f"type = {type(message).__name__!r}: the certificate's role may not send it"
+            self._log_problem("message_forbidden", state.label, problem)
+
+    def _send_frame(self, connection: Connection, frame: EncodedFrame) -> bool:
+        state = self._states[connection]
+        if (state.stripe_set and state.stripe_set.is_sending) or stripes.needs_stripes(connection, frame):
+            return self._get_stripe_set(connection, state).send_frame(frame)
+        return connection.send_frame(frame)
+
+    def _get_stripe_set(self, connection: Connection, state: _ConnectionState) -> stripes.StripeSet:
+        """The first call for a primary connection creates the set and, on the dialing side, its stripes."""
+        if state.stripe_set is None:
+            state.stripe_set = stripes.StripeSet(connection, self.run_callback)
+            if state.link is not None and state.handshake_ended is not None:
+                for _ in range(stripes.STRIPE_COUNT - 1):
+                    self._start_task(self._dial_stripe(state.link, state.connection_id))
+        return state.stripe_set
 
     def _accept_hello(self, connection: Connection, state: _ConnectionState, hello: Hello) -> None:
         assert state.identity is not None
@@ -254,7 +292,21 @@ class Network:
             connection.channel = hello.channel
             sockets.tune_socket(connection.socket, hello.channel)
             state.link = self._get_link(peer, hello.channel)
-            self._attach_connection(connection, state.link)
+            state.connection_id, state.is_stripe = hello.connection_id, hello.is_stripe
+            if not state.is_stripe:
+                self._attach_connection(connection, state.link)
+        if state.is_stripe:
+            self._attach_stripe(connection, state, state.link)
+
+    def _attach_stripe(self, stripe: Connection, state: _ConnectionState, link: _Link) -> None:
+        for primary in link.connections:
+            if (primary_state := self._states[primary]).connection_id == state.connection_id:
+                stripe_set = self._get_stripe_set(primary, primary_state)
+                if len(stripe_set.connections) < stripes.STRIPE_COUNT:
+                    state.stripe_set = stripe_set
+                    stripe_set.add_connection(stripe)
+                    return
+        stripe.close()
 
     def _attach_connection(self, connection: Connection, link: _Link) -> None:
         """Send on the newest connection, since a peer dials when it has lost the previous one.
@@ -274,7 +326,7 @@ class Network:
         waiting, link.waiting, link.waiting_bytes = link.waiting, deque(), 0
         for _, frame in waiting:
             if link.connections:
-                link.connections[0].send_frame(frame)
+                self._send_frame(link.connections[0], frame)
 
     def _get_link(self, peer: str, channel: Channel) -> _Link:
         links = self._live_links if channel is Channel.LIVE else self._bulk_links
@@ -293,62 +345,57 @@ class Network:
                 link.dial_time = time.monotonic()
                 try:
                     await self._dial_once(link)
-                except (OSError, ValueError, InvalidInputError) as error:
+                except _DIAL_ERRORS as error:
                     self._log_problem("dial_failed", link.peer, f"{self._addresses[link.peer]}: {error}")
                 link.drop_waiting_frames(time.monotonic() - MAX_WAITING_AGE_S)
         finally:
             link.dial_task = None
 
-    def _check_dial_result(self, task: asyncio.Task[None]) -> None:
+    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        task = self._loop.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._finish_task)
+        return task
+
+    def _finish_task(self, task: asyncio.Task[None]) -> None:
+        self._tasks.remove(task)
         if not task.cancelled():
             self.run_callback(task.result)
 
     async def _dial_once(self, link: _Link) -> None:
         with await sockets.connect_socket(self._addresses[link.peer]) as tcp_socket:
-            if link.connections:
-                return
-            sockets.tune_socket(tcp_socket, link.channel)
-            tls_socket = self._client_context.wrap_socket(tcp_socket, do_handshake_on_connect=False)
+            if not link.connections:
+                await self._start_handshake(tcp_socket, link, secrets.randbits(63), is_stripe=False).wait()
+
+    async def _dial_stripe(self, link: _Link, connection_id: int) -> None:
+        try:
+            with await sockets.connect_socket(self._addresses[link.peer]) as tcp_socket:
+                self._start_handshake(tcp_socket, link, connection_id, is_stripe=True)
+        except _DIAL_ERRORS as error:  # The set works with fewer connections.
+            self._log_problem("dial_failed", link.peer, f"{self._addresses[link.peer]}: {error}")
+
+    def _start_handshake(
+        self, tcp_socket: socket.socket, link: _Link, connection_id: int, *, is_stripe: bool
+    ) -> asyncio.Event:
+        sockets.tune_socket(tcp_socket, link.channel)
+        tls_socket = self._client_context.wrap_socket(tcp_socket, do_handshake_on_connect=False)
         handshake_ended = asyncio.Event()
-        self._open_connection(
-            tls_socket, _ConnectionState(link.peer, link, time.monotonic(), handshake_ended)
-        )
-        await handshake_ended.wait()
+        state = _ConnectionState(link.peer, link, time.monotonic(), handshake_ended)
+        state.connection_id, state.is_stripe = connection_id, is_stripe
+        self._open_connection(tls_socket, state)
+        return handshake_ended
+
+    def _accept_socket(self, tls_socket: ssl.SSLSocket, host: str) -> None:
+        if len(self._unestablished) < MAX_UNESTABLISHED_CONNECTIONS:
+            self._open_connection(tls_socket, _ConnectionState(host, None, time.monotonic()))
+        else:
+            tls_socket.close()
+            self._log_problem("accept_failed", "", f"{len(self._unestablished)} pending handshakes")
 
     def _open_connection(self, tls_socket: ssl.SSLSocket, state: _ConnectionState) -> None:
         connection = Connection(self, tls_socket, Channel.LIVE if state.link is None else state.link.channel)
         self._states[connection] = state
         self._unestablished.add(connection)
-
-    def _resume_accepting(self) -> None:
-        if self._listener is not None:
-            self._loop.add_reader(
-                self._listener.fileno(), self.run_callback, self._accept_connections, self._listener
-            )
-
-    def _accept_connections(self, listener: socket.socket) -> None:
-        for _ in range(MAX_ACCEPTS_PER_TURN):
-            try:
-                tcp_socket, (host, *_) = listener.accept()
-            except BlockingIOError:
-                return
-            except OSError as error:  # Out of descriptors: the listener would stay readable.
-                self._log_problem("accept_failed", "", error)
-                self._loop.remove_reader(listener.fileno())
-                self._loop.call_later(sockets.DIAL_INTERVAL_S, self.run_callback, self._resume_accepting)
-                return
-            with tcp_socket:
-                if len(self._unestablished) >= MAX_UNESTABLISHED_CONNECTIONS:
-                    self._log_problem("accept_failed", "", f"{len(self._unestablished)} pending handshakes")
-                    continue
-                try:
-                    sockets.configure_socket(tcp_socket)
-                    tls_socket = self._server_context.wrap_socket(
-                        tcp_socket, server_side=True, do_handshake_on_connect=False
-                    )
-                except OSError:
-                    continue  # The peer reset the connection while it was in the backlog.
-            self._open_connection(tls_socket, _ConnectionState(host, None, time.monotonic()))
 
     def _sweep_connections(self) -> None:
         self._sweep_timer = self._loop.call_later(
@@ -365,7 +412,10 @@ class Network:
                 connection.close()
             elif state.permitted_types is None and now - state.open_time > HANDSHAKE_TIMEOUT_S:
                 connection.close(TimeoutError(f"no handshake within {HANDSHAKE_TIMEOUT_S} s"))
-            elif now - max(connection.receive_time, connection.send_time) > IDLE_TIMEOUT_S:
+            elif (
+                not state.is_stripe
+                and now - max(connection.receive_time, connection.send_time) > IDLE_TIMEOUT_S
+            ):
                 connection.close()
         for links in (self._live_links, self._bulk_links):
             for link in [link for link in links.values() if not link.connections and not link.dial_task]:

@@ -6,6 +6,7 @@ import errno
 import ipaddress
 import os
 import socket
+import struct
 from typing import Any
 
 from livestage.protocol.errors import LivestageError
@@ -24,6 +25,8 @@ _ALL_INTERFACES = ["::", "0.0.0.0"]
 # Linux 6.15 added these options, and the `socket` module has no names for them.
 _TCP_RTO_MAX_MS = 44
 _TCP_RTO_MIN_US = 45
+_TCP_INFO_MIN_RTT = struct.Struct("=148xI")
+"""`tcpi_min_rtt` of `struct tcp_info`, in microseconds."""
 
 _REQUIRED_OPTIONS = (
     (socket.IPPROTO_TCP, socket.TCP_NODELAY, 1),
@@ -51,6 +54,16 @@ def tune_socket(tcp_socket: socket.socket, channel: Channel) -> None:
             tcp_socket.setsockopt(socket.IPPROTO_TCP, option, value)
 
 
+def has_bbr(tcp_socket: socket.socket) -> bool:
+    return tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16).rstrip(b"\0") == b"bbr"
+
+
+def get_min_round_trip(tcp_socket: socket.socket) -> float:
+    """Return the connection's shortest recent round trip, in seconds."""
+    info = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO_MIN_RTT.size)
+    return float(_TCP_INFO_MIN_RTT.unpack(info.ljust(_TCP_INFO_MIN_RTT.size, b"\0"))[0] / 1e6)
+
+
 def restart_bbr(tcp_socket: socket.socket) -> None:
     """Reset BBR's state, but not the congestion window.
 
@@ -58,7 +71,7 @@ def restart_bbr(tcp_socket: socket.socket) -> None:
     middle of a tensor. A restart renews that sample. Live traffic is bursty, so it needs no such pause.
     """
     with contextlib.suppress(OSError):
-        if tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16).rstrip(b"\0") == b"bbr":
+        if has_bbr(tcp_socket):
             tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
             tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
 
