@@ -1,13 +1,8 @@
 """Parallel connections where the kernel refuses BBR."""
 
 import asyncio
-import configparser
 import random
-import shlex
 import socket
-import subprocess
-
-import pytest
 
 from livestage.protocol.messages import ReadResponse
 from livestage.transport import connection, network, sockets, stripes
@@ -15,7 +10,6 @@ from livestage.transport.frames import Channel, Segment, encode_frame
 from livestage.transport.identity import CertificateRole
 from livestage.transport.permissions import PERMITTED_TYPES
 from livestage.transport.stripes import SEGMENT_BYTES, STRIPE_COUNT
-from tests.commands import ROOT
 from tests.transport.nodes import count_connections, run_with_fleet, wait_until
 
 LARGE_MESSAGE = ReadResponse(0, 0, memoryview(bytes(4 * SEGMENT_BYTES)))

@@ -5,8 +5,9 @@ from typing import Annotated
 
 import typer
 
-from livestage.cli.output import format_names, show_progress
+from livestage.cli.output import show_progress
 from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.text import format_names
 
 app = typer.Typer()
 
