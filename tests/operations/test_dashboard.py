@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import shutil
 import subprocess
+from datetime import UTC, datetime
 from urllib.parse import urlsplit
 
 import pytest
@@ -18,6 +19,9 @@ from tests.operations.model import POISON_MESSAGE
 pytestmark = pytest.mark.cluster
 
 JOB_NAME = "<b id=injected>cells</b>"
+needs_chromium = pytest.mark.skipif(
+    not (shutil.which("chromium") and shutil.which("chromedriver")), reason="needs Chromium"
+)
 
 
 @contextlib.contextmanager
@@ -61,7 +65,7 @@ def wait_for_text(browser, selector, text):
     )
 
 
-@pytest.mark.skipif(not (shutil.which("chromium") and shutil.which("chromedriver")), reason="needs Chromium")
+@needs_chromium
 def test_page_follows_a_migration_a_halt_and_the_loss_of_the_leader(tmp_path):
     job = create_job(stage_count=2, name=JOB_NAME)
     with LocalCluster(tmp_path, job, 5) as cluster, start_proxy(cluster) as url, start_browser() as browser:
@@ -79,7 +83,7 @@ def test_page_follows_a_migration_a_halt_and_the_loss_of_the_leader(tmp_path):
 
         (spare,) = get_texts(browser, "#unassigned .spare")
         client.drain_worker(status.stages[1].holders[0])
-        wait_for_text(browser, "#migrations li:has(.completed)", f"Stage 1 → {spare}")
+        wait_for_text(browser, "#migrations li", f"{spare} became a holder of stage 1")
         wait_for_text(browser, "#unassigned .released", status.stages[1].holders[0])
 
         client.submit_batch(create_batch(6, is_poisoned=True), "test", 6)
@@ -90,12 +94,86 @@ def test_page_follows_a_migration_a_halt_and_the_loss_of_the_leader(tmp_path):
         assert resources and all(resource.startswith(url) for resource in resources)
         assert browser.get_log("browser") == []
 
+        wait_for_text(browser, "#events li", "Halted after step 5")
+
         cluster.kill_node("coordinator-0")
         wait_for_text(browser, "#connection", "No status since")
+        browser.refresh()
+        wait_for_text(browser, "#connection", "Start the coordinators")
         cluster.start_node("coordinator-0")
+        wait_for_text(browser, "#state", "halted")
         client.skip_step(6)
         wait_for_text(browser, "#head", "6")
         assert get_texts(browser, "#connection") == []
+        wait_for_text(browser, "#migrations li", f"{spare} became a holder of stage 1")
+        wait_for_text(
+            browser, "#events li", f"{status.stages[1].holders[0]}, a holder of stage 1, was drained"
+        )
+        assert "_" not in "".join(get_texts(browser, "#events li"))
+
+
+@needs_chromium
+def test_phone_shows_lost_holders_and_a_drain_at_risk_and_keeps_the_selection(tmp_path, monkeypatch):
+    monkeypatch.setattr("livestage.testbed.cluster.get_worker_name", "milan-cabinet-{:02}".format)
+    job = create_job(holders_per_stage=3)
+    with LocalCluster(tmp_path, job, 4) as cluster, start_proxy(cluster) as url, start_browser() as browser:
+        crashed, leaver, selected = cluster.wait_for_holders().stages[0].holders
+        (spare,) = set(cluster.worker_names) - {crashed, leaver, selected}
+        commit_batches(cluster.client, 300)
+        screen = {"width": 390, "height": 844, "deviceScaleFactor": 1, "mobile": True}
+        browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", screen)
+        browser.get(url)
+        wait_for_text(browser, "#loss-chart .axis-x", "step 1step 300")
+        browser.find_element("css selector", "label:has([value='100'])").click()
+        wait_for_text(browser, "#loss-chart .axis-x", "step 201step 300")
+        element = browser.find_element("css selector", f"[data-key='{selected}']")
+        browser.execute_script("getSelection().selectAllChildren(arguments[0])", element)
+
+        cluster.kill_nodes([crashed, spare])
+        wait_for_text(browser, "#live-workers", "2 of 4")
+        assert get_texts(browser, ".stage[data-severity=warning] h3 span") == ["2/3"]
+        assert get_texts(browser, "#state, #unassigned .spare") == ["warning"]
+        cluster.client.drain_worker(leaver, 100)
+        wait_for_text(browser, "#health", "no server can take over stage 0")
+        wait_for_text(browser, "#stages .draining", f"{leaver}deadline in")
+        wait_for_text(browser, "#commit-age", "s ago")
+        assert browser.execute_script("return getSelection().toString()") == selected
+        script = """
+            const elements = [...document.querySelectorAll("html, .worker")];
+            return elements.some((element) => element.scrollWidth > element.clientWidth);
+        """
+        assert not browser.execute_script(script)
+
+
+@needs_chromium
+def test_migration_ends_with_its_learner_and_events_are_dated_across_midnight(tmp_path):
+    cluster = LocalCluster(tmp_path, create_job(holders_per_stage=3), 3, stopped_nodes=["server-2"])
+    with cluster, start_proxy(cluster) as url, start_browser() as browser:
+        commit_batches(cluster.client, 2)
+        browser.execute_cdp_cmd("Emulation.setTimezoneOverride", {"timezoneId": "Europe/Rome"})
+        browser.get(url)
+        cluster.configure_worker("server-2", max_bandwidth_mbps=0.1)
+        cluster.start_node("server-2")
+        wait_for_text(browser, "#migrations .running", "Stage 0 → server-2")
+        cluster.kill_node("server-2")
+        wait_for_text(browser, "#events li", "server-2, a learner of stage 0, went offline")
+        WebDriverWait(browser, 2, 0.1).until(lambda _: get_texts(browser, "#migrations .running") == [])
+
+        midnight = datetime(2027, 1, 8, 23, tzinfo=UTC).timestamp()
+        events = [
+            {"number": n, "unix_time": midnight - 2 + n, "severity": "ok", "message": ""} for n in (1, 2)
+        ]
+        script = """
+            (await import("./events.js")).renderEvents(arguments[0], "");
+            const items = [...document.querySelectorAll("#events li")];
+            return items.map((item) => item.textContent.replace(",", ""));
+        """
+        assert browser.execute_script(script, events) == [
+            "Saturday 9 January 2027",
+            "00:00:00",
+            "Friday 8 January 2027",
+            "23:59:59",
+        ]
 
 
 def test_proxy_needs_its_token_and_a_loopback_host_and_only_reads(tmp_path):

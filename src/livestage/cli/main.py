@@ -33,6 +33,7 @@ COMMAND_GROUPS: dict[str, dict[str, str]] = {
     "Train": {
         "feed": "Submit batches from CSV files or standard input.",
         "status": "Show whether training is healthy and, if not, what to do.",
+        "events": "List what happened: drains, crashes, halts, elections and stalls.",
         "dashboard": "Open the live dashboard on a loopback port.",
         "pause": "Stop training after the steps in progress.",
         "resume": "Continue after a pause.",

@@ -2,7 +2,7 @@
 
 import os
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
@@ -15,6 +15,7 @@ from livestage.protocol import api
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.health import StopAssessment
+from livestage.protocol.history import CurvePoint, Event
 from livestage.protocol.job import JobManifest
 from livestage.protocol.nodes import ClientConfig
 from livestage.protocol.records import CommitRecord, ControlKind
@@ -109,6 +110,17 @@ class ApiClient:
         """Return the leader's status. `timeout_s` defaults to the constructor's."""
         deadline = None if timeout_s is None else compute_deadline(timeout_s)
         return self._call("GET", "/v1/status", ClusterStatus, deadline=deadline)
+
+    def iterate_events(self) -> Iterator[Event]:
+        """Yield the event history, the newest first."""
+        before = api.MAX_INTEGER
+        while events := self._call("GET", "/v1/events", list[Event], {"before": before}):
+            yield from reversed(events)
+            before = events[0].number
+
+    def get_curve(self, first_step: int = 1) -> list[CurvePoint]:
+        """Return at most 256 points that summarize the log from `first_step` to the head."""
+        return self._call("GET", "/v1/curve", list[CurvePoint], {"first_step": first_step})
 
     def get_manifest(self, coordinator: str | None = None) -> JobManifest:
         return self._call("GET", "/v1/manifest", JobManifest, coordinator=coordinator)

@@ -1,5 +1,6 @@
 """A read-only view of the dashboard for a browser that has no client certificate.
 
+It serves the page itself, so that the page loads while no coordinator answers.
 It binds loopback only, and forwards a fixed list of GET paths. Its URL has a random token, which keeps
 out other users of the host, and the Host check keeps out web pages that rebind a DNS name to loopback.
 """
@@ -13,11 +14,13 @@ import msgspec
 from urllib3 import BaseHTTPResponse
 
 from livestage.client.client import Client
+from livestage.client.errors import AccessDeniedError
 from livestage.client.session import compute_deadline
+from livestage.coordinator.dashboard import read_assets
 from livestage.protocol.api import DASHBOARD_HEADERS, ErrorCode, ErrorResponse
 from livestage.protocol.errors import InvalidInputError, LivestageError
 
-FORWARDED_PATHS = ("/", "/dashboard.css", "/dashboard.js", "/v1/status", "/v1/commits", "/v1/log")
+FORWARDED_PATHS = ("/v1/status", "/v1/events", "/v1/curve", "/v1/commits", "/v1/log")
 LOOPBACK_NAMES = ("127.0.0.1", "localhost")
 FORWARD_TIMEOUT_S = 3.0
 IDLE_TIMEOUT_S = 30.0
@@ -26,6 +29,7 @@ IDLE_TIMEOUT_S = 30.0
 class DashboardProxy(ThreadingHTTPServer):
     def __init__(self, client: Client, port: int) -> None:
         self.client = client
+        self.assets = read_assets()
         self.token = secrets.token_urlsafe(16)
         try:
             super().__init__((LOOPBACK_NAMES[0], port), _RequestHandler)
@@ -49,6 +53,8 @@ class _RequestHandler(BaseHTTPRequestHandler):
             self._send_error(
                 HTTPStatus.FORBIDDEN, ErrorCode.FORBIDDEN, "open the URL that `livestage dashboard` printed"
             )
+        elif separator + path in self.server.assets:
+            self._send_body(HTTPStatus.OK, *self.server.assets[separator + path])
         elif separator + path not in FORWARDED_PATHS:
             self._send_error(HTTPStatus.NOT_FOUND, ErrorCode.NOT_FOUND, "this path is not forwarded")
         else:
@@ -62,6 +68,8 @@ class _RequestHandler(BaseHTTPRequestHandler):
             content_type, body = self.server.client.session.send_request(
                 "GET", path, read_response, deadline=compute_deadline(FORWARD_TIMEOUT_S), query=query
             )
+        except AccessDeniedError as error:
+            self._send_error(HTTPStatus.FORBIDDEN, ErrorCode.FORBIDDEN, str(error))
         except LivestageError as error:
             self._send_error(HTTPStatus.BAD_GATEWAY, ErrorCode.UNAVAILABLE, str(error))
         else:

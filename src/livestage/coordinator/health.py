@@ -88,13 +88,13 @@ def _check_store(facts: CoordinatorFacts) -> Iterator[Condition]:
         cause = f"no answer from {format_names(down)}" if down else "its members do not reach each other"
         advice = "Start the etcd members, or restore the network between them."
         yield Condition(Kind.STORE_MAJORITY_LOST, CRITICAL, f"etcd has no majority: {cause}.", advice)
-    for member in members:
+    for member in members if healthy_count else ():
         share = f"{healthy_count} of {len(members)} members are healthy"
         if member.state is StoreMemberState.DOWN:
             message = f"etcd member {member.name} is down ({member.problem}): {share}."
             advice = "Start it before you stop another coordinator's host. If it lost its disk, replace it."
             yield Condition(Kind.STORE_MEMBER_DOWN, WARNING, message, advice)
-        elif member.state is StoreMemberState.LAGGING and healthy_count:
+        elif member.state is StoreMemberState.LAGGING:
             message = f"etcd member {member.name} lags ({member.problem}): {share}."
             advice = "Check its disk, and its links to the other members."
             yield Condition(Kind.STORE_MEMBER_LAGGING, WARNING, message, advice)

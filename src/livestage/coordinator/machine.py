@@ -32,6 +32,7 @@ from livestage.protocol.status import (
     ClusterStatus,
     CoordinatorFacts,
     DrainStatus,
+    Incident,
     JobState,
     StoreMemberStatus,
 )
@@ -203,6 +204,9 @@ class Coordinator:
     def list_own_conditions(self) -> tuple[Condition, ...]:
         """Return the conditions that a coordinator knows without leading."""
         return list_conditions(self._collect_own_facts())
+
+    def list_incidents(self) -> tuple[Incident, ...]:
+        return tuple(self._context.incidents)
 
     def read_commits(
         self, first_step: int, last_step: int, callback: ResultCallback[list[CommitRecord]]

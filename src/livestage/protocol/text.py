@@ -1,4 +1,4 @@
-"""Formats the names, stages and durations in messages for operators."""
+"""Formats the names, stages, sizes and durations in messages for operators."""
 
 from collections.abc import Sequence
 
@@ -13,6 +13,13 @@ def format_names(names: Sequence[object]) -> str:
 
 def format_stages(stages: Sequence[int]) -> str:
     return f"{'stage' if len(stages) == 1 else 'stages'} {format_names(stages)}"
+
+
+def format_size(byte_count: int) -> str:
+    for unit, unit_bytes in (("GB", 1e9), ("MB", 1e6)):
+        if byte_count >= unit_bytes:
+            return f"{byte_count / unit_bytes:.1f} {unit}"
+    return f"{byte_count / 1e3:.0f} kB"
 
 
 def format_duration(duration_s: float) -> str:

@@ -7,6 +7,7 @@ from livestage.coordinator.machine import Coordinator
 from livestage.coordinator.stores.etcd_members import EtcdMemberProber
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.nodes import CoordinatorConfig
+from livestage.protocol.status import StoreMemberState
 from livestage.transport.certificates import read_expiry_time
 
 PROBE_INTERVAL_S = 1.0
@@ -14,11 +15,13 @@ PROBE_INTERVAL_S = 1.0
 
 class Probes:
     def __init__(self, coordinator: Coordinator, config: CoordinatorConfig) -> None:
-        self.has_run = asyncio.Event()
         self._coordinator = coordinator
         self._config = config
         self._etcd = EtcdMemberProber(config.store) if config.store.kind == "etcd" else None
         self._expiry_time: float | None = None
+        self._lock = asyncio.Lock()
+        self._started_count = 0
+        self._is_valid_for_leader = False
 
     async def close(self) -> None:
         if self._etcd is not None:
@@ -29,9 +32,22 @@ class Probes:
             await self.run_probes()
             await asyncio.sleep(PROBE_INTERVAL_S)
 
+    async def prepare_status(self) -> None:
+        """Probe again if this coordinator leads although the last probe, from before that, found no etcd."""
+        if self._coordinator.is_leader and not self._is_valid_for_leader:
+            await self.run_probes()
+
     async def run_probes(self) -> None:
-        with contextlib.suppress(InvalidInputError):  # A renewal is replacing the files.
-            self._expiry_time = await asyncio.to_thread(read_expiry_time, self._config)
-        members = () if self._etcd is None else await self._etcd.probe_members()
-        self._coordinator.record_probes(members, self._expiry_time)
-        self.has_run.set()
+        """Return after a round that started after this call. Concurrent calls share one."""
+        started_count = self._started_count
+        async with self._lock:
+            if self._started_count > started_count:
+                return
+            self._started_count += 1
+            was_leader = self._coordinator.is_leader
+            with contextlib.suppress(InvalidInputError):  # A renewal is replacing the files.
+                self._expiry_time = await asyncio.to_thread(read_expiry_time, self._config)
+            members = () if self._etcd is None else await self._etcd.probe_members()
+            self._coordinator.record_probes(members, self._expiry_time)
+            has_majority = not members or any(member.state is StoreMemberState.HEALTHY for member in members)
+            self._is_valid_for_leader = was_leader or has_majority

@@ -116,7 +116,7 @@ class ClusterRoutes:
         return create_json_response(self._coordinator.manifest)
 
     async def _get_status(self, request: web.Request) -> web.Response:
-        await self._probes.has_run.wait()
+        await self._probes.prepare_status()
         await await_callback(self._coordinator.confirm_leadership)
         return web.Response(body=(await self._sampler.get_sample()).json, content_type="application/json")
 

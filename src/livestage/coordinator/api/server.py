@@ -8,15 +8,19 @@ from typing import cast
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from livestage.coordinator.api.event_recorder import EventRecorder
+from livestage.coordinator.api.history_routes import HistoryRoutes
 from livestage.coordinator.api.http import ApiError, create_error_response
 from livestage.coordinator.api.log_routes import LogRoutes
 from livestage.coordinator.api.observers import ChangeNotifier
 from livestage.coordinator.api.probes import Probes
 from livestage.coordinator.api.routes import ClusterRoutes
-from livestage.coordinator.dashboard import list_dashboard_routes
+from livestage.coordinator.dashboard import read_assets
 from livestage.coordinator.errors import UnavailableError
 from livestage.coordinator.machine import Coordinator
-from livestage.protocol.api import ErrorCode
+from livestage.coordinator.stores import open_store
+from livestage.coordinator.stores.event_history import EventHistory
+from livestage.protocol.api import DASHBOARD_HEADERS, ErrorCode
 from livestage.protocol.config_files import format_value
 from livestage.protocol.errors import InvariantError, LivestageError
 from livestage.protocol.nodes import CoordinatorConfig
@@ -27,7 +31,8 @@ from livestage.transport.sockets import LISTEN_BACKLOG, create_listener
 MAX_CONCURRENT_REQUESTS = 512
 KEEPALIVE_TIMEOUT_S = 60.0
 SHUTDOWN_TIMEOUT_S = 0.05
-_DISCOVERY_PATHS = ("/v1/leader", "/metrics")
+_ASSETS = read_assets()
+_DISCOVERY_PATHS = ("/v1/leader", "/metrics", *_ASSETS)
 """Until it knows a leader, a coordinator reveals nothing about the job at these."""
 
 
@@ -107,6 +112,11 @@ class _RequestGuard:
         return name
 
 
+async def _get_asset(request: web.Request) -> web.Response:
+    content_type, body = _ASSETS[request.path]
+    return web.Response(body=body, headers={**DASHBOARD_HEADERS, "Content-Type": content_type})
+
+
 def _check_task(task: asyncio.Task[None]) -> None:
     if not task.cancelled() and (error := task.exception()) is not None:
         abort_process(error)
@@ -119,13 +129,17 @@ async def serve_api(
     """Serve the API on `address` while the context is open."""
     notifier = ChangeNotifier(coordinator)
     probes = Probes(coordinator, config)
+    event_store = open_store(config.store, coordinator.manifest.job_id)
+    history = EventHistory(event_store, config.name)
+    recorder = EventRecorder(coordinator, config.name, history, probes)
     context = create_server_context(config.tls)
     application = web.Application(
         middlewares=[_RequestGuard(coordinator, config, context, is_revoked).handle_request]
     )
     application.add_routes(ClusterRoutes(coordinator, config, notifier, probes).list_routes())
     application.add_routes(LogRoutes(coordinator, config).list_routes())
-    application.add_routes(list_dashboard_routes())
+    application.add_routes(HistoryRoutes(coordinator, history).list_routes())
+    application.add_routes(web.get(path, _get_asset) for path in _ASSETS)
     runner = web.AppRunner(application, shutdown_timeout=SHUTDOWN_TIMEOUT_S)
     loop = asyncio.get_running_loop()
 
@@ -142,9 +156,10 @@ async def serve_api(
 
     async with contextlib.AsyncExitStack() as stack:
         stack.push_async_callback(probes.close)
+        stack.push_async_callback(event_store.close)
         await runner.setup()
         stack.push_async_callback(runner.cleanup)
-        for coroutine in (notifier.watch_leadership(), probes.repeat_probes()):
+        for coroutine in (notifier.watch_leadership(), probes.repeat_probes(), recorder.record_events()):
             task = asyncio.create_task(coroutine)
             task.add_done_callback(_check_task)
             stack.callback(task.cancel)

@@ -1,27 +1,14 @@
-"""The live dashboard: static files that poll `/v1/status` and `/v1/commits`."""
+"""The live dashboard: static files that poll `/v1/status`, `/v1/events` and `/v1/curve`."""
 
 from importlib import resources
 
-from aiohttp import web
-from aiohttp.typedefs import Handler
-
-from livestage.protocol.api import DASHBOARD_HEADERS
-
-_ASSETS = {
-    "/": ("index.html", "text/html"),
-    "/dashboard.css": ("dashboard.css", "text/css"),
-    "/dashboard.js": ("dashboard.js", "text/javascript"),
-}
+_CONTENT_TYPES = {"html": "text/html", "css": "text/css", "js": "text/javascript"}
 
 
-def list_dashboard_routes() -> list[web.RouteDef]:
-    return [web.get(path, _create_handler(*asset)) for path, asset in _ASSETS.items()]
-
-
-def _create_handler(file_name: str, content_type: str) -> Handler:
-    body = resources.files(__name__).joinpath(file_name).read_bytes()
-
-    async def get_asset(request: web.Request) -> web.Response:
-        return web.Response(body=body, content_type=content_type, charset="utf-8", headers=DASHBOARD_HEADERS)
-
-    return get_asset
+def read_assets() -> dict[str, tuple[str, bytes]]:
+    """Return the content type and the body of each file, by URL path."""
+    return {
+        f"/{file.name}".removesuffix("index.html"): (f"{content_type}; charset=utf-8", file.read_bytes())
+        for file in resources.files(__name__).iterdir()
+        if (content_type := _CONTENT_TYPES.get(file.name.rpartition(".")[2]))
+    }

@@ -1,220 +1,141 @@
-// Polls the API and redraws the page. Text from the cluster only ever becomes text nodes.
+// Polls the API, and shows the job's health and figures. The coordinator decides what is healthy.
+
+import { renderCharts } from "./charts.js";
+import { createElement, createMessage, getElement, setContent } from "./dom.js";
+import { renderEvents } from "./events.js";
+import { renderMigrations, renderStages } from "./fleet.js";
+import { formatCount, formatDateTime, formatDuration, formatInteger, formatSeconds } from "./format.js";
 
 const POLL_INTERVAL_MS = 1000;
-const REQUEST_TIMEOUT_MS = 5000;
-const HISTORY_LENGTH = 240;
-const MAX_LIST_LENGTH = 60;
-const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
+const REQUEST_TIMEOUT_MS = 6000;
+const EVENTS_PER_REQUEST = 500;
 
-let commits = [];
-let backlogSamples = [];
-let jobId = null;
-let lastUpdateTime = null;
-
-const getElement = (id) => document.getElementById(id);
-const formatNumber = (value) => Number(value.toPrecision(3)).toString();
-const formatSeconds = (value) => (value < 1 ? `${Math.round(value * 1000)} ms` : `${formatNumber(value)} s`);
-const formatBytes = (value) => (value < 1e9 ? `${formatNumber(value / 1e6)} MB` : `${formatNumber(value / 1e9)} GB`);
-const formatTime = (unixSeconds) => new Date(unixSeconds * 1000).toLocaleTimeString("en-GB");
-
-function createElement(tag, className, ...children) {
-  const element = document.createElement(tag);
-  element.className = className;
-  element.append(...children);
-  return element;
-}
-
-// An unchanged text keeps the user's selection, so that a traceback can be copied.
-function setText(id, text) {
-  const element = getElement(id);
-  element.hidden = !text;
-  if (element.textContent !== (text ?? "")) element.textContent = text;
-}
-
-// The advice quotes commands in backticks.
-function setAdvice(advice) {
-  const parts = (advice ?? "").split("`");
-  const element = getElement("advice");
-  element.hidden = !advice;
-  if (element.textContent === parts.join("")) return;
-  element.replaceChildren(...parts.map((part, index) => (index % 2 ? createElement("code", "", part) : part)));
-}
+const curveOptions = getElement("curve-options").elements;
+let status = null;
+let statusReceiveTime = null;
+let events = [];
+let hasOlderEvents = false;
 
 async function fetchJson(path) {
-  const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+  const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) }).catch(() => {
+    throw new Error("This page's server does not answer. Check that `livestage dashboard` still runs.");
+  });
   const body = await response.json();
   if (response.ok) return body;
-  const hint = body.leader_api_address ? ` at https://${body.leader_api_address}/` : "";
-  throw new Error(body.message + hint);
+  const advice = body.leader_api_address
+    ? `Open the leader's page at https://${body.leader_api_address}/.`
+    : "Start the coordinators and etcd members that are down, or restore the network between them.";
+  throw new Error(body.code === "forbidden" ? body.message : `${advice}\nCause: ${body.message}`);
 }
 
-async function updateHistory(status) {
-  if (status.job_id !== jobId) [jobId, commits, backlogSamples] = [status.job_id, [], []];
-  backlogSamples = [...backlogSamples, [Date.now() / 1000, status.tail - status.head]].slice(-HISTORY_LENGTH);
-  const nextStep = (commits.at(-1)?.step ?? 0) + 1;
-  if (nextStep > status.head) return;
-  const log = await fetchJson("v1/log");
-  const firstStep = Math.max(nextStep, log.first_step, status.head - HISTORY_LENGTH + 1);
-  const newCommits = await fetchJson(`v1/commits?first_step=${firstStep}`);
-  commits = [...(firstStep === nextStep ? commits : []), ...newCommits].slice(-HISTORY_LENGTH);
-}
-
-function drawChart(id, points, { formatX, formatY, minimum = Infinity, maximum = -Infinity }) {
-  if (points.length < 2) return getElement(id).replaceChildren();
-  const values = points.map(([, y]) => y);
-  const [low, high] = [Math.min(minimum, ...values), Math.max(maximum, ...values)];
-  const [first, last] = [points[0][0], points.at(-1)[0]];
-  const coordinates = points
-    .map(([x, y]) => `${(x - first) / (last - first || 1)},${1 - (y - low) / (high - low || 1)}`)
-    .join(" ");
-  const svg = document.createElementNS(SVG_NAMESPACE, "svg");
-  svg.setAttribute("viewBox", "0 0 1 1");
-  svg.setAttribute("preserveAspectRatio", "none");
-  for (const [tag, shape] of [["polygon", `0,1 ${coordinates} 1,1`], ["polyline", coordinates]]) {
-    svg.appendChild(document.createElementNS(SVG_NAMESPACE, tag)).setAttribute("points", shape);
-  }
-  const createAxis = (name, labels) => createElement("div", name, ...labels.map((text) => createElement("span", "", text)));
-  getElement(id).replaceChildren(
-    createAxis("axis-y", [high, low].map(formatY)), svg, createAxis("axis-x", [first, last].map(formatX)));
-}
-
-function renderHealth(status) {
-  document.title = `${status.state} · ${status.job_name} · livestage`;
-  setText("job-name", status.job_name);
-  setText("coordinators",
-    `Leader ${status.leader} · term ${status.term} · live coordinators: ${status.live_coordinators.length}`);
-  const isBlocked = ["halted", "degraded"].includes(status.state);
-  getElement("health").dataset.level = isBlocked ? "bad" : status.state === "running" && !status.advice ? "good" : "";
-  setText("state", status.state);
-  setText("summary", status.summary);
-  setAdvice(status.advice);
+function renderHealth() {
+  const isIdle = status.conditions[0]?.kind === "feed_idle";
+  const hasProblem = status.state === "running" && ["warning", "critical"].includes(status.severity);
+  const label = isIdle ? "idle" : hasProblem ? status.severity : status.state;
+  const headline = isIdle ? status.conditions[0] : { message: status.summary, advice: status.advice };
+  const healthyMemberCount = status.store_members.filter((member) => member.state === "healthy").length;
+  document.title = `${label} · ${status.job_name} · livestage`;
+  setContent("job-name", status.job_name);
+  setContent("coordinators", [
+    `Leader ${status.leader}`,
+    `coordinators ${status.live_coordinators.length}/${status.coordinators.length}`,
+    status.store_members.length && `etcd ${healthyMemberCount}/${status.store_members.length}`,
+  ].filter(Boolean).join(" · "));
+  getElement("health").dataset.severity = status.severity;
+  setContent("state", label);
+  setContent("summary", headline.message);
+  setContent("advice", ...createMessage(headline.advice));
   const halt = status.halt;
-  const holders = halt?.last_holders.length ? ` Last holders: ${halt.last_holders.join(", ")}.` : "";
-  setText("halt", halt && `Reason: ${halt.reason}.${holders}`);
-  setText("halt-detail", halt?.reason === "model_error" ? halt.detail : null);
+  setContent("halt", halt?.last_holders.length && `Last holders: ${halt.last_holders.join(", ")}.`);
+  setContent("halt-detail", halt?.reason === "model_error" && halt.detail);
+  setContent("conditions", ...status.conditions.filter(({ message }) => message !== headline.message).map(
+    ({ severity, message, advice }) => createElement("li", { "data-severity": severity },
+      createElement("span", { class: "marker", title: severity }),
+      createElement("span", {}, `${message} `, createElement("span", { class: "muted" }, ...createMessage(advice))))));
 }
 
-function renderFigures(status) {
-  setText("head", status.head.toLocaleString("en"));
-  setText("step-time", status.step_time_s === null ? "–" : formatSeconds(status.step_time_s));
-  setText("loss", status.loss === null ? "–" : status.loss.toPrecision(4));
-  const backlog = status.tail - status.head;
-  setText("backlog", `${backlog} ${backlog === 1 ? "batch" : "batches"}`);
-  const counts = {
-    "Live workers": `${status.workers.filter((worker) => worker.is_live).length} of ${status.workers.length}`,
-    "Learning-rate scale": `×${status.learning_rate_scale}`,
-    "Non-finite steps": status.non_finite_step_count,
-    "Delay for a drain": status.throttle_s ? formatSeconds(status.throttle_s) : "none",
-  };
-  getElement("counts").replaceChildren(...Object.entries(counts).flatMap(
-    ([name, value]) => [createElement("dt", "", name), createElement("dd", "", value)]));
-
-  const formatStep = (step) => `step ${step}`;
-  const intervals = commits.slice(1).map(
-    (commit, index) => [commit.step, Math.max(0, commit.committed_unix_s - commits[index].committed_unix_s)]);
-  drawChart("step-time-chart", intervals, { formatX: formatStep, formatY: formatSeconds, minimum: 0 });
-  const losses = commits.filter((commit) => commit.loss !== null).map((commit) => [commit.step, commit.loss]);
-  drawChart("loss-chart", losses, { formatX: formatStep, formatY: formatNumber });
-  drawChart("backlog-chart", backlogSamples, { formatX: formatTime, formatY: String, minimum: 0, maximum: 4 });
+function renderFigures() {
+  const live = status.workers.filter((worker) => worker.is_live);
+  const countRole = (role) => formatCount(live.filter((worker) => worker.role === role).length, role);
+  setContent("head", formatInteger(status.head));
+  setContent("step-time", status.step_time_s === null ? "–" : formatSeconds(status.step_time_s));
+  setContent("throttle", status.throttle_s ? `delayed ${formatSeconds(status.throttle_s)} for a drain` : "recent median");
+  setContent("backlog", formatCount(status.tail - status.head, "batch", "batches"));
+  setContent("backlog-limit", `of at most ${formatInteger(status.backlog_limit)}`);
+  setContent("live-workers", `${live.length} of ${status.workers.length}`);
+  setContent("roles", ["holder", "spare"].map(countRole).join(", "));
+  setContent("loss", status.loss === null ? "–" : status.loss.toPrecision(4));
+  setContent("training-notes", [
+    "Line: moving average. Shade: single steps.",
+    status.learning_rate_scale !== 1 && `Learning rate ×${status.learning_rate_scale}.`,
+    status.non_finite_step_count && `${formatCount(status.non_finite_step_count, "non-finite step")}.`,
+  ].filter(Boolean).join(" "));
 }
 
-function getProgress(migration) {
-  const totalBytes = migration.received_bytes + migration.remaining_bytes;
-  return `${migration.is_completed ? 100 : Math.floor((100 * migration.received_bytes) / (totalBytes || 1))}%`;
+// The age uses the coordinator's clock, and keeps growing while no status arrives.
+function renderCommitAge() {
+  const unixTime = status.unix_time + (Date.now() - statusReceiveTime) / 1000;
+  const commitTime = status.last_commit_time;
+  setContent("commit-age", commitTime === null ? "no commit yet" : `last commit ${formatDuration(unixTime - commitTime)} ago`);
 }
 
-function getCondition(worker) {
-  if (worker.role === "released") return "released";
-  if (!worker.is_live) return "offline";
-  if (worker.is_quarantined) return "quarantined";
-  return worker.is_draining ? "draining" : worker.role;
-}
-
-function createWorker(worker, migration) {
-  const condition = getCondition(worker);
-  const element = createElement("span", `worker ${condition}`, worker.name);
-  element.style.setProperty("--progress", migration ? getProgress(migration) : "0%");
-  element.title = [
-    `${worker.name} (${condition}) at ${worker.address}`,
-    worker.zone && `zone ${worker.zone}`,
-    worker.is_permanent && "never reclaimed",
-    worker.stage !== null && `durable version ${worker.durable_version}`,
-    worker.problem,
-  ].filter(Boolean).join("\n");
-  return element;
-}
-
-function renderStages(status) {
-  const workers = new Map(status.workers.map((worker) => [worker.name, worker]));
-  const running = new Map(status.migrations.filter((m) => m.ended_unix_s === null).map((m) => [m.learner, m]));
-  getElement("stages").replaceChildren(...status.stages.map((stage) => {
-    const count = stage.holders.length;
-    const isBlocked = count < 2 || status.halt?.stages.includes(stage.stage);
-    const level = isBlocked ? "blocked" : count < status.holders_per_stage ? "reduced" : "";
-    const heading = createElement("h3", "", `Stage ${stage.stage}`,
-      createElement("span", "", `${count}/${status.holders_per_stage}`));
-    const members = [...stage.holders, ...stage.learners, ...stage.offline];
-    return createElement("div", `stage ${level}`, heading,
-      ...members.map((name) => createWorker(workers.get(name), running.get(name))));
-  }));
-  getElement("unassigned").replaceChildren(...[["Spare", "spare"], ["Released", "released"]].flatMap(([label, role]) => {
-    const group = status.workers.filter((worker) => worker.role === role);
-    if (!group.length) return [];
-    return [createElement("span", "muted", `${label} (${group.length})`),
-      ...group.slice(0, MAX_LIST_LENGTH).map((worker) => createWorker(worker)),
-      group.length > MAX_LIST_LENGTH ? `and ${group.length - MAX_LIST_LENGTH} more` : ""];
-  }));
-}
-
-function renderList(id, rows, emptyText) {
-  const items = rows.slice(0, MAX_LIST_LENGTH).map((cells) => createElement("li", "", ...cells));
-  getElement(id).replaceChildren(...(items.length ? items : [createElement("li", "muted", emptyText)]));
-}
-
-function describeMigration(migration) {
-  const isRunning = migration.ended_unix_s === null;
-  const outcome = isRunning ? "running" : migration.is_completed ? "completed" : "abandoned";
-  const bar = createElement("span", `bar ${outcome}`);
-  bar.style.setProperty("--progress", getProgress(migration));
-  const route = createElement("span", "", `Stage ${migration.stage} → ${migration.learner}`);
-  route.title = migration.sources.length ? `from ${migration.sources.join(", ")}` : "";
-  const detail = isRunning
-    ? `${getProgress(migration)}, ${formatBytes(migration.remaining_bytes)} left`
-    : migration.is_completed
-      ? `${formatBytes(migration.received_bytes)} in ${formatSeconds(migration.ended_unix_s - migration.started_unix_s)}`
-      : "abandoned";
-  return [route, bar, createElement("span", isRunning ? "" : "muted", detail)];
-}
-
-function renderLists(status) {
-  const getOrder = (migration) => migration.ended_unix_s ?? Number.MAX_VALUE;
-  const migrations = [...status.migrations].sort((a, b) => getOrder(b) - getOrder(a));
-  renderList("migrations", migrations.map(describeMigration), "No migration yet.");
-  const getProblem = (worker) =>
-    worker.problem ?? (!worker.is_live && worker.stage !== null ? `offline, a member of stage ${worker.stage}` : null);
-  const problems = status.workers.filter(getProblem).map(
-    (worker) => [createElement("span", "problem", worker.name), createElement("span", "", getProblem(worker))]);
-  const incidents = [...status.incidents].reverse().map(
-    (incident) => [createElement("span", "muted", formatTime(incident.unix_s)), createElement("span", "", incident.message)]);
-  renderList("incidents", [...problems, ...incidents], "Nothing to report.");
-}
-
-async function refreshPage() {
-  let problem = null;
+async function refreshStatus() {
+  let lines = [];
   try {
-    const status = await fetchJson("v1/status");
-    // The status matters most, so an unreadable log only leaves the charts as they were.
-    await updateHistory(status).catch(console.warn);
-    for (const render of [renderHealth, renderFigures, renderStages, renderLists]) render(status);
-    lastUpdateTime = Date.now() / 1000;
+    const received = await fetchJson("v1/status");
+    // A new leader may have a rebuilt store, whose events are numbered anew.
+    if (received.job_id !== status?.job_id || received.term !== status.term) events = [];
+    [status, statusReceiveTime] = [received, Date.now()];
+    renderHealth();
+    renderFigures();
+    renderStages(status);
   } catch (error) {
-    const since = lastUpdateTime === null ? "" : ` since ${formatTime(lastUpdateTime)}`;
-    problem = `No status${since}: ${error.message}`;
+    lines = [`No status${status ? ` since ${formatDateTime(status.unix_time)}` : ""}`, ...error.message.split("\n")];
     document.title = "no status · livestage";
   }
-  setText("connection", problem);
-  document.querySelector("main").classList.toggle("stale", problem !== null);
-  setTimeout(refreshPage, POLL_INTERVAL_MS);
+  if (status) renderCommitAge();
+  setContent("connection", ...lines.map((line) => createElement("p", {}, ...createMessage(line))));
+  document.querySelector("main").classList.toggle("stale", lines.length > 0);
 }
 
-refreshPage();
+function renderHistory() {
+  renderEvents(events, getElement("event-filter").value);
+  getElement("older-events").hidden = !hasOlderEvents;
+  if (status) renderMigrations(status, events);
+}
+
+async function refreshEvents() {
+  const known = events;
+  const received = await fetchJson(`v1/events?after=${known.at(-1)?.number ?? 0}&limit=${EVENTS_PER_REQUEST}`);
+  if (events !== known) return;
+  const isFull = received.length === EVENTS_PER_REQUEST;
+  events = isFull ? received : [...known, ...received];
+  hasOlderEvents = isFull || (hasOlderEvents && known.length > 0);
+  renderHistory();
+}
+
+async function loadOlderEvents() {
+  const before = events[0].number;
+  const received = await fetchJson(`v1/events?before=${before}&limit=${EVENTS_PER_REQUEST}`);
+  if (events[0]?.number !== before) return;
+  [events, hasOlderEvents] = [[...received, ...events], received.length === EVENTS_PER_REQUEST];
+  renderHistory();
+}
+
+async function refreshCurve() {
+  const range = curveOptions.range.value;
+  const curve = await fetchJson(`v1/curve?first_step=${Math.max(1, (status?.head ?? 0) - Number(range) + 1)}`);
+  if (range === curveOptions.range.value) renderCharts(curve, curveOptions.logarithmic.checked);
+}
+
+// Each part polls by itself, so that a slow read of the log never delays the status.
+async function startPolling(refresh) {
+  await refresh().catch(console.warn);
+  setTimeout(startPolling, POLL_INTERVAL_MS, refresh);
+}
+
+getElement("curve-options").addEventListener("change", () => refreshCurve().catch(console.warn));
+getElement("older-events").addEventListener("click", () => loadOlderEvents().catch(console.warn));
+getElement("event-filter").addEventListener("input", renderHistory);
+await startPolling(refreshStatus);
+[refreshEvents, refreshCurve].forEach(startPolling);

@@ -5,8 +5,10 @@ all committed entries. Only the configured endpoints are contacted.
 """
 
 import asyncio
+import contextlib
 import re
 from dataclasses import dataclass
+from typing import TypeVar
 
 from msgspec import Struct, field
 
@@ -14,8 +16,11 @@ from livestage.coordinator.stores.base import StoreUnavailableError
 from livestage.coordinator.stores.etcd_gateway import EtcdGateway
 from livestage.protocol.nodes import StoreConfig
 from livestage.protocol.status import StoreMemberState, StoreMemberStatus
+from livestage.protocol.timeouts import TIMEOUTS
 
-PROBE_TIMEOUT_S = 2.0
+T = TypeVar("T")
+
+PROBE_TIMEOUT_S = 2.5
 """Longer than an election inside etcd."""
 _ALARM_PATTERN = re.compile(r"memberID:(\d+) alarm:(\w+)")
 
@@ -66,25 +71,39 @@ class EtcdMemberProber:
         return self._list_statuses()
 
     async def _probe_endpoint(self, endpoint: _Endpoint) -> None:
-        post_request, url = self._gateway.post_request, endpoint.url
-        state, alarms = StoreMemberState.DOWN, []
-        problem: str | None = None
+        problem: str | None
+        state, problem = StoreMemberState.DOWN, f"{endpoint.url}: timeout"
         try:
-            status = await post_request(url, "maintenance/status", {}, _Status, PROBE_TIMEOUT_S)
-            endpoint.member_id = status.header.member_id
-            alarms = _ALARM_PATTERN.findall(" ".join(status.errors))
-            state = StoreMemberState.LAGGING
-            problem = "it serves no current read" if status.leader else "it has no leader"
-            if status.leader:
-                await post_request(url, "kv/range", {"key": b"\0"}, dict, PROBE_TIMEOUT_S)
+            async with asyncio.timeout(PROBE_TIMEOUT_S):
+                status = await self._post_request(endpoint, "maintenance/status", {}, _Status)
+                endpoint.member_id = status.header.member_id
+                endpoint.alarms = tuple(_ALARM_PATTERN.findall(" ".join(status.errors)))
+                state = StoreMemberState.LAGGING
+                problem = "it serves no current read" if status.leader else "it has no leader"
+                self._members = self._members or await self._list_members(endpoint)
+                await self._wait_for_read(endpoint)
                 state, problem = StoreMemberState.HEALTHY, None
-            if state is StoreMemberState.HEALTHY or not self._members:
-                response = await post_request(url, "cluster/member/list", {}, _MemberList, PROBE_TIMEOUT_S)
-                self._members = response.members
-        except StoreUnavailableError as error:
+                self._members = await self._list_members(endpoint)
+        except (StoreUnavailableError, TimeoutError) as error:
             if state is StoreMemberState.DOWN:
-                problem = str(error)
-        endpoint.state, endpoint.problem, endpoint.alarms = state, problem, tuple(alarms)
+                problem, endpoint.alarms = str(error) or problem, ()
+        endpoint.state, endpoint.problem = state, problem
+
+    async def _wait_for_read(self, endpoint: _Endpoint) -> None:
+        """A read fails on every member if etcd changes its leader meanwhile, so it is repeated."""
+        while True:
+            with contextlib.suppress(StoreUnavailableError):
+                await self._post_request(endpoint, "kv/range", {"key": b"livestage/"}, dict)
+                return
+            await asyncio.sleep(TIMEOUTS.tick_s)
+
+    async def _list_members(self, endpoint: _Endpoint) -> list[_Member]:
+        return (await self._post_request(endpoint, "cluster/member/list", {}, _MemberList)).members
+
+    async def _post_request(
+        self, endpoint: _Endpoint, path: str, request: object, response_type: type[T]
+    ) -> T:
+        return await self._gateway.post_request(endpoint.url, path, request, response_type, PROBE_TIMEOUT_S)
 
     def _list_statuses(self) -> tuple[StoreMemberStatus, ...]:
         alarms = {alarm for endpoint in self._endpoints for alarm in endpoint.alarms}

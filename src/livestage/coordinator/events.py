@@ -1,0 +1,127 @@
+"""Derives the event history's entries from the difference between two statuses.
+
+The last observation is stored with the events, so a new leader continues from its predecessor's.
+"""
+
+from collections.abc import Iterator
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from livestage.protocol.health import ConditionKind, Severity
+from livestage.protocol.history import Event
+from livestage.protocol.messages import Role
+from livestage.protocol.status import ClusterStatus, Incident, MigrationStatus, WorkerStatus
+from livestage.protocol.text import format_duration, format_size
+
+_UNRECORDED_CONDITIONS = (
+    ConditionKind.NON_FINITE_STEP,
+    ConditionKind.WORKER_QUARANTINED,
+    ConditionKind.STARTING,
+)
+"""The log, an incident or the election says the same."""
+_UNRECORDED_INCIDENTS = ("halted", "halt_ended")
+_NOTICE_INCIDENTS = ("control", "log_repaired")
+
+
+class _WorkerObservation(Struct, frozen=True, array_like=True):
+    is_live: bool = False
+    role: Role = Role.SPARE
+    stage: int | None = None
+    is_draining: bool = False
+
+
+class Observation(Struct, frozen=True):
+    term: int = 0
+    workers: dict[str, _WorkerObservation] = {}
+    conditions: dict[str, Event] = {}
+    """By kind, the event with which each current condition began."""
+
+
+def derive_events(
+    previous: Observation, status: ClusterStatus, is_settled: bool
+) -> tuple[Observation, list[Event]]:
+    """A new leader presumes all workers live, so nothing counts as recovered until `is_settled`."""
+    if status.term < previous.term:
+        return previous, []
+    events = [_describe_election(status)] if status.term > previous.term else []
+    workers = {}
+    for worker in status.workers:
+        old = previous.workers.get(worker.name)
+        is_live = worker.is_live and (is_settled or old is None or old.is_live)
+        workers[worker.name] = _WorkerObservation(is_live, worker.role, worker.stage, worker.is_draining)
+        if old is not None and worker.is_draining and worker.role is Role.SPARE:
+            # A leaver is a spare just before its release, whose event should still name the stage.
+            workers[worker.name] = _WorkerObservation(is_live, old.role, old.stage, True)
+        if workers[worker.name] != old and status.head > 0 and previous.workers:
+            events += _describe_worker(
+                old or _WorkerObservation(), replace(worker, is_live=is_live), status.unix_time
+            )
+    conditions = {} if is_settled else dict(previous.conditions)
+    for condition in status.conditions:
+        kind = condition.kind.value
+        if not (
+            condition.severity.is_healthy or condition.kind in _UNRECORDED_CONDITIONS or kind in conditions
+        ):
+            if kind not in previous.conditions:
+                events.append(Event(status.unix_time, kind, condition.severity, condition.message))
+            conditions[kind] = previous.conditions.get(kind) or events[-1]
+    for kind, start in previous.conditions.items():
+        if kind not in conditions:
+            message = f"Ended after {format_duration(status.unix_time - start.unix_time)}: {start.message}"
+            events.append(Event(status.unix_time, f"{kind}_ended", Severity.OK, message))
+    return Observation(status.term, workers, conditions), events
+
+
+def describe_incident(incident: Incident) -> Event | None:
+    if incident.kind in _UNRECORDED_INCIDENTS:
+        return None
+    severity = Severity.NOTICE if incident.kind in _NOTICE_INCIDENTS else Severity.WARNING
+    return Event(incident.unix_s, incident.kind, severity, f"{incident.message}.")
+
+
+def describe_migration(migration: MigrationStatus) -> Event | None:
+    """Return the event of a migration that has ended, unless it ended before it began to copy."""
+    if migration.ended_unix_s is None or not (migration.is_completed or migration.received_bytes):
+        return None
+    name, stage = migration.learner, migration.stage
+    duration = format_duration(migration.ended_unix_s - migration.started_unix_s)
+    amount = f"{format_size(migration.received_bytes)} in {duration}"
+    if migration.is_completed:
+        kind, severity = "migration_completed", Severity.OK
+        message = f"{name} became a holder of stage {stage}, after receiving {amount}."
+    else:
+        kind, severity = "migration_stopped", Severity.WARNING
+        message = f"The copy of stage {stage} to {name} stopped after {amount}."
+    return Event(migration.ended_unix_s, kind, severity, message, name, stage)
+
+
+def _describe_election(status: ClusterStatus) -> Event:
+    message = f"{status.leader} became the leader, in term {status.term}."
+    return Event(status.unix_time, "leader_elected", Severity.NOTICE, message, status.leader)
+
+
+def _describe_worker(old: _WorkerObservation, worker: WorkerStatus, unix_time: float) -> Iterator[Event]:
+    stage = worker.stage if old.stage is None else old.stage
+    subject = worker.name if old.stage is None else f"{worker.name}, a {old.role.value} of stage {stage},"
+
+    def create_event(kind: str, text: str, severity: Severity = Severity.NOTICE) -> Event:
+        return Event(unix_time, kind, severity, f"{subject} {text}.", worker.name, stage)
+
+    is_released, was_released = worker.role is Role.RELEASED, old.role is Role.RELEASED
+    if worker.is_live and not old.is_live:
+        yield create_event("worker_online", "came online", Severity.OK)
+    if worker.is_draining and not old.is_draining:
+        remaining_s = None if worker.drain_deadline is None else max(0.0, worker.drain_deadline - unix_time)
+        deadline = "" if remaining_s is None else f", with a deadline in {format_duration(remaining_s)}"
+        yield create_event("drain_started", f"began to drain{deadline}")
+    if is_released and not was_released:
+        yield create_event("worker_released", "was drained, and is safe to take")
+    elif (old.is_draining or was_released) and not (worker.is_draining or is_released) and old.is_live:
+        yield create_event("worker_uncordoned", "returned to service", Severity.OK)
+    if old.is_live and not worker.is_live:
+        is_crash = old.stage is not None and not is_released
+        text = "went offline without a release" if is_crash else "went offline"
+        yield create_event("worker_offline", text, Severity.WARNING if is_crash else Severity.NOTICE)
+    elif worker.is_live and old.role is Role.HOLDER and worker.role is Role.LEARNER and worker.stage == stage:
+        yield create_event("holder_demoted", "restarted or fell behind, and catches up", Severity.WARNING)

@@ -1,0 +1,92 @@
+"""The event history: what a status change records, its storage, and a failover."""
+
+import asyncio
+
+import pytest
+
+from livestage.coordinator.events import Observation, derive_events
+from livestage.coordinator.health import assess_cluster
+from livestage.coordinator.stores import event_history, open_store
+from livestage.coordinator.stores.event_history import EventHistory
+from livestage.protocol.health import Severity
+from livestage.protocol.history import Event
+from livestage.protocol.nodes import StoreConfig
+from livestage.testbed.cluster import LocalCluster
+from tests.commands import read_json, run_command
+from tests.operations.facts import OFFLINE, UNIX_TIME, create_facts
+from tests.operations.helpers import Producer, create_job
+
+
+def test_new_leader_repeats_no_event_although_it_presumes_every_worker_live():
+    observation, events = Observation(), []
+    for facts, is_settled in (
+        (create_facts(), True),
+        (create_facts({"w3": OFFLINE}), True),
+        (create_facts(term=2), False),
+        (create_facts({"w0": OFFLINE}), True),  # The deposed leader.
+        (create_facts({"w3": OFFLINE}, term=2), True),
+        (create_facts(term=2, unix_time=UNIX_TIME + 20), True),
+    ):
+        observation, derived = derive_events(observation, assess_cluster(facts), is_settled)
+        events += derived
+    assert [(event.kind, event.node, event.stage) for event in events] == [
+        ("leader_elected", "c0", None),
+        ("worker_offline", "w3", 1),
+        ("low_redundancy", None, None),
+        ("leader_elected", "c0", None),
+        ("worker_online", "w3", 1),
+        ("low_redundancy_ended", None, None),
+    ]
+    assert "after 20 s" in events[-1].message
+
+
+def test_history_is_bounded_and_an_append_with_a_lost_reply_is_stored_once(tmp_path, monkeypatch):
+    monkeypatch.setattr(event_history, "MAX_PAGE_COUNT", 3)
+
+    async def append_and_read():
+        store = open_store(StoreConfig(kind="sqlite", path=str(tmp_path / "store.db")), "job")
+        history, execute, lost = EventHistory(store, "c0"), store.execute, []
+
+        def lose_first_write_reply(transaction, callback):
+            if transaction.puts and not lost:
+                lost.append(transaction)
+                return execute(transaction, lambda result: callback(None))
+            return execute(transaction, callback)
+
+        store.execute = lose_first_write_reply
+        for first in range(1, 301, 30):
+            head = await history.read_head()
+            events = [Event(0.0, "test", Severity.OK, str(number)) for number in range(first, first + 30)]
+            assert await history.append_events(head, events, Observation())
+            assert not await history.append_events(head, events, Observation())
+        results = [
+            await history.read_events(*query) for query in ((0, 999, 999), (0, 260, 20), (297, 999, 20))
+        ]
+        await store.close()
+        return [[(event.number, event.message) for event in events] for events in results]
+
+    ranges = (range(151, 301), range(240, 260), range(298, 301))
+    assert asyncio.run(append_and_read()) == [[(n, str(n)) for n in numbers] for numbers in ranges]
+
+
+@pytest.mark.cluster
+def test_crash_halt_and_stall_are_listed_after_all_coordinators_restart(tmp_path):
+    with LocalCluster(tmp_path, create_job(), 2, coordinator_count=3) as cluster:
+
+        def wait_for_event(kind):
+            cluster.wait_until(lambda: any(event.kind == kind for event in cluster.client.iterate_events()))
+
+        with Producer(cluster.client) as producer:
+            producer.wait_for_commits(10)
+            cluster.kill_nodes(cluster.worker_names)
+            wait_for_event("halted")
+            for name in cluster.worker_names:
+                cluster.start_node(name)
+            wait_for_event("stall")
+        expected = read_json("events", "--limit", 1000, cluster=cluster)
+        cluster.kill_nodes(cluster.coordinator_names)
+        for name in cluster.coordinator_names:
+            cluster.start_node(name)
+        assert read_json("events", "--limit", 1000, cluster=cluster)[: len(expected)] == expected
+        output = run_command("events", "--node", "server-1", cluster=cluster).stdout
+        assert "server-1, a holder of stage 0, went offline" in output and "server-0" not in output
