@@ -1,25 +1,60 @@
-"""Renders `report.html`: one file, with the plots as inline SVG."""
+"""Renders `report.html`, one file: what happened, which promises held, and how long training stopped."""
 
 import html
-import io
 import math
-from collections.abc import Iterable, Sequence
+import re
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import groupby
 from typing import Any
 
-import matplotlib
-from matplotlib.axes import Axes
-from matplotlib.figure import Figure
-
+from livestage.protocol.text import format_names, format_size, format_stages
 from livestage.testbed.checking.timeline import Timeline
 from livestage.testbed.scenarios.injector import InjectedEvent
+from livestage.testbed.scenarios.report_plots import render_plots
 
 _STYLE = """
-body { font: 15px/1.45 system-ui, sans-serif; max-width: 1080px; margin: 2em auto; padding: 0 1em }
-table { border-collapse: collapse } td, th { border-bottom: 1px solid #ddd; padding: 3px 12px 3px 0;
-text-align: left; vertical-align: top; white-space: pre-wrap } svg { width: 100%; height: auto }
-.passed { color: #17692c } .failed { color: #b3261e }
+body { font: 15px/1.45 system-ui, sans-serif; max-width: 1000px; margin: 1.5em auto; padding: 0 1em }
+h1 { font-size: 1.6em; overflow-wrap: anywhere } h2 { font-size: 1.15em; margin: 1.6em 0 .4em }
+table { border-collapse: collapse; display: block; overflow-x: auto } svg { width: 100%; height: auto }
+td, th { border-bottom: 1px solid #ddd; padding: 4px 12px 4px 0; text-align: left; vertical-align: top;
+white-space: pre-wrap } .passed { color: #17692c } .failed { color: #b3261e }
+@media (max-width: 640px) { .wide { display: none } } @media (min-width: 641px) { .narrow { display: none } }
 """
-_HOLDER_SAMPLE_COUNT = 600
+_PLOT_WIDTHS_INCHES = {"wide": 10.0, "narrow": 4.6}
+_PROMISES = {
+    "P1": "Every committed step is stored on two servers per stage",
+    "P2": "The log has no gaps, and replays to the same weights",
+    "P3": "An export comes from a single committed step",
+    "P4": "A planned change stalls training at most 5 s, and a crash 30 s",
+    "P5": "Training halts, and reports it, if a stage has no current copy",
+    "P6": "An acknowledged batch is never lost, and is in exactly one step",
+}
+_OUTCOMES = {
+    "completes": "every step committed",
+    "halts_then_resumes": "training halted and then resumed",
+    "halts": "training ended in a halt",
+    "incomplete": "some steps did not commit, and no halt was reported",
+}
+_HALT_CAUSES = {
+    "stage_lost": "no live server had a current copy of {stages}",
+    "model_error": "model code failed in {stages}",
+    "votes_disagree": "the results of {stages} differed between servers",
+    "batch_unavailable": "no reachable coordinator had the next batch",
+}
+_ACTIONS = {
+    "leave": "Began to drain",
+    "release": "Released and stopped",
+    "deadline_kill": "Killed at the drain's deadline",
+    "kill": "Killed",
+    "start": "Started",
+    "pause": "Frozen",
+    "throttle_cpu": "CPU throttled",
+    "drop_packets": "Packets dropped",
+    "partition": "Partitioned from the others",
+    "set_link": "Link rate changed",
+    "heal": "Fault ended",
+    "export": "Export requested",
+}
 
 
 def format_figure(value: object) -> str:
@@ -32,96 +67,126 @@ def format_figure(value: object) -> str:
 
 def render_report(report: dict[str, Any], timeline: Timeline, events: Sequence[InjectedEvent]) -> str:
     title, result = html.escape(report["name"]), "passed" if report["passed"] else "failed"
-    scalars = [(key, value) for key, value in report.items() if isinstance(value, int | float | str)]
-    parts = [
-        f'<!doctype html><html lang="en"><meta charset="utf-8"><title>{title}</title><style>{_STYLE}</style>',
-        f'<h1>{title}: <span class="{result}">{result}</span></h1>',
-        f"<p>Outcome: {report['outcome']} (expected: {report['expected_outcome']}). "
-        f"Longest stall: {report['max_stall_s']:.3f} s.</p>",
-        _render_records("Violations", report["violations"]),
-        _render_plots(report, timeline, events),
-        "<h2>Figures</h2>" + _render_table(("figure", "value"), scalars),
+    errors = [[item["message"]] for item in report["violations"] if item["promise"] not in _PROMISES]
+    unexercised = [
+        ["; ".join(f"{key.replace('_', ' ')}: {value}" for key, value in item.items())]
+        for item in report["events_not_exercised"]
     ]
-    for key in ("events_not_exercised", "halts", "slowest_steps", "term_changes", "migrations", "exports"):
-        parts.append(_render_records(key.replace("_", " ").capitalize(), report[key]))
+    slowest_steps = [
+        (
+            str(item["step"]),
+            _format_seconds(item["service_s"], 2),
+            _expand_roles("\n".join(item["events"])),
+        )
+        for item in report["slowest_steps"]
+    ]
+    parts = [
+        '<!doctype html><html lang="en"><meta charset="utf-8">',
+        '<meta name="viewport" content="width=device-width, initial-scale=1">',
+        f"<title>{title}</title><style>{_STYLE}</style>",
+        f'<h1>{title}: <span class="{result}">{result}</span></h1>',
+        *(f"<p>{html.escape(text)}</p>" for text in _summarize_run(report, timeline)),
+        _render_table("Errors of the run", errors),
+        _render_table(
+            "Promises",
+            [(f"{name}: {text}", _judge_promise(name, report)) for name, text in _PROMISES.items()],
+        ),
+        _render_table(
+            "What happened",
+            [(_format_seconds(at_s, 1), text) for at_s, text in sorted(_list_occurrences(report, events))],
+        ),
+        _render_table("Scenario events that did not take place", unexercised),
+        "<h2>Plots</h2>",
+        *(
+            f'<div class="{name}">{render_plots(report, timeline, events, width)}</div>'
+            for name, width in _PLOT_WIDTHS_INCHES.items()
+        ),
+        _render_table("Figures", _list_figures(report)),
+        _render_table("Steps with the longest stalls", slowest_steps, ("Step", "Took", "Events near it")),
+        "<p>report.json has every figure.</p>",
+    ]
     return "\n".join([*parts, "</html>"])
 
 
-def _render_records(title: str, records: Sequence[dict[str, Any]]) -> str:
-    if not records:
-        return ""
-    return f"<h2>{title}</h2>" + _render_table(records[0], (record.values() for record in records))
+def _format_seconds(duration_s: float, digit_count: int) -> str:
+    return f"{duration_s:.{digit_count}f}\N{NO-BREAK SPACE}s"
 
 
-def _render_table(header: Iterable[str], rows: Iterable[Iterable[object]]) -> str:
-    lines = ["".join(f"<th>{html.escape(name)}</th>" for name in header)]
-    lines += ["".join(f"<td>{html.escape(format_figure(cell))}</td>" for cell in row) for row in rows]
-    return "<table>" + "".join(f"<tr>{line}</tr>" for line in lines) + "</table>"
+def _expand_roles(text: str) -> str:
+    return re.sub(r"(\w+):(\d+)", r"\1 of stage \2", text.replace("owner:", "holder:")).replace("_", " ")
 
 
-def _render_plots(report: dict[str, Any], timeline: Timeline, events: Sequence[InjectedEvent]) -> str:
-    figure = Figure(figsize=(11, 12), layout="constrained")
-    steps, actions, holders, migrations, losses = figure.subplots(
-        5, 1, sharex=True, height_ratios=(3, 2, 3, 2, 2)
+def _summarize_run(report: dict[str, Any], timeline: Timeline) -> Iterator[str]:
+    outcome, expected = _OUTCOMES[report["outcome"]], _OUTCOMES[report["expected_outcome"]]
+    comparison = (
+        ", as the scenario expects" if outcome == expected else f", but the scenario expects that {expected}"
     )
-    _plot_steps(steps, timeline)
-    _plot_events(actions, events)
-    _plot_holders(figure, holders, timeline)
-    _plot_migrations(migrations, report["migrations"])
-    commits = [commit for commit in timeline.history.commits if commit.summary.loss is not None]
-    losses.plot([commit.observed_s for commit in commits], [commit.summary.loss for commit in commits])
-    losses.set(title="Loss", xlabel="seconds from time 0")
-    output = io.StringIO()
-    with matplotlib.rc_context({"svg.fonttype": "none"}):
-        figure.savefig(output, format="svg", metadata=dict.fromkeys(("Creator", "Date", "Format", "Type")))
-    return "<svg" + output.getvalue().partition("<svg")[2]
-
-
-def _plot_steps(axes: Axes, timeline: Timeline) -> None:
-    steps = timeline.steps
-    axes.plot([timing.end_s for timing in steps], [timing.service_s for timing in steps], ".-", linewidth=0.8)
-    axes.axhline(timeline.baseline_s, color="gray", linestyle="--", linewidth=0.8)
-    for interval in timeline.no_copy_intervals:
-        axes.axvspan(interval.start_s, interval.end_s, color="#f6d5d2")
-    axes.set(title="Step service time (dashed: baseline; shaded: a stage has no live copy)", ylabel="seconds")
-    axes.set_ylim(bottom=0)
-
-
-def _plot_events(axes: Axes, events: Sequence[InjectedEvent]) -> None:
-    actions = list(dict.fromkeys(event.action for event in events))
-    for row, action in enumerate(actions):
-        selected = [event for event in events if event.action == action]
-        sizes = [20 * math.sqrt(max(1, len(event.nodes))) for event in selected]
-        axes.scatter([event.at_s for event in selected], [row] * len(selected), s=sizes, alpha=0.7)
-    axes.set_yticks(range(len(actions)), actions)
-    axes.set(title="Events", ylim=(max(1, len(actions)) - 0.5, -0.5))
-
-
-def _plot_holders(figure: Figure, axes: Axes, timeline: Timeline) -> None:
-    interval_s = timeline.history.end_s / _HOLDER_SAMPLE_COUNT
-    columns = [timeline.count_holders(index * interval_s) for index in range(_HOLDER_SAMPLE_COUNT)]
-    level_count = max(3, *map(max, columns)) + 1
-    image = axes.imshow(
-        list(zip(*columns, strict=True)),
-        cmap=matplotlib.colormaps["viridis"].resampled(level_count),
-        vmin=-0.5,
-        vmax=level_count - 0.5,
-        aspect="auto",
-        interpolation="none",
-        extent=(0, timeline.history.end_s, len(columns[0]) - 0.5, -0.5),
-    )
-    figure.colorbar(image, ticks=range(level_count), pad=0.01)
-    axes.locator_params(axis="y", integer=True)
-    axes.set(title="Live holders per stage", ylabel="stage")
-    axes.set_xlim(min((timing.due_s for timing in timeline.steps), default=0), timeline.history.end_s * 1.01)
-
-
-def _plot_migrations(axes: Axes, migrations: Sequence[dict[str, Any]]) -> None:
-    for migration in migrations:
-        color = "tab:blue" if migration["completed"] else "tab:red"
-        axes.barh(
-            migration["stage"], migration["duration_s"], left=migration["start_s"], color=color, alpha=0.6
+    step_count = report["committed_step_count"]
+    yield f"In {timeline.history.end_s:.0f} s and {step_count:,} steps, {outcome}{comparison}."
+    slowest = max(timeline.measured_steps, key=lambda timing: timing.service_s, default=None)
+    if slowest is None:
+        return
+    stopped_s = max(0.0, slowest.service_s - timeline.baseline_s)
+    lost_s = slowest.service_s - timeline.baseline_s - timeline.compute_stall(slowest)
+    end = "" if slowest.is_committed else ", which had not committed when the run ended"
+    text = f"The longest that training stopped was {stopped_s:.2f} s, at step {slowest.step}{end}."
+    if round(lost_s, 2) > 0:
+        text += (
+            f" For {lost_s:.2f} s of that step a stage had no live copy, which P4 does not count. Without "
+            f"such time, the longest stall was {report['max_stall_s']:.2f} s."
         )
-    axes.locator_params(axis="y", integer=True, min_n_ticks=1)
-    axes.invert_yaxis()
-    axes.set(title="Migrations (red: not completed)", ylabel="stage")
+    yield text
+
+
+def _judge_promise(name: str, report: dict[str, Any]) -> str:
+    if messages := [item["message"] for item in report["violations"] if item["promise"] == name]:
+        return "\n".join(["Violated:", *messages])
+    has_final_export = report["replay_matches"] is not None
+    if name == "P2" and not has_final_export:
+        return "Held, but the run has no final weights to compare"
+    if name == "P3" and not has_final_export and all(item["step"] is None for item in report["exports"]):
+        return "Not tested: no export"
+    if name == "P5" and not report["seconds_without_live_copy"]:
+        return "Not tested: no stage was lost"
+    return "Held"
+
+
+def _list_occurrences(report: dict[str, Any], events: Sequence[InjectedEvent]) -> Iterator[tuple[float, str]]:
+    for (action, _), group in groupby(events, lambda event: (event.action, int(event.at_s))):
+        first, *others = group
+        nodes = [
+            f"{name} ({_expand_roles(role)})"
+            for event in (first, *others)
+            for name, role in event.roles.items()
+        ]
+        yield first.at_s, _ACTIONS.get(action, action) + (f": {format_names(nodes)}." if nodes else ".")
+    for halt in report["halts"]:
+        cause = _HALT_CAUSES[halt["reason"]].format(stages=format_stages(halt["stages"]))
+        yield halt["start_s"], f"Training halted after step {halt['step']}: {cause}."
+        if halt["end_s"] is not None:
+            yield halt["end_s"], f"The halt ended after {halt['end_s'] - halt['start_s']:.1f} s."
+    for change in report["term_changes"]:
+        yield change["at_s"], f"{change['leader']} became the leader."
+
+
+def _list_figures(report: dict[str, Any]) -> list[tuple[str, str]]:
+    migrations = report["migrations"]
+    completed_s = [item["duration_s"] for item in migrations if item["completed"]]
+    return [
+        ("Usual step time", _format_seconds(report["baseline_step_s"], 3)),
+        ("Steps committed on time", f"{report['goodput']:.0%}"),
+        ("Largest backlog, in steps", str(report["max_backlog_steps"])),
+        ("Time with a stage below two holders", _format_seconds(report["seconds_below_two_holders"], 1)),
+        ("Longest drain", _format_seconds(report["max_drain_s"], 1) if report["drains"] else "none"),
+        ("Migrations completed", f"{len(completed_s)} of {len(migrations)}"),
+        ("Longest completed migration", _format_seconds(max(completed_s), 1) if completed_s else "none"),
+        ("State of the largest stage", format_size(report["stage_state_bytes"])),
+        ("Peak memory of a holder", format_size(report["peak_memory_bytes_per_holder"])),
+        ("CPU cores in use", f"{report['total_cpu_cores']:.1f} of {report['host_core_count']}"),
+    ]
+
+
+def _render_table(title: str, rows: Sequence[Iterable[str]], header: Iterable[str] = ()) -> str:
+    lines = ["".join(f"<th>{name}</th>" for name in header)]
+    lines += ["".join(f"<td>{html.escape(cell)}</td>" for cell in row) for row in rows]
+    return f"<h2>{title}</h2><table>{''.join(f'<tr>{line}</tr>' for line in lines)}</table>" if rows else ""
