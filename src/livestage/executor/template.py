@@ -1,6 +1,7 @@
 """The worker's handle to a template process, from which an executor starts in milliseconds."""
 
 import contextlib
+import gc
 import os
 import signal
 import socket
@@ -84,6 +85,7 @@ class ExecutorTemplate:
     def _fork_process(self, child_control: socket.socket) -> int:
         def run_child() -> None:
             self._control.close()
+            gc.disable()  # Collections would take a fifth of the imports' time.
             from livestage.executor.template_process import run_template  # This imports PyTorch.
 
             run_template(child_control, self._manifest, self._core_count)

@@ -47,6 +47,8 @@ def run_template(control: socket.socket, manifest: JobManifest, core_count: int)
     except LivestageError as error:
         refusal = str(error)
     ignore_drain_signals()
+    gc.collect()
+    gc.enable()
     gc.freeze()  # A collection in an executor would copy every page that has an object header.
     control.send(msgspec.json.encode(refusal and refusal[-_MAX_REFUSAL_LENGTH:]))
     _Supervisor(control, manifest, refusal).serve_requests()
