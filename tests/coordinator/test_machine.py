@@ -1,8 +1,7 @@
 """The coordinator's operator interface and timing, on the simulator."""
 
 import json
-from collections.abc import Callable, Iterator
-from typing import Any
+from collections.abc import Iterator
 
 import pytest
 from msgspec.structs import replace
@@ -11,19 +10,16 @@ from livestage.coordinator.errors import (
     BackpressureError,
     NotLeaderError,
     SequenceConflictError,
-    UnavailableError,
 )
 from livestage.coordinator.machine import Coordinator
-from livestage.protocol.batches import MAX_BATCH_BYTES
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.messages import BulkMessage, CommitRequest, CommitResponse, Role
 from livestage.protocol.records import ControlKind
-from livestage.protocol.replication import LogEntries
 from livestage.protocol.status import JobState, WorkerStatus
 from livestage.storage.files import write_file_atomically
 from livestage.storage.log import LogReader
 from livestage.storage.log_format import get_segment_path
-from livestage.transport.frames import FrameParser, decode_message, encode_frame
+from tests.coordinator.calls import call_method, get_followers, wait_until
 from tests.simulation.executor import ModelShape
 from tests.simulation.network import LinkFault
 from tests.simulation.node import Node
@@ -37,24 +33,6 @@ def simulation() -> Iterator[Simulation]:
     with create_simulation(1, Settings(server_count=9)) as simulation:
         simulation.warm_up()
         yield simulation
-
-
-def wait_until(simulation: Simulation, condition: Callable[[], object], timeout_s: float = 30.0) -> float:
-    """Return the seconds that `condition` took to hold."""
-    start_s = simulation.scheduler.now
-    assert simulation.scheduler.run_until(condition, timeout_s, poll_s=0.01)
-    return simulation.scheduler.now - start_s
-
-
-def call_method(simulation: Simulation, method: str, *arguments: object, node: Node | None = None) -> Any:
-    results: list[object] = []
-    getattr((node or simulation.cluster.get_leader()).process.machine, method)(*arguments, results.append)
-    wait_until(simulation, lambda: results)
-    return results[0]
-
-
-def get_followers(simulation: Simulation) -> list[Node]:
-    return [node for node in simulation.cluster.coordinators if node is not simulation.cluster.get_leader()]
 
 
 def get_worker_status(simulation: Simulation, node: Node) -> WorkerStatus:
@@ -164,43 +142,6 @@ def test_paused_followers_cause_no_failover(simulation: Simulation) -> None:
     simulation.require_progress("pause")
     assert simulation.history.term == term
     assert "holder_demoted_for_silence" not in simulation.scheduler.coverage
-
-
-def test_lost_store_does_not_restart_the_job(simulation: Simulation) -> None:
-    stop_feed(simulation)
-    cluster = simulation.cluster
-    for node in cluster.coordinators:
-        cluster.kill_node(node)
-    cluster.replace_disk(cluster.coordinators[0])
-    cluster.store.values.clear()
-    cluster.start_stopped_nodes()
-    simulation.scheduler.run_for(10)
-    assert "guard/term" not in cluster.store.values
-    for node in cluster.coordinators:
-        with pytest.raises(UnavailableError, match="lost or rolled back"):
-            node.process.machine.get_status()
-
-
-@pytest.mark.parametrize("is_worker_restarted", [False, True])
-def test_lost_store_and_logs_leave_the_workers_state_alone(
-    simulation: Simulation, is_worker_restarted: bool
-) -> None:
-    stop_feed(simulation)
-    cluster = simulation.cluster
-    for node in cluster.coordinators:
-        cluster.replace_disk(node)
-    for node in cluster.workers if is_worker_restarted else ():
-        cluster.kill_node(node)
-    cluster.store.values.clear()
-    cluster.store.on_apply = lambda name, transaction: None  # The history checker assumes one store.
-    for node in cluster.workers + cluster.coordinators:
-        cluster.start_node(node)
-    simulation.scheduler.run_for(10)
-    with pytest.raises(UnavailableError, match="has no record of"):
-        next(
-            node for node in cluster.coordinators if node.process.machine.is_leader
-        ).process.machine.get_status()
-    assert simulation.scheduler.coverage["learner_added"] == 6
 
 
 def test_scrub_repairs_an_old_segment_and_reports_it(simulation: Simulation) -> None:
@@ -328,16 +269,6 @@ def test_restarted_coordinator_refuses_a_revoked_worker_before_it_hears_a_peer(
     for worker in (revoked, other):
         node.process.machine.handle_message(worker.name, CommitRequest(stage=0, first_step=1, last_step=1))
     assert [peer for peer, message in sent if isinstance(message, CommitResponse)] == [other.name]
-
-
-def test_log_entry_with_the_largest_batch_fits_a_frame(simulation: Simulation) -> None:
-    records = tuple(call_method(simulation, "read_commits", 1, 2))
-    batches = [b"small", bytes(MAX_BATCH_BYTES)]
-    encoded = encode_frame(LogEntries.create(records, batches))
-    (frame,) = FrameParser().feed(memoryview(encoded.head + encoded.tail))
-    message = decode_message(frame)
-    assert message.records == records
-    assert [bytes(batch) for batch in message.split_batches()] == batches
 
 
 @pytest.mark.parametrize("steps_before_head", [0, 1])

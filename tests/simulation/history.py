@@ -69,11 +69,12 @@ class History:
                 raise Violation("stale_term", f"{sender} stored term {leadership.term} after {self.term}")
             self.term, self.leader = leadership.term, leadership.leader
         keys = sorted(key for key in puts if key.startswith(schema.DATA_PREFIX) or key in schema.COUNTER_KEYS)
-        if not keys:
-            return
-        if sender != self.leader:
+        if keys and sender != self.leader:
             raise Violation("stale_term", f"{sender} wrote {keys}, but {self.leader} leads term {self.term}")
-        for key in keys:
+        self.record_write(puts)
+
+    def record_write(self, puts: dict[str, bytes]) -> None:
+        for key in sorted(puts):
             if key.startswith(schema.BATCH_PREFIX):
                 self._record_batch(_decode_batch(puts[key]))
             elif key.startswith(schema.COMMIT_PREFIX):

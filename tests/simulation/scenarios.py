@@ -8,6 +8,7 @@ from livestage.coordinator import schema
 from livestage.protocol.messages import PinRequest, StreamPayload, Vote
 from livestage.protocol.metadata import Transaction
 from livestage.protocol.records import ControlKind
+from livestage.protocol.replication import StoreBatch
 from livestage.protocol.state import StateImage, describe_state
 from livestage.storage.checkpoints import CheckpointHeader, write_checkpoint_chunks, write_checkpoint_header
 from livestage.storage.files import publish_file
@@ -73,6 +74,9 @@ def run_with_slow_followers(simulation: Simulation) -> None:
     simulation.warm_up()
     for node in simulation.cluster.coordinators:
         node.disk_slowdown = 1 if node is simulation.cluster.get_leader() else 20
+    simulation.cluster.network.add_fault(
+        LinkFault(matches=lambda message: isinstance(message, StoreBatch), loss_probability=1.0)
+    )
     simulation.require_progress("slow_disks")
 
 

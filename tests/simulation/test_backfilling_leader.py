@@ -3,10 +3,14 @@
 import pytest
 
 from livestage.coordinator import election
-from livestage.protocol.replication import LogEntries
+from livestage.protocol.messages import Message, ObjectKind, ReadRequest
 from tests.simulation.network import LinkFault
 from tests.simulation.node import Node
 from tests.simulation.simulation import Simulation, create_simulation
+
+
+def is_log_read(message: Message) -> bool:
+    return isinstance(message, ReadRequest) and message.kind is ObjectKind.LOG_ENTRIES
 
 
 def restart_fleet_with_an_empty_leader(simulation: Simulation) -> Node:
@@ -17,9 +21,7 @@ def restart_fleet_with_an_empty_leader(simulation: Simulation) -> Node:
     for node in cluster.coordinators + cluster.workers:
         cluster.kill_node(node, is_power_loss=True)
     cluster.replace_disk(leader)
-    cluster.network.add_fault(
-        LinkFault(None, frozenset([leader.name]), lambda message: isinstance(message, LogEntries), 1.0)
-    )
+    cluster.network.add_fault(LinkFault(frozenset([leader.name]), None, is_log_read, 1.0))
     cluster.start_stopped_nodes()
     return leader
 

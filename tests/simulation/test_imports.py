@@ -70,7 +70,7 @@ def test_imports_point_up_the_package_table() -> None:
 @pytest.mark.parametrize(
     ("pattern", "forbidden"),
     [
-        ("coordinator/placement/*.py", r"coordinator\.(?!placement\.|schema\.|votes\.)"),
+        ("coordinator/placement/*.py", r"coordinator\.(?!members\.|placement\.|schema\.|votes\.)"),
         ("coordinator/log/*.py", r"coordinator\.(placement|leader|node|machine|api)\b"),
         ("coordinator/leader/*.py", r"coordinator\.(node|machine|api|stores)\b"),
         ("testbed/*.py", r"testbed\.(checking|scenarios)\b"),

@@ -2,6 +2,7 @@
 
 import contextlib
 import datetime
+import sys
 from collections.abc import Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -105,6 +106,7 @@ def verify_log(
 ) -> None:
     """Check checksums, batches, the hash chain and the base snapshot, on every coordinator or in LOG_DIR.
 
+    A log that lacks committed steps fails, and so does a job that has lost acknowledged data.
     It recomputes no step: `livestage replay` does that.
     """
     from livestage.client.log_sources import verify_sources
@@ -165,17 +167,41 @@ def resubmit_batches(
     snapshot: Annotated[
         Path, typer.Option("--after-snapshot", help="The full-state file that this job started from.")
     ],
+    coordinator_count: Annotated[
+        int | None,
+        typer.Option(
+            min=1,
+            help="The old job's, for directories of version 0.1. Default: this job's, and at least 3.",
+        ),
+    ] = None,
+    is_loss_accepted: Annotated[
+        bool,
+        typer.Option("--accept-loss", help="Continue although acknowledged batches may be missing for good."),
+    ] = False,
     config: ConfigOption = None,
     is_json: JsonOption = False,
 ) -> None:
     """Submit a stopped job's batches after a snapshot to its successor. Repeating it submits none twice."""
     from livestage.client import resubmission
+    from livestage.client.stopped_job import StoppedJob
 
-    remaining = resubmission.find_remaining_batches(data_directories, snapshot)
-    batch_count = len(remaining.loaders)
-    with create_client(config) as client, show_progress("Submitting batches") as update_progress:
-        resubmission.submit_batches(client, remaining, update_progress)
+    with create_client(config) as client:
+        job = StoppedJob(data_directories, coordinator_count or max(3, len(client.config.coordinators)))
+        if (gap := job.find_gap()) is not None and not is_loss_accepted:
+            raise InvalidInputError(
+                f"{gap}. Pass the newest directory of every coordinator, or --accept-loss if they are gone"
+            )
+        plan = resubmission.plan_resubmission(job, snapshot)
+        with show_progress("Submitting batches") as update_progress:
+            resubmission.submit_batches(client, plan, update_progress)
+    batch_count = len(plan.list_submitted_records())
+    if not plan.are_producers_known:
+        print(
+            "The directories do not name the queued batches' producers, so no sequence number was carried "
+            "over. Continue with new input only.",
+            file=sys.stderr,
+        )
     if is_json:
         print_json({"batch_count": batch_count})
     else:
-        print(f"This job has accepted all {batch_count} remaining batches of job {remaining.job_id}.")
+        print(f"This job has accepted all {batch_count} remaining batches of job {job.manifest.job_id}.")

@@ -16,6 +16,7 @@ from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.health import StopAssessment
 from livestage.protocol.history import CurvePoint, Event
+from livestage.protocol.inheritance import Inheritance
 from livestage.protocol.job import JobManifest
 from livestage.protocol.nodes import ClientConfig
 from livestage.protocol.records import CommitRecord, ControlKind
@@ -84,6 +85,14 @@ class ApiClient:
     def get_last_sequence(self, producer: str) -> int:
         """Return the sequence number of the producer's last acknowledged batch, or 0."""
         return self._call("GET", "/v1/producer", api.ProducerResponse, {"producer": producer}).last_sequence
+
+    def get_predecessor_job_ids(self) -> tuple[str, ...]:
+        """Return the jobs whose producers `livestage log resubmit` carried over, the newest first."""
+        return self._call("GET", "/v1/predecessors", tuple[str, ...])
+
+    def inherit_producers(self, inheritance: Inheritance) -> None:
+        """Advance producers to their sequence numbers in a predecessor job. A repeat is harmless."""
+        self._post("/v1/predecessors", dict[str, Any], inheritance)
 
     def get_commits(
         self, first_step: int, limit: int = api.MAX_COMMITS_PER_RESPONSE, wait_s: float = 0.0

@@ -9,11 +9,16 @@ from msgspec import Struct
 
 from livestage.client.client import Client
 from livestage.client.log_transfer import download_base_snapshot
+from livestage.client.stopped_job import find_missing_witness
+from livestage.coordinator.log.replica import ARCHIVED_BATCH_SLACK
+from livestage.coordinator.schema import StoredState
 from livestage.protocol.errors import CorruptDataError, LivestageError
 from livestage.protocol.job import JobManifest
 from livestage.protocol.records import CommitRecord
+from livestage.storage.files import LocalFileSystem
 from livestage.storage.log import (
     BASE_SNAPSHOT_FILE,
+    LOG_DIRECTORY,
     LogDamageError,
     LogEntry,
     LogReader,
@@ -21,6 +26,7 @@ from livestage.storage.log import (
 )
 from livestage.storage.log_format import check_batch
 from livestage.storage.snapshot_check import check_snapshot, read_snapshot_step
+from livestage.storage.store_copy_file import CopyContents, read_store_copy
 
 
 class LogSource(Protocol):
@@ -35,6 +41,9 @@ class LogSource(Protocol):
     def iterate_entries(self, steps: range) -> Iterator[LogEntry]: ...
 
     def get_base_snapshot(self, scratch_directory: Path) -> Path | None: ...
+
+    def find_required_step(self) -> int:
+        """Return the step that the log must reach. Raise if the job's acknowledged data may be missing."""
 
 
 class DirectoryLog:
@@ -57,6 +66,15 @@ class DirectoryLog:
 
     def get_base_snapshot(self, scratch_directory: Path) -> Path | None:
         return self._directory / BASE_SNAPSHOT_FILE if self._reader.has_base_snapshot else None
+
+    def find_required_step(self) -> int:
+        """Only a coordinator's data directory has evidence. Its newest commits can still be pending."""
+        directory = self._directory.resolve()
+        file_system = LocalFileSystem(directory.parent)
+        copy = read_store_copy(file_system)[0] if directory.name == LOG_DIRECTORY else CopyContents()
+        if (problem := find_missing_witness(copy.values, [copy])) is not None:
+            raise CorruptDataError(problem)
+        return StoredState.decode(copy.values).archived_step - ARCHIVED_BATCH_SLACK
 
 
 class ClusterLog:
@@ -92,6 +110,10 @@ class ClusterLog:
         download_base_snapshot(self._client, scratch_directory / BASE_SNAPSHOT_FILE, self._coordinator)
         return scratch_directory / BASE_SNAPSHOT_FILE
 
+    def find_required_step(self) -> int:
+        """No coordinator leads while acknowledged data is missing, and the error then says so."""
+        return self._client.get_status().head
+
 
 class VerificationResult(Struct):
     name: str
@@ -111,6 +133,7 @@ def verify_sources(
         results.append(result := VerificationResult(source.name))
         try:
             steps = source.get_steps()
+            steps = range(steps.start, max(steps.stop, source.find_required_step() + 1))
             result.first_step = steps.start
             for entry in _iterate_checked_entries(source, steps):
                 result.last_step = entry.record.step

@@ -1,120 +1,123 @@
-"""Passes the remaining batches of a stopped job to its successor, without the metadata store."""
+"""Passes a stopped job's remaining batches, and its producers' sequence numbers, to its successor."""
 
-import contextlib
-from collections import defaultdict
-from collections.abc import Callable, Sequence
-from functools import partial
+import itertools
+from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from livestage.client.client import Client
-from livestage.protocol.digests import Buffer, compute_secure_digest
-from livestage.protocol.errors import CorruptDataError, InvalidInputError
-from livestage.storage.files import LocalFileSystem
-from livestage.storage.log import LOG_DIRECTORY, LogDamageError, LogEntry, LogReader
-from livestage.storage.log_pending import list_pending_batches
+from livestage.client.stopped_job import StoppedJob
+from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.inheritance import MAX_INHERITED_BATCHES, MAX_PREDECESSOR_COUNT, Inheritance
+from livestage.protocol.records import BatchRecord
 from livestage.storage.snapshot_check import SnapshotSummary, verify_snapshot
 
-BatchLoader = Callable[[], Buffer]
+
+class PlannedBatch(NamedTuple):
+    record: BatchRecord
+    is_submitted: bool
+    """Otherwise it precedes the snapshot or was skipped, and only advances its producer."""
 
 
-class RemainingBatches(NamedTuple):
-    job_id: str
+class Resubmission(NamedTuple):
+    job: StoppedJob
     snapshot: SnapshotSummary
-    loaders: list[BatchLoader]
+    batches: list[PlannedBatch]
+    are_producers_known: bool
+
+    def list_submitted_records(self) -> list[BatchRecord]:
+        return [batch.record for batch in self.batches if batch.is_submitted]
 
 
-def find_remaining_batches(data_directories: Sequence[Path], snapshot: Path) -> RemainingBatches:
-    """Return the job's batches after the step of `snapshot`. Raise unless all are intact."""
-    readers = [LogReader.open_directory(directory / LOG_DIRECTORY) for directory in data_directories]
-    job_ids = sorted({reader.manifest.job_id for reader in readers})
-    if len(job_ids) != 1:
-        raise InvalidInputError(f"the data directories have job_id {job_ids}, expected one job")
-    summary = _verify_job_snapshot(readers, snapshot)
-    last_logged_step = max(reader.last_step for reader in readers)
-    loaders: list[BatchLoader] = [
-        partial(_read_logged_batch, readers, step)
-        for step in range(summary.step + 1, last_logged_step + 1)
-        if not _read_entry(readers, step).record.spec.is_skipped
-    ]
-    pending: dict[int, dict[bytes, list[Path]]] = defaultdict(lambda: defaultdict(list))
-    for directory in data_directories:
-        for step, batch_digest, path in list_pending_batches(LocalFileSystem(directory)):
-            pending[step][batch_digest].append(directory / path)
-    last_step = max(pending, default=0)
-    for step in range(last_logged_step + 1, last_step + 1):
-        if not pending[step]:
+def plan_resubmission(job: StoppedJob, snapshot: Path) -> Resubmission:
+    """List the job's batches after the step of `snapshot`. Raise unless all are intact."""
+    summary = _verify_job_snapshot(job, snapshot)
+    commits = map(job.read_record, range(summary.step + 1, job.head + 1))
+    batches = [PlannedBatch(commit.batch, not commit.spec.is_skipped) for commit in commits]
+    batches += [PlannedBatch(record, True) for record in job.list_queued_batches()]
+    records = [batch.record for batch in batches if batch.is_submitted]
+    for record in records:
+        job.read_batch(record)
+    if not all(record.producer for record in records):
+        producer = _get_substitute_producer(job)
+        records = [replace(r, producer=producer, sequence=index) for index, r in enumerate(records, 1)]
+        return Resubmission(job, summary, [PlannedBatch(record, True) for record in records], False)
+    # Each producer starts from the batch before its first remaining one, whose digest is never compared.
+    starts = job.get_last_batches() | {
+        record.producer: replace(record, sequence=record.sequence - 1, batch_digest=b"")
+        for record, _ in reversed(batches)
+    }
+    inherited = [PlannedBatch(record, False) for record in starts.values() if record.sequence > 0]
+    return Resubmission(job, summary, inherited + batches, True)
+
+
+def submit_batches(client: Client, plan: Resubmission, on_progress: Callable[[int, int], None]) -> None:
+    """Continue an earlier call, if there was one."""
+    _check_successor(client, plan)
+    job = plan.job
+    job_ids = (job.manifest.job_id, *(job.state.predecessor_job_ids if job.state else ()))
+    job_ids = job_ids[:MAX_PREDECESSOR_COUNT]
+    first_sequences = _find_first_sequences(client, plan, client.get_predecessor_job_ids() == job_ids)
+    client.inherit_producers(Inheritance(job_ids))
+    batches = [b for b in plan.batches if b.record.sequence >= first_sequences[b.record.producer]]
+    done_count = 0
+    for is_submitted, group in itertools.groupby(batches, key=lambda batch: batch.is_submitted):
+        records = (batch.record for batch in group)
+        while part := tuple(itertools.islice(records, 1 if is_submitted else MAX_INHERITED_BATCHES)):
+            if is_submitted:
+                client.submit_batch(job.read_batch(part[0]), part[0].producer, part[0].sequence)
+            else:
+                client.inherit_producers(Inheritance(job_ids, part))
+            done_count += len(part)
+            on_progress(done_count, len(batches))
+
+
+def _get_substitute_producer(job: StoppedJob) -> str:
+    return f"job-{job.manifest.job_id}"
+
+
+def _find_first_sequences(client: Client, plan: Resubmission, is_repeat: bool) -> dict[str, int]:
+    """Each producer's last batch is submitted again, so that the leader refuses one that differs."""
+    planned: dict[str, list[int]] = {_get_substitute_producer(plan.job): []}
+    for record, _ in plan.batches:
+        planned.setdefault(record.producer, []).append(record.sequence)
+    first_sequences = {}
+    for producer, sequences in planned.items():
+        last_sequence = client.get_last_sequence(producer)
+        first_sequences[producer] = min([last_sequence, *sequences[-1:]])
+        can_continue = first_sequences[producer] in sequences and (is_repeat or not plan.are_producers_known)
+        if last_sequence > 0 and not can_continue:
             raise InvalidInputError(
-                f"no data directory has the batch of step {step}, but one has that of step {last_step}: "
-                "pass every coordinator's directory, or delete the later files in pending/"
+                f"producer {producer!r} has already submitted {last_sequence} batches of its own to the "
+                "successor: run this command before any producer starts"
             )
-        if len(pending[step]) > 1:
-            raise InvalidInputError(
-                f"step {step} has the batches {[str(paths[0]) for paths in pending[step].values()]}, and at "
-                "most one was acknowledged: delete the others from every data directory"
-            )
-        loaders.append(partial(_read_pending_batch, *pending[step].popitem()))
-        loaders[-1]()
-    return RemainingBatches(job_ids[0], summary, loaders)
+    return first_sequences
 
 
-def submit_batches(
-    client: Client, remaining: RemainingBatches, on_progress: Callable[[int, int], None]
-) -> None:
-    """Continue an earlier call. Its last batch is submitted again, so the leader refuses a different list."""
-    _check_successor(client, remaining)
-    producer, batches = f"job-{remaining.job_id}", remaining.loaders
-    last_sequence = client.get_last_sequence(producer)
-    if last_sequence > len(batches):
-        raise InvalidInputError(
-            f"producer {producer!r} has submitted {last_sequence} batches, but only {len(batches)} were found"
-        )
-    for sequence in range(max(1, last_sequence), len(batches) + 1):
-        client.submit_batch(batches[sequence - 1](), producer, sequence)
-        on_progress(sequence, len(batches))
-
-
-def _check_successor(client: Client, remaining: RemainingBatches) -> None:
+def _check_successor(client: Client, plan: Resubmission) -> None:
     """A job that started from any other state would miss batches, or train on them twice."""
     manifest = client.get_manifest()
-    if manifest.job_id == remaining.job_id:
+    if manifest.job_id == plan.job.manifest.job_id:
         raise InvalidInputError(
             f"the client configuration is for job {manifest.job_id}, expected its successor"
         )
-    if [stage.initial_digest for stage in manifest.stages] != remaining.snapshot.state_digests:
+    if not manifest.is_initial_snapshot(plan.snapshot.state_digests):
         raise InvalidInputError(
-            f"job {manifest.job_id} did not start from the snapshot of step {remaining.snapshot.step}: "
+            f"job {manifest.job_id} did not start from the snapshot of step {plan.snapshot.step}: "
             f"its initial_snapshot is {manifest.config.initial_snapshot!r}"
         )
 
 
-def _verify_job_snapshot(readers: Sequence[LogReader], snapshot: Path) -> SnapshotSummary:
-    summary, manifest = verify_snapshot(snapshot), readers[0].manifest
+def _verify_job_snapshot(job: StoppedJob, snapshot: Path) -> SnapshotSummary:
+    summary = verify_snapshot(snapshot)
     if summary.step == 0:
-        is_from_job = summary.state_digests == [stage.initial_digest for stage in manifest.stages]
+        is_from_job = summary.state_digests == [stage.initial_digest for stage in job.manifest.stages]
     else:
-        is_from_job = summary.matches_record(_read_entry(readers, summary.step).record)
+        is_from_job = summary.matches_record(job.read_record(summary.step))
     if not is_from_job:
         raise InvalidInputError(
-            f"snapshot {str(snapshot)!r} is not step {summary.step} of job {manifest.job_id}"
+            f"snapshot {str(snapshot)!r} is not step {summary.step} of job {job.manifest.job_id}"
         )
     return summary
-
-
-def _read_entry(readers: Sequence[LogReader], step: int) -> LogEntry:
-    for reader in readers:
-        if reader.first_step <= step <= reader.last_step:
-            with contextlib.suppress(LogDamageError):
-                return reader.read_entry(step)
-    raise CorruptDataError(f"no data directory has an intact log entry of step {step}")
-
-
-def _read_logged_batch(readers: Sequence[LogReader], step: int) -> Buffer:
-    return _read_entry(readers, step).batch
-
-
-def _read_pending_batch(batch_digest: bytes, paths: Sequence[Path]) -> Buffer:
-    for path in paths:
-        if compute_secure_digest(payload := path.read_bytes()) == batch_digest:
-            return payload
-    raise CorruptDataError(f"no data directory has an intact copy of {paths[0]}")

@@ -4,38 +4,30 @@ A leader shows that it is alive in two ways: heartbeats to its peers, and a leas
 A follower takes over when both have stopped, so neither an election inside etcd nor one broken link
 causes a failover. Heartbeats carry the counter, so that a follower which finds the dead leader's last
 renewal in the store does not start its timeout again.
+
+A candidate first brings its copy up to the store's contents. It then writes that copy with its term, which
+also rebuilds a store that was lost or rolled back.
 """
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from functools import partial
 
 from livestage.coordinator import schema
-from livestage.coordinator.context import TICK_INTERVAL_S, Context
+from livestage.coordinator.context import Context
 from livestage.coordinator.peers import Peers
-from livestage.coordinator.schema import Leadership, Settings, StoredState, decode_value, encode_value
-from livestage.coordinator.transactions import RETRY_DELAY_S
+from livestage.coordinator.schema import Leadership, decode_value, encode_value
+from livestage.coordinator.store_copy import StoreCopy
+from livestage.coordinator.takeover import take_over_store
 from livestage.protocol.metadata import MetadataStore, Transaction, TransactionResult
 from livestage.protocol.replication import CoordinatorHeartbeat
+from livestage.protocol.timeouts import TIMEOUTS
 
 RENEWAL_INTERVAL_S = 0.19
-POLL_DELAY_S = 0.5
-"""A follower reads the store only after the leader's heartbeats have stopped for this long."""
 MAX_POLLS_IN_FLIGHT = 4
 TAKEOVER_TIMEOUT_S = (0.8, 1.0)
-UNFIT_CANDIDATE_DELAY_S = 3.0
 STORE_TIMEOUT_S = 2.5
 """A leader that the store has not confirmed for this long stops claiming the term."""
 MAX_CANDIDATE_LOG_LAG = 256
-
-
-@dataclass
-class KnownCounters:
-    """The highest values that this coordinator knows the store to have held."""
-
-    term: int = 0
-    head: int = 0
-    tail: int = 0
-    archived_step: int = 0
 
 
 class Election:
@@ -44,84 +36,74 @@ class Election:
         context: Context,
         store: MetadataStore,
         peers: Peers,
+        copy: StoreCopy,
         get_log_step: Callable[[], int],
-        on_elected: Callable[[StoredState], None],
+        is_caught_up: Callable[[], bool],
+        on_elected: Callable[[Leadership], None],
         on_deposed: Callable[[], None],
     ) -> None:
         self._context = context
         self._store = store
         self._peers = peers
+        self._copy = copy
         self._get_log_step = get_log_step
+        self._is_caught_up = is_caught_up
         self._on_elected = on_elected
         self._on_deposed = on_deposed
-        self.known = KnownCounters()
-        self.is_registered = False
+        self.term = copy.leadership.term
+        """The highest that this coordinator knows of."""
+        self.has_read_store = False
         self.leader: str | None = None
         self.released_term = 0
-        self.store_problem: str | None = None
-        """Set while the store is behind what was committed, which forbids a takeover."""
         self.is_candidate = True
         self._leadership: Leadership | None = None
         """Set while this coordinator leads."""
         self._lease_count = 0
         self._is_vacant = False
-        self._activity_s = self._heartbeat_s = self._confirmed_s = self._renewal_s = -STORE_TIMEOUT_S
+        self._heartbeat_time = self._confirmation_time = self._renewal_time = -STORE_TIMEOUT_S
+        self._activity_time = context.get_time()
         self._timeout_s = context.environment.random.uniform(*TAKEOVER_TIMEOUT_S)
         self._poll_count = 0
-        self._is_renewing = self._is_taking_over = False
-
-    def register_incarnation(
-        self, on_registered: Callable[[Settings], None], previous: bytes | None = None
-    ) -> None:
-        """Store this incarnation by compare-and-swap, so that no delayed write can undo it."""
-        key = schema.INCARNATION_PREFIX + self._context.name
-        value = encode_value(self._context.incarnation)
-
-        def handle_result(result: TransactionResult | None) -> None:
-            if result is None:
-                self._context.environment.call_later(
-                    TICK_INTERVAL_S, lambda: self.register_incarnation(on_registered, previous)
-                )
-            elif result.values.get(key) == value:
-                on_registered(decode_value(result.values, schema.SETTINGS_KEY, Settings, Settings()))
-                self.is_registered = True
-            else:
-                self.register_incarnation(on_registered, result.values.get(key))
-
-        self._store.execute(
-            Transaction(compares={key: previous}, puts={key: value}, reads=(key, schema.SETTINGS_KEY)),
-            handle_result,
-        )
+        self._is_renewing = self._is_reading = self._is_taking_over = False
 
     def get_unconfirmed_time(self) -> float:
         """Return the seconds since the store last confirmed this leader's term, pauses included."""
-        return self._context.environment.get_time() - self._confirmed_s
+        return self._context.environment.get_time() - self._confirmation_time
 
     def get_claimed_lease(self) -> int | None:
         """Return the lease counter for a heartbeat, if this coordinator is a working leader."""
         is_working = self._leadership is not None and self.get_unconfirmed_time() < STORE_TIMEOUT_S
         return self._lease_count if is_working and self._peers.has_majority() else None
 
+    def has_recent_leader(self) -> bool:
+        """Return whether this coordinator has lately been, or heard, a working leader."""
+        if self._leadership is not None:
+            return self.get_unconfirmed_time() < STORE_TIMEOUT_S
+        return self._context.get_time() - self._heartbeat_time < STORE_TIMEOUT_S
+
     def handle_heartbeat(self, sender: str, heartbeat: CoordinatorHeartbeat) -> None:
-        known = self.known
-        known.head = max(known.head, heartbeat.head)
-        known.tail = max(known.tail, heartbeat.tail)
-        known.archived_step = max(known.archived_step, heartbeat.archived_step)
-        self._observe_term(heartbeat.term)
-        if heartbeat.term != known.term or self._leadership is not None or self._is_vacant:
+        self.observe_term(heartbeat.term)
+        copy_term, copy_incarnation = heartbeat.copy_leadership
+        if copy_term == self.term and copy_incarnation != self._context.incarnation:
+            self.step_down()  # A store that was rolled back has granted the term twice.
+        if heartbeat.term != self.term or self._leadership is not None or self._is_vacant:
             return
         if heartbeat.lease_count is not None:
             self.leader = sender
             self._lease_count = max(self._lease_count, heartbeat.lease_count)
-            self._activity_s = self._heartbeat_s = self._context.get_time()
-        elif heartbeat.released_term == known.term > 0:
+            self._activity_time = self._heartbeat_time = self._context.get_time()
+        elif heartbeat.released_term == self.term > 0:
             self.leader, self._is_vacant = None, True
             self._poll_store()
 
     def handle_tick(self) -> None:
         if self._leadership is not None:
             self._renew_lease(self._leadership)
-        elif self._is_vacant or self._context.get_time() - self._heartbeat_s > POLL_DELAY_S:
+            return
+        is_behind = self._copy.leadership.term < self.term or self._has_peer_with_newer_copy()
+        if is_behind or not self.has_read_store:
+            self._read_store()
+        if self._is_vacant or self._context.get_time() - self._heartbeat_time > TIMEOUTS.retry_s:
             self._poll_store()
 
     def release_term(self) -> None:
@@ -134,23 +116,23 @@ class Election:
         if self._leadership is not None:
             self._context.environment.log_event("leader_stepped_down", term=self._leadership.term)
             self._leadership = self.leader = None
-            self._activity_s = self._context.get_time()
+            self._activity_time = self._context.get_time()
             self._on_deposed()
 
-    def _observe_term(self, term: int) -> None:
-        if term > self.known.term:
+    def observe_term(self, term: int) -> None:
+        if term > self.term:
             self.step_down()
-            self.known.term, self._lease_count = term, 0
+            self.term, self._lease_count = term, 0
             self.leader, self._is_vacant = None, False
-            self._activity_s = self._context.get_time()
+            self._activity_time = self._context.get_time()
             self._timeout_s = self._context.environment.random.uniform(*TAKEOVER_TIMEOUT_S)
 
     def _renew_lease(self, leadership: Leadership) -> None:
-        sent_s = self._context.environment.get_time()
-        if self._is_renewing or sent_s - self._renewal_s < RENEWAL_INTERVAL_S:
+        sent_time = self._context.environment.get_time()
+        if self._is_renewing or sent_time - self._renewal_time < RENEWAL_INTERVAL_S:
             return
-        self._is_renewing, self._renewal_s = True, sent_s
-        puts = {}
+        self._is_renewing, self._renewal_time = True, sent_time
+        position, puts = self._copy.position, {}
         if self._peers.has_majority():
             self._lease_count += 1
             puts[schema.LEASE_KEY] = encode_value(self._lease_count)
@@ -159,110 +141,111 @@ class Election:
             self._is_renewing = False
             if result is None or self._leadership is not leadership:
                 return
-            if result.is_applied:
-                self._confirmed_s = sent_s
+            if result.is_applied and schema.decode_lineage(result.values).position >= position:
+                self._confirmation_time = sent_time
             else:
                 self.step_down()
 
-        self._store.execute(
-            Transaction(compares={schema.TERM_KEY: encode_value(leadership)}, puts=puts), handle_result
+        transaction = Transaction(
+            compares={schema.TERM_KEY: encode_value(leadership)}, puts=puts, reads=(schema.TRANSACTION_KEY,)
         )
+        self._store.execute(transaction, handle_result)
 
     def _poll_store(self) -> None:
+        """Read the guards, and the data only if it differs from the copy's."""
         # Polls overlap, because one that is sent during an election inside etcd can wait for its deadline.
         if self._poll_count >= MAX_POLLS_IN_FLIGHT or self._is_taking_over or not self.is_candidate:
             return
         self._poll_count += 1
-        expected = KnownCounters(self.known.term, self.known.head, self.known.tail)
-        had_majority = self._peers.has_majority()
+        handle_contents = partial(self._handle_contents, self.term, self._peers.has_majority())
 
         def handle_result(result: TransactionResult | None) -> None:
             self._poll_count -= 1
-            if result is None or self._leadership is not None or self._is_taking_over:
+            if result is None:
                 return
-            if self._check_store_is_current(result.values, expected):
-                self._handle_poll(result.values, had_majority)
+            if schema.decode_lineage(result.values) == self._copy.lineage:
+                values = self._copy.values
+                data = {key: values[key] for key in values if key.startswith(schema.DATA_PREFIX)}
+                handle_contents(data | result.values)
+            else:
+                self._read_store()
 
         self._store.execute(Transaction(reads=(schema.GUARD_PREFIX,)), handle_result)
 
-    def _check_store_is_current(self, values: dict[str, bytes], expected: KnownCounters) -> bool:
-        """Compare a read with what was known before it started, to detect a lost or rolled-back store."""
-        counters = (
-            ("head", decode_value(values, schema.HEAD_KEY, int, 0), expected.head),
-            ("tail", decode_value(values, schema.TAIL_KEY, int, 0), expected.tail),
-            ("term", schema.decode_leadership(values).term, expected.term),
-        )
-        for name, stored, minimum in counters:
-            if stored < minimum:
-                problem = (
-                    f"the metadata store has {name} {stored}, but it has had {name} {minimum}: it was "
-                    "lost or rolled back. Restore its latest data, or start a successor job from a replay"
-                )
-                if self.store_problem is None:
-                    self._context.report_incident("store_rolled_back", problem)
-                self.store_problem = problem
-                return False
-        self.store_problem = None
-        return True
-
-    def _handle_poll(self, values: dict[str, bytes], had_majority: bool) -> None:
-        stored = schema.decode_leadership(values)
-        self._observe_term(stored.term)
-        if stored.term < self.known.term:
+    def _read_store(self) -> None:
+        if self._is_reading:
             return
-        # After a restart of all coordinators, no heartbeat tells how long the log should be.
-        archived_step = decode_value(values, schema.ARCHIVED_KEY, int, 0)
-        self.known.archived_step = max(self.known.archived_step, archived_step)
+        self._is_reading = True
+        handle_contents = partial(self._handle_contents, self.term, self._peers.has_majority())
+
+        def handle_result(result: TransactionResult | None) -> None:
+            self._is_reading = False
+            if result is not None:
+                handle_contents(result.values)
+
+        self._store.execute(Transaction(reads=schema.STATE_PREFIXES), handle_result)
+
+    def _handle_contents(self, start_term: int, had_majority: bool, values: dict[str, bytes]) -> None:
+        """`start_term` and `had_majority` are from before the read."""
+        if self._leadership is not None or self._is_taking_over:
+            return
+        stored = schema.decode_leadership(values)
+        self.observe_term(stored.term)
+        self._copy.adopt_values(values)
+        self.has_read_store = True
+        if max(start_term, stored.term) < self.term:
+            return
         lease_count = decode_value(values, schema.LEASE_KEY, int, 0)
-        is_own_term = stored.leader == self._context.name
-        if lease_count > self._lease_count:
-            self._lease_count, self._activity_s = lease_count, self._context.get_time()
+        is_own_term = stored.term == self.term and stored.leader == self._context.name
+        if stored.term == self.term and lease_count > self._lease_count:
+            self._lease_count, self._activity_time = lease_count, self._context.get_time()
             self.leader = None if is_own_term else stored.leader
         is_restarted_leader = is_own_term and stored.incarnation != self._context.incarnation
-        is_vacant = self._is_vacant or stored.term == 0 or is_restarted_leader
-        timeout_s = (0.0 if is_vacant else self._timeout_s) + self._get_candidate_delay(stored.term)
-        if self._context.get_time() - self._activity_s < timeout_s:
+        is_vacant = self._is_vacant or self.term == 0 or is_restarted_leader
+        timeout_s = (0.0 if is_vacant else self._timeout_s) + self._get_candidate_delay()
+        if self._context.get_time() - self._activity_time < timeout_s:
             return
         self.leader = None
-        if had_majority and self.is_candidate:
-            leadership = Leadership(stored.term + 1, self._context.name, self._context.incarnation)
-            transaction = Transaction(
-                compares={key: values.get(key) for key in (schema.TERM_KEY, schema.LEASE_KEY)},
-                puts={schema.TERM_KEY: encode_value(leadership), schema.LEASE_KEY: encode_value(0)},
-                reads=(schema.GUARD_PREFIX, schema.DATA_PREFIX),
-            )
-            self._is_taking_over = True
-            self._take_over(leadership, transaction)
+        if (
+            had_majority
+            and self.is_candidate
+            and self._is_caught_up()
+            and not self._has_peer_with_newer_copy()
+        ):
+            self._take_over(values)
 
-    def _get_candidate_delay(self, term: int) -> float:
+    def _has_peer_with_newer_copy(self) -> bool:
+        return any(peer.copy_position > self._copy.position for peer in self._peers.get_live_peers().values())
+
+    def _get_candidate_delay(self) -> float:
         """Let a coordinator go first that hears more workers, has more of the log or did not just resign."""
         is_unfit = (
             2 * self._peers.count_workers() < self._peers.get_highest_worker_count()
-            or self._get_log_step() < self.known.archived_step - MAX_CANDIDATE_LOG_LAG
-            or self.released_term == term
+            or self._get_log_step() < self._copy.get_state().archived_step - MAX_CANDIDATE_LOG_LAG
+            or self.released_term == self.term
         )
-        return UNFIT_CANDIDATE_DELAY_S if is_unfit and term > 0 else 0.0
+        return TIMEOUTS.demotion_s if is_unfit and self.term > 0 else 0.0
 
-    def _take_over(self, leadership: Leadership, transaction: Transaction) -> None:
-        environment = self._context.environment
-        expected = KnownCounters(head=self.known.head, tail=self.known.tail)
+    def _take_over(self, values: dict[str, bytes]) -> None:
+        context = self._context
+        leadership = Leadership(self.term + 1, context.name, context.incarnation)
+        target = self._copy.values | {schema.TERM_KEY: encode_value(leadership)}
 
-        def handle_result(result: TransactionResult | None) -> None:
-            if result is None:
-                environment.call_later(RETRY_DELAY_S, lambda: self._take_over(leadership, transaction))
-                return
+        def handle_end(stored: dict[str, bytes]) -> None:
             self._is_taking_over = False
-            stored = schema.decode_leadership(result.values)
-            self._observe_term(stored.term)
-            is_elected = stored == leadership and stored.term == self.known.term
-            if not is_elected or not self._check_store_is_current(result.values, expected):
+            self.observe_term(schema.decode_leadership(stored).term)
+            if schema.decode_leadership(stored) != leadership or leadership.term != self.term:
                 return
-            if not self.is_candidate:
-                self.released_term = stored.term
+            if not (self.is_candidate and self._copy.adopt_values(stored) and self._is_caught_up()):
+                self.released_term = self.term
                 return
-            self._leadership, self.leader = leadership, self._context.name
-            self._confirmed_s = environment.get_time()
-            environment.log_event("leader_elected", term=leadership.term)
-            self._on_elected(StoredState.decode(result.values))
+            if schema.decode_lineage(values) != self._copy.lineage:
+                message = f"the metadata store was lost or rolled back, and {context.name} rebuilt it"
+                context.report_incident("store_rebuilt", message)
+            self._leadership, self.leader = leadership, context.name
+            self._lease_count = decode_value(stored, schema.LEASE_KEY, int, 0)
+            self._confirmation_time = context.environment.get_time()
+            self._on_elected(leadership)
 
-        self._store.execute(transaction, handle_result)
+        self._is_taking_over = True
+        take_over_store(context.environment, self._store, values, target, handle_end)

@@ -23,6 +23,7 @@ from livestage.protocol.digests import Buffer
 from livestage.protocol.environment import Environment, FileSystem, Lane
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.health import Condition
+from livestage.protocol.inheritance import Inheritance
 from livestage.protocol.job import JobManifest
 from livestage.protocol.messages import Message
 from livestage.protocol.metadata import MetadataStore
@@ -119,7 +120,7 @@ class Coordinator:
         return self.node.election.leader
 
     def get_term(self) -> int:
-        return 0 if self.node is None else self.node.election.known.term
+        return 0 if self.node is None else self.node.election.term
 
     def get_head(self) -> int:
         """Return the last step that this coordinator knows to be committed."""
@@ -161,6 +162,20 @@ class Coordinator:
             )
 
         self._run_request(read_sequence, callback)
+
+    def get_predecessor_job_ids(self, callback: ResultCallback[tuple[str, ...]]) -> None:
+        def read_job_ids(leader: Leader, done: ResultCallback[tuple[str, ...]]) -> None:
+            leader.writer.confirm_term(lambda: done(leader.state.predecessor_job_ids))
+
+        self._run_request(read_job_ids, callback)
+
+    def inherit_producers(self, inheritance: Inheritance, callback: ResultCallback[None]) -> None:
+        def inherit(leader: Leader, done: ResultCallback[None]) -> None:
+            for batch in inheritance.last_batches:
+                _check_name("producer", batch.producer)
+            leader.sequencer.inherit_producers(inheritance, done)
+
+        self._run_request(inherit, callback)
 
     def confirm_leadership(self, callback: ResultCallback[None]) -> None:
         """Answer once the store confirms the term. This leader then knows every commit before the call."""
@@ -387,7 +402,7 @@ class Coordinator:
         if self.node is not None:
             self.node.handle_tick()
         node = self.node
-        has_batch = node is not None and node.election.known.tail > node.log.head
+        has_batch = node is not None and node.copy.confirmed.tail > node.log.head
         if node is None or not has_batch or (node.leader is not None and not is_step_due(node.leader)):
             self._step_due_time = self._context.get_time()
 
@@ -397,7 +412,7 @@ class Coordinator:
             unix_time=self._environment.get_unix_time(),
             coordinators=() if node is None else node.get_coordinator_statuses(),
             store_members=self._store_members,
-            store_problem=None if node is None else node.election.store_problem,
+            store_problem=None if node is None else node.find_refusal(),
             unavailable_step=None if node is None else node.find_unavailable_step(),
             certificate_expiry_time=self._certificate_expiry_time,
         )
@@ -423,8 +438,8 @@ class Coordinator:
 
     def _get_working_leader(self) -> Leader:
         node = self._get_node()
-        if node.election.store_problem is not None:
-            raise UnavailableError(node.election.store_problem)
+        if (refusal := node.find_refusal()) is not None:
+            raise UnavailableError(refusal)
         if node.leader is None or not self.is_leader:
             raise NotLeaderError(self.get_leader())
         return node.leader
@@ -434,6 +449,8 @@ class Coordinator:
     ) -> None:
         if self.node is None:
             on_error(UnavailableError(f"{self._context.name} is opening its log"))
+        elif not self.node.has_caught_up:
+            on_error(UnavailableError(self.node.find_refusal() or f"{self._context.name} is catching up"))
         else:
             request(self.node)
 

@@ -1,45 +1,46 @@
 """A coordinator whose disk is open: it routes messages, and starts and ends terms of leadership."""
 
 from collections.abc import Callable
+from functools import partial
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
+from livestage.coordinator import schema
 from livestage.coordinator.context import Context
 from livestage.coordinator.election import Election
 from livestage.coordinator.leader.term import Leader
-from livestage.coordinator.log.access import LogAccess, read_recent_records
-from livestage.coordinator.log.base_snapshot import BaseSnapshot, SnapshotVerifier
-from livestage.coordinator.log.pending_batches import PendingBatches
-from livestage.coordinator.log.replica import ARCHIVED_BATCH_SLACK, LogReplica
+from livestage.coordinator.log.base_snapshot import SnapshotVerifier
+from livestage.coordinator.log.local_log import LocalLog, LogContents, open_log
 from livestage.coordinator.peers import Peers
-from livestage.coordinator.schema import StoredState
+from livestage.coordinator.replicated_store import ReplicatedStore
+from livestage.coordinator.schema import Leadership, StoredState
+from livestage.coordinator.store_copy import StoreCopy
+from livestage.coordinator.witnesses import Witnesses
 from livestage.protocol import messages, replication
 from livestage.protocol.environment import FileSystem
-from livestage.protocol.errors import LivestageError
 from livestage.protocol.job import JobManifest
-from livestage.protocol.metadata import MetadataStore
+from livestage.protocol.metadata import MetadataStore, TransactionResult
 from livestage.protocol.records import CommitRecord
 from livestage.protocol.status import CoordinatorStatus
-from livestage.storage.log import LogWriter
-from livestage.storage.log_pending import load_pending_batches
+from livestage.protocol.timeouts import TIMEOUTS
+from livestage.protocol.witness import Witness, describe_witness
+from livestage.storage.store_copy_file import CopyContents, read_store_copy
 
-ISOLATION_TIMEOUT_S = 3.0
-"""How long a leader may hear too few workers, while a peer hears more, before it gives up the term."""
 YIELD_INTERVAL_S = 30.0
 """Limits how often a leader that hears most workers gives up its term for the sake of a few."""
 
 
 class DiskContents(NamedTuple):
-    writer: LogWriter
-    recent_records: list[CommitRecord]
-    pending_batches: list[tuple[int, bytes, memoryview]]
+    log: LogContents
+    store_copy: CopyContents
     problems: list[str]
 
 
 def open_disk(file_system: FileSystem, manifest: JobManifest) -> DiskContents:
-    writer = LogWriter(file_system, manifest)
-    batches, damaged_paths = load_pending_batches(file_system)
-    problems = writer.problems + [f"{path} is torn or damaged" for path in damaged_paths]
-    return DiskContents(writer, read_recent_records(writer), batches, problems)
+    log, problems = open_log(file_system, manifest)
+    store_copy, copy_problems = read_store_copy(file_system)
+    return DiskContents(log, store_copy, problems + copy_problems)
 
 
 class Node:
@@ -57,181 +58,235 @@ class Node:
         self._store = store
         self._on_deposed = on_deposed
         self.peers = Peers(context)
-        self.log = LogAccess(context, disk.writer, on_commit)
-        self.log.add_records(disk.recent_records)
-        self._pending = PendingBatches(context, file_system)
-        self._pending.add_loaded(disk.pending_batches)
-        self._base_snapshot = BaseSnapshot(context, file_system, self.log, verify_snapshot)
-        self._replica = LogReplica(context, self.peers, self.log, self._pending, self._base_snapshot)
-        self.election = Election(
-            context, store, self.peers, lambda: self.log.last_step, self._start_term, self._end_term
+        self.copy = StoreCopy(context, file_system, disk.store_copy, self.send_heartbeats)
+        self.witnesses = Witnesses(context, self.peers, self.copy)
+        self._local_log = LocalLog(
+            context, file_system, self.peers, self.copy, verify_snapshot, disk.log, on_commit
         )
-        self.election.known.head = self.election.known.tail = self.log.last_step
+        self.log = self._local_log.access
+        self.election = Election(
+            context,
+            store,
+            self.peers,
+            self.copy,
+            lambda: self.log.last_step,
+            self._check_caught_up,
+            self._start_term,
+            self._end_term,
+        )
+        self.has_caught_up = False
+        """Whether this process has once had everything that took effect. Until then it does not count."""
         self.leader: Leader | None = None
+        self._replicated_store: ReplicatedStore | None = None
         self._revoked: tuple[str, ...] = ()
-        self._connected_s = 0.0
-        self._yield_s = -YIELD_INTERVAL_S
+        self._connected_time = 0.0
+        self._yield_time = -YIELD_INTERVAL_S
         for problem in disk.problems:
             context.report_disk_problem(problem)
-        self.election.register_incarnation(lambda settings: self._add_revoked(settings.revoked))
+        self._set_revoked(self.copy.get_state().settings.revoked)
+        self.election.handle_tick()
 
     def handle_tick(self) -> None:
-        if not self.election.is_registered:
-            return
-        known = self.election.known
+        self._set_revoked(self.copy.get_state().settings.revoked)
+        self._check_caught_up()
         self.election.handle_tick()
         if self.leader is not None:
             self.leader.handle_tick()
             self._yield_if_isolated(self.leader)
-        self._replica.handle_tick(known.head, known.archived_step)
-        if self.election.leader is not None:
-            self._base_snapshot.handle_tick(known.head, list(self.peers.get_live_peers()))
+        self._local_log.handle_tick(self.has_caught_up)
+        self.copy.handle_tick()
         self.send_heartbeats()
 
     def handle_message(self, sender: str, message: messages.Message) -> None:
-        # Nothing is acknowledged until the store has this incarnation, since the disk may have been replaced.
-        if not self.election.is_registered or sender in self._revoked:
+        if sender in self._revoked:
             return
-        if isinstance(message, messages.BatchRequest):
-            self._replica.handle_batch_request(sender, message)
+        if isinstance(message, messages.ReadRequest):
+            is_current = self.has_caught_up and self.election.has_recent_leader()
+            self._local_log.server.handle_read_request(sender, message, is_current)
         elif sender in self._context.peer_names:
             self._handle_peer_message(sender, message)
         else:
             self._handle_worker_message(sender, message)
 
     def send_heartbeats(self) -> None:
-        context, known = self._context, self.election.known
-        if not context.peer_names or not self.election.is_registered:
-            return
+        context, copy = self._context, self.copy
         heartbeat = replication.CoordinatorHeartbeat(
             incarnation=context.incarnation,
-            term=known.term,
-            head=known.head,
-            tail=known.tail,
-            archived_step=known.archived_step,
+            term=self.election.term,
             lease_count=self.election.get_claimed_lease(),
             released_term=self.election.released_term,
+            copy_leadership=(copy.leadership.term, copy.leadership.incarnation),
+            copy_position=copy.position,
+            is_copy_counted=copy.is_durable and self.has_caught_up and copy.missing is None,
+            witnesses=copy.get_witnesses(),
             first_log_step=self.log.first_step,
-            last_log_step=self.log.last_step,
+            status=self._local_log.get_status(),
             heard_coordinators=tuple(self.peers.get_live_peers()),
             worker_count=self.peers.count_workers(),
-            revoked=self._revoked,
             disk_problem_count=context.disk_problem_count,
             last_disk_problem=context.last_disk_problem,
         )
         for peer in context.peer_names:
             context.environment.send(peer, heartbeat)
+        if self._replicated_store is not None:
+            self._replicated_store.handle_heartbeat(context.name, heartbeat)
+            self.witnesses.release_waiter()
+
+    def find_refusal(self) -> str | None:
+        """Return why this coordinator may not lead, unless it has a working leader or merely no majority."""
+        absent_peers = ", ".join(self.peers.list_absent_peers())
+        if self._replicated_store is not None and self.leader is None and not self.peers.count_workers():
+            return f"a new leader needs every coordinator or one worker. Start {absent_peers or 'them'}"
+        if self.election.leader is not None or not self.election.has_read_store:
+            return None
+        if (gap := self._describe_gap()) is not None:
+            remedy = (
+                f"Start {absent_peers} with the newest disk" if absent_peers else "Restore the newest disks"
+            )
+            return (
+                f"acknowledged data is missing: {gap}. The metadata store is unreachable, or was lost or "
+                f"rolled back. {remedy}, and the job continues. Otherwise start a successor job"
+            )
+        if not self.has_caught_up:
+            return (
+                f"{self._context.name} has started, and waits for the workers to confirm that its disk is "
+                f"not old. Start them{absent_peers and f', or {absent_peers}'}"
+            )
+        return None
 
     def get_coordinator_statuses(self) -> tuple[CoordinatorStatus, ...]:
         """Return what is known of every configured coordinator, this one included."""
-        context, archived_step = self._context, self.election.known.archived_step
-        steps = {name: peer.last_log_step for name, peer in self.peers.heartbeats.items()}
-        steps[context.name] = self.log.last_step
-        return tuple(
-            CoordinatorStatus(
-                name=name,
-                is_live=name == context.name or name in self.peers.get_live_peers(),
-                last_log_step=steps.get(name, 0),
-                is_refilling=steps.get(name, 0) < archived_step - ARCHIVED_BATCH_SLACK,
-                damaged_step_count=len(self.log.damaged_steps) if name == context.name else 0,
-                disk_problem=None,
-            )
-            for name in sorted((context.name, *context.peer_names))
-        )
+        statuses = {name: CoordinatorStatus(name=name, is_live=False) for name in self._context.peer_names}
+        for name, peer in self.peers.heartbeats.items():
+            statuses[name] = replace(peer.status, is_live=name in self.peers.get_live_peers())
+        statuses[self._context.name] = self._local_log.get_status()
+        return tuple(statuses[name] for name in sorted(statuses))
 
     def find_unavailable_step(self) -> int | None:
         """Return the first archived step that is in the log of no live coordinator."""
-        steps = [peer.last_log_step for peer in self.peers.get_live_peers().values()]
-        last_step = max([self.log.last_step, *steps])
-        return last_step + 1 if last_step < self.election.known.archived_step else None
+        last_step = self._local_log.get_longest_log_step()
+        return last_step + 1 if last_step < self.copy.get_state().archived_step else None
+
+    def _describe_gap(self) -> str | None:
+        """Describe what has taken effect and is not in this coordinator's copy of the store."""
+        copy, state = self.copy, self.copy.get_state()
+        if copy.missing is not None:
+            own = describe_witness(Witness(copy.position, state.head, state.tail))
+            return (
+                f"a node has witnessed {describe_witness(copy.missing)}, but {self._context.name} has {own}"
+            )
+        # Version 0.1 left no witnesses, so its logs are the only evidence.
+        if (log_step := self._local_log.get_longest_log_step()) > state.head:
+            return f"a log has step {log_step}, but {self._context.name} has head {state.head}"
+        return None
+
+    def _check_caught_up(self) -> bool:
+        """Return whether the copy has all that took effect, as far as this process can know."""
+        if not self.election.has_read_store or self._describe_gap() is not None:
+            return False
+        if not self.has_caught_up and self.witnesses.has_heard_enough():
+            self.has_caught_up = True
+            self._set_revoked(self.copy.get_state().settings.revoked)
+        return self.has_caught_up
 
     def _handle_peer_message(self, sender: str, message: messages.Message) -> None:
         match message:
             case replication.CoordinatorHeartbeat():
-                self.peers.handle_heartbeat(sender, message)
-                self.election.handle_heartbeat(sender, message)
-                self._add_revoked(message.revoked)
-            case replication.StoreBatch():
-                self._replica.handle_store_batch(sender, message)
+                self._handle_peer_heartbeat(sender, message)
+            case replication.StoreUpdate():
+                self.election.observe_term(schema.decode_leadership(message.puts).term)
+                self.copy.apply_update(message)
             case replication.BatchStored() if self.leader is not None:
                 self.leader.sequencer.handle_batch_stored(sender, message)
-            case replication.CommitRecords():
-                self._replica.add_records(message.records)
-            case replication.LogRequest():
-                self._replica.handle_log_request(sender, message)
-            case replication.LogEntries():
-                self._replica.handle_log_entries(message)
-            case replication.BaseSnapshotRequest():
-                self._base_snapshot.handle_request(sender, message)
-            case replication.BaseSnapshotChunk():
-                self._base_snapshot.handle_chunk(sender, message)
+            case _:
+                self._local_log.handle_message(sender, message)
+
+    def _handle_peer_heartbeat(self, sender: str, heartbeat: replication.CoordinatorHeartbeat) -> None:
+        self.peers.handle_heartbeat(sender, heartbeat)
+        self.election.handle_heartbeat(sender, heartbeat)
+        for witness in heartbeat.witnesses:
+            self.copy.add_witness(witness)
+        self._handle_witnesses()
+        if heartbeat.lease_count is not None and self.copy.missing is None:
+            self._local_log.add_committed_records(heartbeat.witnesses[0].head)
+        if self._replicated_store is not None:
+            self._replicated_store.handle_heartbeat(sender, heartbeat)
 
     def _handle_worker_message(self, sender: str, message: messages.Message) -> None:
         match message:
-            case messages.Heartbeat():
+            case messages.Heartbeat() if self.witnesses.handle_report(sender, message.witness):
                 self.peers.record_worker(sender)
+                self._handle_witnesses()
                 if self.leader is not None:
+                    self.witnesses.update_worker(sender, message.witness)
                     self.leader.handle_heartbeat(sender, message)
             case messages.Vote() if self.leader is not None:
                 self.leader.handle_vote(sender, message)
-            case messages.CommitRequest() if 0 <= message.stage < self._context.job.stage_count:
-                self._handle_commit_request(sender, message)
+            case messages.CommitRequest() if self.has_caught_up:
+                self._local_log.server.handle_commit_request(sender, message)
 
-    def _handle_commit_request(self, sender: str, request: messages.CommitRequest) -> None:
-        def send_commits(records: list[CommitRecord] | LivestageError) -> None:
-            if isinstance(records, list):
-                commits = tuple(record.get_stage_commit(request.stage) for record in records)
-                response = messages.CommitResponse(request.stage, self.log.first_step, commits)
-                self._context.environment.send(sender, response)
+    def _handle_witnesses(self) -> None:
+        if self.copy.missing is not None:
+            self.election.step_down()
+        self.witnesses.release_waiter()
 
-        self.log.read_records(max(request.first_step, self.log.first_step), request.last_step, send_commits)
+    def _start_term(self, leadership: Leadership) -> None:
+        store = self._replicated_store = ReplicatedStore(
+            self._context, self._store, self.copy, self.witnesses, leadership
+        )
+        store.start(partial(self._start_leader, store))
+        self.send_heartbeats()
 
-    def _start_term(self, state: StoredState) -> None:
-        self._connected_s = self._context.get_time()
+    def _start_leader(self, store: ReplicatedStore, result: TransactionResult) -> None:
+        if not result.is_applied:
+            self.election.step_down()
+            return
+        self._connected_time = self._context.get_time()
+        self._context.environment.log_event("leader_elected", term=self.election.term)
         self.leader = Leader(
             self._context,
-            self._store,
-            state,
+            store,
+            StoredState.decode(self.copy.values),
             self.peers,
-            self._pending,
+            self._local_log.pending,
             self.log,
-            self._replica,
+            self._local_log.replica,
             self._handle_stored,
             self.election.step_down,
         )
         self.leader.start()
-        self.send_heartbeats()
 
     def _end_term(self) -> None:
+        if self._replicated_store is not None:
+            self._replicated_store.stop()
+            self._replicated_store = None
         if self.leader is not None:
             self.leader.stop()
             self.leader = None
             self._on_deposed()
 
     def _handle_stored(self, state: StoredState) -> None:
-        known = self.election.known
-        known.head, known.tail = max(known.head, state.head), max(known.tail, state.tail)
-        known.archived_step = max(known.archived_step, state.archived_step)
-        self._add_revoked(state.settings.revoked)
+        self._set_revoked(state.settings.revoked)
+        self.send_heartbeats()
 
-    def _add_revoked(self, names: tuple[str, ...]) -> None:
-        if names != self._revoked and not set(names) <= set(self._revoked):
-            self._revoked = tuple(sorted({*self._revoked, *names}))
-            self._context.environment.set_revoked(self._revoked)
+    def _set_revoked(self, names: tuple[str, ...]) -> None:
+        if names != self._revoked:
+            self._revoked = names
+            self._context.environment.set_revoked(names)
 
     def _yield_if_isolated(self, leader: Leader) -> None:
-        now_s = self._context.get_time()
+        now_time = self._context.get_time()
         own_count, peer_count = leader.fleet.count_live_workers(), self.peers.get_highest_worker_count()
         is_blocked = (
             peer_count > own_count
-            and now_s - self._yield_s > YIELD_INTERVAL_S
+            and now_time - self._yield_time > YIELD_INTERVAL_S
             and leader.health.get_short_stages()
         )
         is_count_incomplete = leader.fleet.registrations or leader.fleet.get_rollback_evidence()
         if is_count_incomplete or not (2 * own_count < peer_count or is_blocked):
-            self._connected_s = now_s
-        elif now_s - self._connected_s > ISOLATION_TIMEOUT_S:
-            self._yield_s = now_s
+            self._connected_time = now_time
+        elif now_time - self._connected_time > TIMEOUTS.demotion_s:
+            self._yield_time = now_time
             message = f"{self._context.name} reaches {own_count} workers and a peer hears {peer_count}"
             self._context.report_incident("leader_isolated", message)
             self.election.release_term()

@@ -13,8 +13,8 @@ class Peers:
         self._context = context
         self.heartbeats: dict[str, CoordinatorHeartbeat] = {}
         """The last heartbeat of each peer, however old."""
-        self._heard_s: dict[str, float] = {}
-        self._worker_heard_s: dict[str, float] = {}
+        self._heard_times: dict[str, float] = {}
+        self._worker_heard_times: dict[str, float] = {}
 
     def handle_heartbeat(self, sender: str, heartbeat: CoordinatorHeartbeat) -> None:
         previous = self.heartbeats.get(sender)
@@ -25,13 +25,18 @@ class Peers:
         ):
             self._context.report_incident("coordinator_disk_problem", heartbeat.last_disk_problem)
         self.heartbeats[sender] = heartbeat
-        self._heard_s[sender] = self._context.get_time()
+        self._heard_times[sender] = self._context.get_time()
 
     def get_live_peers(self) -> dict[str, CoordinatorHeartbeat]:
-        limit_s = self._context.get_time() - PEER_TIMEOUT_S
+        limit_time = self._context.get_time() - PEER_TIMEOUT_S
         return {
-            name: heartbeat for name, heartbeat in self.heartbeats.items() if self._heard_s[name] > limit_s
+            name: heartbeat
+            for name, heartbeat in self.heartbeats.items()
+            if self._heard_times[name] > limit_time
         }
+
+    def list_absent_peers(self) -> list[str]:
+        return sorted(set(self._context.peer_names) - self.get_live_peers().keys())
 
     def has_majority(self) -> bool:
         """Return whether messages flow both ways between this coordinator and a majority."""
@@ -41,18 +46,22 @@ class Peers:
         )
 
     def record_worker(self, name: str) -> None:
-        self._worker_heard_s.pop(name, None)  # Keeps the dictionary in order of time.
-        if len(self._worker_heard_s) < MAX_REGISTRATION_COUNT:
-            self._worker_heard_s[name] = self._context.get_time()
+        self._worker_heard_times.pop(name, None)  # Keeps the dictionary in order of time.
+        if len(self._worker_heard_times) < MAX_REGISTRATION_COUNT:
+            self._worker_heard_times[name] = self._context.get_time()
+
+    def list_workers(self) -> list[str]:
+        """Return the workers that this coordinator hears, the most recently heard last."""
+        return list(self._worker_heard_times) if self.count_workers() else []
 
     def count_workers(self) -> int:
-        limit_s = self._context.get_time() - WORKER_TIMEOUT_S
-        while self._worker_heard_s:
-            name, heard_s = next(iter(self._worker_heard_s.items()))
-            if heard_s > limit_s:
+        limit_time = self._context.get_time() - WORKER_TIMEOUT_S
+        while self._worker_heard_times:
+            name, heard_time = next(iter(self._worker_heard_times.items()))
+            if heard_time > limit_time:
                 break
-            del self._worker_heard_s[name]
-        return len(self._worker_heard_s)
+            del self._worker_heard_times[name]
+        return len(self._worker_heard_times)
 
     def get_highest_worker_count(self) -> int:
         """Return the most workers that another coordinator hears."""

@@ -1,11 +1,12 @@
 """The keys and values of the metadata store, and the leader's copy of them."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import TypeVar
 
 import msgspec
 from msgspec import Struct
 
+from livestage.coordinator.lineage import Lineage
 from livestage.coordinator.members import Member
 from livestage.protocol.commands import CommandHistory
 from livestage.protocol.errors import InvalidInputError
@@ -19,6 +20,7 @@ GUARD_PREFIX = "guard/"
 TERM_KEY = "guard/term"
 LEASE_KEY = "guard/lease"
 TRANSACTION_KEY = "guard/transaction"
+"""A `Lineage`."""
 MEMBERSHIP_VERSION_KEY = "guard/membership_version"
 SETTINGS_VERSION_KEY = "guard/settings_version"
 GENERATION_KEY = "guard/generation"
@@ -34,7 +36,6 @@ COUNTER_KEYS = (
     ARCHIVED_KEY,
 )
 """Integers that only increase. An absent key is 0."""
-INCARNATION_PREFIX = "guard/incarnation/"
 
 DATA_PREFIX = "data/"
 MEMBERSHIP_KEY = "data/membership"
@@ -43,6 +44,10 @@ PROGRESS_KEY = "data/progress"
 BATCH_PREFIX = "data/batch/"
 COMMIT_PREFIX = "data/commit/"
 PRODUCER_PREFIX = "data/producer/"
+PREDECESSORS_KEY = "data/predecessors"
+
+STATE_PREFIXES = (GUARD_PREFIX, DATA_PREFIX)
+"""The keys of which every coordinator has a copy."""
 
 
 class Leadership(Struct, frozen=True):
@@ -94,6 +99,14 @@ def decode_leadership(values: dict[str, bytes]) -> Leadership:
     return leadership
 
 
+def decode_lineage(values: dict[str, bytes]) -> Lineage:
+    return decode_value(values, TRANSACTION_KEY, Lineage, Lineage())
+
+
+def get_producer_key(producer: str) -> str:
+    return PRODUCER_PREFIX + producer.encode().hex()
+
+
 def get_step_key(prefix: str, step: int) -> str:
     return f"{prefix}{step:012d}"
 
@@ -121,8 +134,8 @@ class StoredState:
     """The steps from the archived step to the head."""
     producers: dict[str, BatchRecord]
     """Each producer's last accepted batch."""
-    stale_incarnations: set[int] = field(default_factory=set)
-    """Coordinator incarnations that the store has replaced."""
+    predecessor_job_ids: tuple[str, ...] = ()
+    """The jobs whose producers this one continues, the newest first."""
 
     @classmethod
     def decode(cls, values: dict[str, bytes]) -> "StoredState":
@@ -137,6 +150,7 @@ class StoredState:
             producers={
                 batch.producer: batch for batch in _decode_prefix(values, PRODUCER_PREFIX, BatchRecord)
             },
+            predecessor_job_ids=decode_value(values, PREDECESSORS_KEY, tuple[str, ...], ()),
         )
 
     @property

@@ -6,14 +6,13 @@ duplicate of it therefore cannot apply a second time.
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import partial
 
 from livestage.coordinator import schema
 from livestage.coordinator.context import Context
 from livestage.coordinator.schema import StoredState, encode_counter, encode_value
 from livestage.protocol.errors import check_invariant
 from livestage.protocol.metadata import MetadataStore, Transaction, TransactionResult
-
-RETRY_DELAY_S = 0.02
 
 
 @dataclass
@@ -23,13 +22,11 @@ class Draft:
     counters: dict[str, int] = field(default_factory=dict)
     puts: dict[str, bytes] = field(default_factory=dict)
     deletes: list[str] = field(default_factory=list)
-    incarnations: list[tuple[str, int]] = field(default_factory=list)
-    """The coordinators whose disks the transaction relies on."""
     on_applied: list[Callable[[], None]] = field(default_factory=list)
 
 
 class TransactionWriter:
-    """`build` fills a draft from the stored state. A rejected draft is dropped, and built again."""
+    """`build` fills a draft from the stored state. `store` passes only outcomes that are known."""
 
     def __init__(
         self,
@@ -61,26 +58,37 @@ class TransactionWriter:
             self._context.environment.call_later(0, self._start_transaction)
 
     def confirm_term(self, callback: Callable[[], None]) -> None:
-        """Call `callback` once a transaction that starts after this call has applied."""
+        """Call `callback` once a read that starts after this call has found the term.
+
+        It does not queue behind a write, which waits for as long as no majority of coordinators is live.
+        """
         self._confirmations.append(callback)
-        self.request_write()
+        if len(self._confirmations) == 1:
+            self._context.environment.call_later(0, self._start_confirmation)
 
     def _start_transaction(self) -> None:
         if self._is_stopped:
             return
         draft = Draft()
         self._build(draft)
-        if not (draft.counters or draft.on_applied or self._confirmations):
+        if not (draft.counters or draft.on_applied):
             self._is_busy = False
             return
-        confirmation_count = len(self._confirmations)
-        draft.on_applied.append(lambda: self._run_confirmations(confirmation_count))
-        self._execute(draft, self._create_transaction(draft))
+        self._store.execute(self._create_transaction(draft), partial(self._handle_result, draft))
 
-    def _run_confirmations(self, count: int) -> None:
-        callbacks, self._confirmations = self._confirmations[:count], self._confirmations[count:]
-        for callback in callbacks:
-            callback()
+    def _start_confirmation(self) -> None:
+        count = len(self._confirmations)
+
+        def handle_result(result: TransactionResult | None) -> None:
+            if self._check_result(result):
+                callbacks, self._confirmations = self._confirmations[:count], self._confirmations[count:]
+                if self._confirmations:
+                    self._start_confirmation()
+                for callback in callbacks:
+                    callback()
+
+        term_value = encode_value(self._state.leadership)
+        self._store.execute(Transaction(compares={schema.TERM_KEY: term_value}), handle_result)
 
     def _create_guards(self) -> dict[str, bytes | None]:
         state = self._state
@@ -96,46 +104,21 @@ class TransactionWriter:
 
     def _create_transaction(self, draft: Draft) -> Transaction:
         check_invariant(bool(draft.counters) or not (draft.puts or draft.deletes), "a write has no counter")
-        compares = self._create_guards()
-        for name, incarnation in draft.incarnations:
-            compares[schema.INCARNATION_PREFIX + name] = encode_value(incarnation)
         puts = draft.puts | {key: encode_value(value) for key, value in draft.counters.items()}
-        if puts:
-            self._transaction_count += 1
-            puts[schema.TRANSACTION_KEY] = encode_value((self._state.term, self._transaction_count))
-        return Transaction(
-            compares=compares, puts=puts, deletes=tuple(draft.deletes), reads=(schema.GUARD_PREFIX,)
-        )
+        return Transaction(compares=self._create_guards(), puts=puts, deletes=tuple(draft.deletes))
 
-    def _execute(self, draft: Draft, transaction: Transaction) -> None:
-        if not self._is_stopped:
-            self._store.execute(transaction, lambda result: self._handle_result(draft, transaction, result))
-
-    def _handle_result(
-        self, draft: Draft, transaction: Transaction, result: TransactionResult | None
-    ) -> None:
-        if self._is_stopped:
-            return
-        environment = self._context.environment
-        if result is None:
-            environment.log_event("transaction_outcome_unknown")
-            environment.call_later(RETRY_DELAY_S, lambda: self._execute(draft, transaction))
-            return
-        if result.is_applied or self._was_applied_earlier(transaction, result):
-            self._state.counters.update(draft.counters)
-            for callback in draft.on_applied:
-                callback()
-            self._on_applied()
-        elif any(result.values.get(key) != value for key, value in self._create_guards().items()):
+    def _check_result(self, result: TransactionResult | None) -> bool:
+        """Return whether the term continues."""
+        is_applied = result is not None and result.is_applied
+        if not (is_applied or self._is_stopped):
             self._on_conflict()
-            return
-        else:
-            environment.log_event("transaction_rejected_for_incarnation")
-            for name, incarnation in draft.incarnations:
-                if result.values.get(schema.INCARNATION_PREFIX + name) != encode_value(incarnation):
-                    self._state.stale_incarnations.add(incarnation)
-        self._start_transaction()
+        return is_applied and not self._is_stopped
 
-    def _was_applied_earlier(self, transaction: Transaction, result: TransactionResult) -> bool:
-        identifier = transaction.puts.get(schema.TRANSACTION_KEY)
-        return identifier is not None and result.values.get(schema.TRANSACTION_KEY) == identifier
+    def _handle_result(self, draft: Draft, result: TransactionResult | None) -> None:
+        if not self._check_result(result):
+            return
+        self._state.counters.update(draft.counters)
+        for callback in draft.on_applied:
+            callback()
+        self._on_applied()
+        self._start_transaction()

@@ -10,6 +10,7 @@ from msgspec import Struct
 
 from livestage.protocol.records import Reduction, StageCommit, StageResult, StepSpec
 from livestage.protocol.state import StateDescriptor
+from livestage.protocol.witness import Witness
 
 PROTOCOL_VERSION = 2
 NO_VERSION = -1
@@ -100,6 +101,8 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     link_mbps: float | None
     """The highest receive rate measured in a copy."""
     counters: WorkerCounters
+    witness: Witness = Witness()
+    """The highest one on this worker's disk."""
 
 
 class Vote(Message, frozen=True):
@@ -189,7 +192,7 @@ class CommitResponse(Message, frozen=True):
 
 
 class BatchResponse(Message, frozen=True):
-    """Answers a `BatchRequest`. The leader also pushes it to the holders of the first and last stage."""
+    """A small batch, which the leader pushes to the holders of the first and last stage."""
 
     step: int
     payload: memoryview
@@ -273,6 +276,11 @@ class PinRelease(BulkMessage, frozen=True):
 class ObjectKind(enum.IntEnum):
     STATE = 0
     STEP_RECORD = 1
+    BATCH = 2
+    LOG_ENTRIES = 3
+    """Consecutive entries from step `version` on, as they are in their segment file."""
+    BASE_SNAPSHOT = 4
+    """The part with index `version`."""
 
 
 class ReadRequest(BulkMessage, frozen=True):
@@ -282,6 +290,8 @@ class ReadRequest(BulkMessage, frozen=True):
     version: int
     offset: int
     length: int
+    digest: bytes = b""
+    """Of a batch, since a coordinator can have several for one step."""
 
 
 class ReadResponse(BulkMessage, frozen=True):

@@ -21,3 +21,8 @@ class Witness(Struct, frozen=True, array_like=True, order=True):
     tail: int = 0
     tag: bytes = b""
     """A keyed digest of the other fields, so that a worker cannot stop the job with a false position."""
+
+
+def describe_witness(witness: Witness) -> str:
+    position = witness.position
+    return f"transaction {position.index} of term {position.term} (head {witness.head}, tail {witness.tail})"

@@ -4,6 +4,7 @@ An entry's bytes, its segment and its offset depend on the committed history alo
 therefore has identical files, and writing an entry again in place is always safe.
 """
 
+import contextlib
 import posixpath
 import re
 import struct
@@ -148,6 +149,25 @@ def decode_record(data: Buffer, header: EntryHeader, step: int) -> CommitRecord:
         return _RECORD_DECODER.decode(data)
     except msgspec.DecodeError as error:
         raise LogDamageError(step, f"the commit record is malformed: {error}") from error
+
+
+def decode_entry(data: memoryview, header: EntryHeader, step: int) -> LogEntry:
+    """Decode and check the bytes that follow `header`."""
+    entry = LogEntry(decode_record(data[: header.record_size], header, step), data[header.record_size :])
+    check_batch(entry)
+    return entry
+
+
+def decode_intact_entries(data: memoryview, first_step: int) -> list[LogEntry]:
+    """Return the consecutive entries in `data` that precede the first damaged one."""
+    entries: list[LogEntry] = []
+    with contextlib.suppress(LogDamageError):
+        while data:
+            step = first_step + len(entries)
+            header = decode_header(data, step)
+            entries.append(decode_entry(data[HEADER_SIZE : header.entry_size], header, step))
+            data = data[header.entry_size :]
+    return entries
 
 
 def check_batch(entry: LogEntry) -> None:

@@ -1,5 +1,6 @@
 """Random access to the entries of a log's segment files."""
 
+import contextlib
 import posixpath
 
 import msgspec
@@ -47,12 +48,7 @@ class LogSegments:
     def find_offset(self, step: int) -> int:
         """Return the offset of `step`, which needs the headers of the segment's earlier entries."""
         start = log_format.get_segment_start(step)
-        offsets = self._offsets[start] = self._offsets.pop(start, [0])
-        if len(self._offsets) > MAX_INDEXED_SEGMENTS:
-            del self._offsets[next(iter(self._offsets))]
-        while len(offsets) <= step - start:
-            offsets.append(offsets[-1] + self.read_header(start + len(offsets) - 1, offsets[-1]).entry_size)
-        return offsets[step - start]
+        return self._find_entry_offset(start, step - start)
 
     def read_header(self, step: int, offset: int) -> EntryHeader:
         return log_format.decode_header(self.read_bytes(step, offset, HEADER_SIZE), step)
@@ -67,10 +63,27 @@ class LogSegments:
         offset = self.find_offset(step)
         header = self.read_header(step, offset)
         data = self.read_bytes(step, offset + HEADER_SIZE, header.record_size + header.batch_size)
-        record = log_format.decode_record(data[: header.record_size], header, step)
-        entry = LogEntry(record, data[header.record_size :])
-        log_format.check_batch(entry)
-        return entry
+        return log_format.decode_entry(data, header, step)
+
+    def locate_batch(self, step: int) -> range:
+        """Return the offsets of the batch of `step` in its segment."""
+        offset = self.find_offset(step)
+        header = self.read_header(step, offset)
+        return range(offset + HEADER_SIZE + header.record_size, offset + header.entry_size)
+
+    def locate_entries(self, first_step: int, last_step: int, size_limit: int) -> range:
+        """Return the offsets of the entries from `first_step` on that precede any damaged header.
+
+        They end with `last_step`, with the segment, or with the entry that reaches `size_limit`.
+        """
+        start = log_format.get_segment_start(first_step)
+        first_offset = end_offset = self.find_offset(first_step)
+        with contextlib.suppress(LogDamageError):
+            for step in range(first_step, min(last_step + 1, start + log_format.STEPS_PER_SEGMENT)):
+                end_offset = self._find_entry_offset(start, step + 1 - start)
+                if end_offset - first_offset >= size_limit:
+                    break
+        return range(first_offset, end_offset)
 
     def read_bytes(self, step: int, offset: int, length: int) -> memoryview:
         """Read from the segment of `step`."""
@@ -89,3 +102,11 @@ class LogSegments:
             )
         except LogDamageError:
             return True
+
+    def _find_entry_offset(self, start: int, index: int) -> int:
+        offsets = self._offsets[start] = self._offsets.pop(start, [0])
+        if len(self._offsets) > MAX_INDEXED_SEGMENTS:
+            del self._offsets[next(iter(self._offsets))]
+        while len(offsets) <= index:
+            offsets.append(offsets[-1] + self.read_header(start + len(offsets) - 1, offsets[-1]).entry_size)
+        return offsets[index]

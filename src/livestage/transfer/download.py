@@ -1,5 +1,7 @@
-"""The download of one pinned state version, chunk by chunk."""
+"""Downloads through a `RangeReader`: a pinned state version chunk by chunk, or a whole object."""
 
+import mmap
+from collections import deque
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
@@ -7,6 +9,7 @@ from livestage.protocol.digests import DIGEST_SIZE, Buffer, compute_digest
 from livestage.protocol.messages import ObjectKind
 from livestage.protocol.state import StateDescriptor
 from livestage.transfer.reader import RangeReader, Read
+from livestage.transfer.window import MIN_REQUEST_SIZE
 
 
 def is_descriptor_valid(descriptor: StateDescriptor, state_digest: bytes) -> bool:
@@ -110,3 +113,73 @@ class StateDownload:
         if self.is_complete:
             self.cancel()
         self._on_chunk(index, data)
+
+
+class ObjectDownload:
+    """Calls `on_complete(data)` once, with an object whose size only its sources know.
+
+    Each added source is asked for the first bytes, and shares the rest only if it answers. So a source that
+    is down or lacks the object delays nothing, and a small object takes one round trip.
+    """
+
+    def __init__(
+        self,
+        reader: RangeReader,
+        kind: ObjectKind,
+        version: int,
+        on_complete: Callable[[memoryview], None],
+        digest: bytes = b"",
+    ) -> None:
+        self._reader = reader
+        self._on_complete = on_complete
+        self._read = Read(kind, version, self._store_range, digest=digest)
+        self._probes: dict[str, Read] = {}
+        self._data = memoryview(b"")
+        self._remaining_bytes = 0
+
+    @property
+    def has_sources(self) -> bool:
+        return any(read.sources for read in (self._read, *self._probes.values()))
+
+    def add_source(self, source: str) -> None:
+        """Ask `source`, unless it is being asked or read."""
+        read = self._read
+        if source not in self._probes:
+            self._probes[source] = Read(read.kind, read.version, self._store_first_range, digest=read.digest)
+            self._reader.add_read(self._probes[source])
+        probe = self._probes[source]
+        if not probe.sources and source not in read.sources:
+            probe.ranges, probe.sources = deque([(0, MIN_REQUEST_SIZE)]), [source]
+            self._reader.send_requests()
+
+    def cancel(self) -> None:
+        for read in (self._read, *self._probes.values()):
+            read.sources.clear()
+            self._reader.remove_read(read)
+        self._data = memoryview(b"")
+
+    def _store_first_range(self, source: str, offset: int, payload: memoryview, object_size: int) -> None:
+        self._probes[source].sources.clear()
+        self._read.add_source(source)
+        if len(payload) == object_size:
+            self._finish_download(payload)
+        elif not self._data:
+            # Unlike a bytearray, a mapping is not filled with zeros on the protocol thread.
+            self._data = memoryview(mmap.mmap(-1, object_size, flags=mmap.MAP_PRIVATE))
+            self._remaining_bytes = object_size
+            self._store_range(source, offset, payload, object_size)
+            self._read.ranges.append((len(payload), self._remaining_bytes))
+            self._reader.add_read(self._read)
+
+    def _store_range(self, source: str, offset: int, payload: memoryview, object_size: int) -> None:
+        if object_size < len(self._data):
+            self.cancel()  # The source has replaced the object.
+            return
+        self._data[offset : offset + len(payload)] = payload
+        self._remaining_bytes -= len(payload)
+        if self._remaining_bytes == 0:
+            self._finish_download(self._data)
+
+    def _finish_download(self, data: memoryview) -> None:
+        self.cancel()
+        self._on_complete(data)

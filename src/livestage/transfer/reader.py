@@ -4,12 +4,10 @@ from collections import defaultdict, deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
-from livestage.protocol.environment import Environment
+from livestage.protocol.environment import Messenger
 from livestage.protocol.messages import ObjectKind, ReadRequest, ReadResponse
+from livestage.protocol.timeouts import TIMEOUTS
 from livestage.transfer.window import DelayWindow, RateMeter
-
-_TIMEOUT_CHECK_INTERVAL_S = 0.25
-_SILENT_SOURCE_BACKOFF_S = 3.0
 
 
 @dataclass(eq=False)
@@ -26,6 +24,7 @@ class Read:
     ranges: deque[tuple[int, int]] = field(default_factory=deque)
     """(offset, length) pairs. No request spans two of them."""
     sources: list[str] = field(default_factory=list)
+    digest: bytes = b""
     first_refusal_s: float | None = None
     refused_duration_s: float = 0.0
     """From the first to the last answer that a source lacks the object."""
@@ -56,20 +55,20 @@ class _Request:
 class RangeReader:
     """Serves its reads in the order in which they were added, with one window per source."""
 
-    def __init__(self, environment: Environment, stage: int) -> None:
+    def __init__(self, messenger: Messenger, stage: int = 0) -> None:
         self.is_urgent = False
         self.reserved_sources: Sequence[str] = ()
         """Sources on which step times depend. A read uses them only if it has no other."""
         self.received_bytes = 0
         self.meter = RateMeter()
-        self._environment = environment
+        self._messenger = messenger
         self._stage = stage
         self._reads: list[Read] = []
         self._requests: dict[int, _Request] = {}
         self._windows: defaultdict[str, DelayWindow] = defaultdict(DelayWindow)
         self._silent_until_s: dict[str, float] = {}
         # A random start keeps apart the responses meant for an earlier process or another reader.
-        self._next_request_id = environment.random.getrandbits(62)
+        self._next_request_id = messenger.random.getrandbits(62)
         self._is_timer_set = False
 
     def add_read(self, read: Read) -> None:
@@ -81,7 +80,7 @@ class RangeReader:
             self._reads.remove(read)
 
     def send_requests(self) -> None:
-        now_s = self._environment.get_time()
+        now_s = self._messenger.get_time()
         for read in self._reads:
             if not read.ranges:
                 continue
@@ -98,7 +97,7 @@ class RangeReader:
         request = self._requests.get(response.request_id)
         if request is None or request.source != sender:
             return
-        now_s = self._environment.get_time()
+        now_s = self._messenger.get_time()
         self._silent_until_s.pop(sender, None)
         size, payload = response.object_size, response.payload
         if size is None or not payload or len(payload) != min(request.length, size - request.offset):
@@ -123,8 +122,10 @@ class RangeReader:
         self._next_request_id += 1
         self._requests[self._next_request_id] = _Request(read, source, offset, length, now_s)
         self._windows[source].record_request(length)
-        message = ReadRequest(self._next_request_id, self._stage, read.kind, read.version, offset, length)
-        self._environment.send(source, message)
+        message = ReadRequest(
+            self._next_request_id, self._stage, read.kind, read.version, offset, length, read.digest
+        )
+        self._messenger.send(source, message)
         self._set_timer()
 
     def _fail_request(self, request_id: int) -> None:
@@ -136,11 +137,11 @@ class RangeReader:
     def _set_timer(self) -> None:
         if self._requests and not self._is_timer_set:
             self._is_timer_set = True
-            self._environment.call_later(_TIMEOUT_CHECK_INTERVAL_S, self._expire_requests)
+            self._messenger.call_later(TIMEOUTS.lag_s, self._expire_requests)
 
     def _expire_requests(self) -> None:
         self._is_timer_set = False
-        now_s = self._environment.get_time()
+        now_s = self._messenger.get_time()
         silent_sources = {
             request.source
             for request in self._requests.values()
@@ -150,8 +151,8 @@ class RangeReader:
             if request.source in silent_sources:
                 self._fail_request(request_id)
         for source in sorted(silent_sources):
-            self._environment.log_event("read_timed_out", peer=source, stage=self._stage)
+            self._messenger.log_event("read_timed_out", peer=source, stage=self._stage)
             self._windows[source].record_timeout()
-            self._silent_until_s[source] = now_s + _SILENT_SOURCE_BACKOFF_S
+            self._silent_until_s[source] = now_s + TIMEOUTS.demotion_s
         self.send_requests()
         self._set_timer()

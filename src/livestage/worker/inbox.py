@@ -1,21 +1,18 @@
 """The inputs of the steps that a worker has not finished, from streams, the leader or step records."""
 
-import math
 from dataclasses import dataclass, field
 
 from livestage.protocol.digests import Buffer, compute_secure_digest
 from livestage.protocol.job import MAX_MICROBATCH_COUNT
-from livestage.protocol.messages import VERIFIED_GENERATION, BatchRequest, BatchResponse, StreamPayload
+from livestage.protocol.messages import VERIFIED_GENERATION, BatchResponse, ReadResponse, StreamPayload
 from livestage.protocol.records import StageCommit, StepSpec
 from livestage.protocol.streams import PayloadStream
 from livestage.storage.step_records import StepRecord
+from livestage.transfer.batch_fetcher import BatchFetcher
 from livestage.worker.context import StageContext
-from livestage.worker.scope import ignore_result
 
 _MAX_STREAM_STEPS = 2
 _MAX_BATCH_STEPS = 8
-_BATCH_PUSH_TIMEOUT_S = 0.1
-_BATCH_RETRY_INTERVAL_S = 0.8
 
 
 @dataclass(eq=False)
@@ -35,9 +32,8 @@ class Inbox:
         self._context = context
         self._inputs: dict[int, StepInputs] = {}
         self._batches: dict[int, tuple[bytes, memoryview]] = {}
-        self._batch_request = (0, math.inf)
-        """The step whose batch is missing, and the time of the next request for it."""
-        self._batch_request_count = 0
+        self._fetcher = BatchFetcher(context.environment, [peer.name for peer in context.config.coordinators])
+        self._awaited_specs: tuple[StepSpec, ...] = ()
 
     def set_next_step(self, step: int) -> None:
         """Discard everything that is too old or too new for a worker whose next step is `step`."""
@@ -92,24 +88,25 @@ class Inbox:
         if (record := self.get_inputs(spec.step).record) is not None:
             return record.batch
         digest, payload = self._batches.get(spec.step, (b"", None))
-        if digest == spec.batch_digest:
-            return payload
-        context = self._context
-        now_s = context.environment.get_time()
-        if self._batch_request[0] != spec.step:
-            delay_s = _BATCH_PUSH_TIMEOUT_S if spec.step > context.view.head else 0.0
-            self._batch_request = (spec.step, now_s + delay_s * 0.9)
-            self._batch_request_count = 0
-            context.environment.call_later(delay_s, ignore_result)
-        if now_s >= self._batch_request[1]:
-            self._batch_request = (spec.step, now_s + _BATCH_RETRY_INTERVAL_S)
-            sources = [context.leader]
-            if spec.step <= context.view.head:  # The leader may still be copying its log.
-                sources += [peer.name for peer in context.config.coordinators if peer.name != context.leader]
-            source = sources[self._batch_request_count % len(sources)]
-            self._batch_request_count += 1
-            context.environment.send(source, BatchRequest(spec.step, spec.batch_digest))
-        return None
+        self._awaited_specs = (spec,)
+        self.fetch_missing_batches()
+        return payload if digest == spec.batch_digest else None
+
+    def handle_response(self, sender: str, response: ReadResponse) -> None:
+        for (step, batch_digest), payload in self._fetcher.handle_response(sender, response).items():
+            self._batches[step] = (batch_digest, payload)
+
+    def fetch_missing_batches(self) -> None:
+        self._fetcher.set_missing_batches(
+            [
+                (spec.step, spec.batch_digest)
+                for spec in (*self._awaited_specs, *self._context.view.pending)
+                if 0 <= spec.step - self.next_step < _MAX_STREAM_STEPS
+                and self._needs_batch(spec)
+                and not self.has_record(spec.step)
+                and self._batches.get(spec.step, (b"",))[0] != spec.batch_digest
+            ]
+        )
 
     def _needs_batch(self, spec: StepSpec) -> bool:
         return (self._context.is_first_stage or self._context.is_last_stage) and not spec.is_skipped

@@ -24,7 +24,10 @@ from livestage.protocol.messages import (
     View,
 )
 from livestage.protocol.nodes import WorkerConfig
+from livestage.protocol.replication import StoreWitness
 from livestage.protocol.state import StageExecutor
+from livestage.protocol.witness import Witness
+from livestage.storage.witness_file import read_witness, write_witness
 from livestage.storage.worker_disk import (
     StageFiles,
     claim_stage_files,
@@ -68,6 +71,7 @@ class Worker:
         self._drain_deadline_s: float | None = None
         self._broadcast_s = -math.inf
         self._reported_state: object = None
+        self._witness = self._received_witness = Witness()
 
     @property
     def is_released(self) -> bool:
@@ -83,6 +87,7 @@ class Worker:
     def start(self) -> None:
         """Raises `InvalidInputError` if the data directory belongs to another job or format version."""
         self._disk_stage, damage = open_worker_disk(self._file_system, self._manifest.job_id)
+        self._witness = self._received_witness = read_witness(self._file_system)
         if damage is not None:
             self._report.record_corruption(self._environment, damage)
         for coordinator in self._config.coordinators:
@@ -99,6 +104,11 @@ class Worker:
     def handle_message(self, sender: str, message: Message) -> None:
         if isinstance(message, View):
             self._handle_view(sender, message)
+        elif isinstance(message, StoreWitness):
+            is_writing = self._received_witness > self._witness
+            self._received_witness = max(self._received_witness, message.witness)
+            if not is_writing:
+                self._store_witness(sender)
         elif self.session is not None:
             self.session.handle_message(sender, message)
             if isinstance(message, Announce | Subscribe | Unsubscribe):
@@ -108,6 +118,21 @@ class Worker:
         elif isinstance(message, ReadRequest):
             self._environment.send(sender, ReadResponse(message.request_id, None, memoryview(b"")))
         self._advance()
+
+    def _store_witness(self, leader: str) -> None:
+        witness = self._received_witness
+
+        def report_witness(_: None) -> None:
+            self._witness = witness
+            self._environment.send(leader, self._create_heartbeat())
+            self._store_witness(leader)
+
+        def discard_witness(_: Exception) -> None:
+            self._received_witness = self._witness  # The leader repeats it.
+
+        if witness > self._witness:
+            write_file = partial(write_witness, self._file_system, witness)
+            self._environment.submit(Lane.DISK, write_file, report_witness, discard_witness)
 
     def _handle_view(self, sender: str, view: View) -> None:
         old = self.view
@@ -252,6 +277,7 @@ class Worker:
             is_waiting_for_input=session is not None and session.is_waiting_for_input(),
             link_mbps=peak_rate * 8 / 1e6 or None,
             counters=report.get_counters(),
+            witness=self._witness,
         )
 
 

@@ -122,6 +122,7 @@ class StageSession:
                 self._publications[message.direction].handle_unsubscribe(sender)
             case ReadResponse():
                 self.reader.handle_response(sender, message)
+                self._inbox.handle_response(sender, message)
             case ReadRequest() if message.kind is ObjectKind.STEP_RECORD:
                 self._records.serve_range(sender, message, self.stepper.version)
             case PinRequest() | PinRelease() | ReadRequest():
@@ -134,6 +135,7 @@ class StageSession:
                 self._commits.handle_response(message)
 
     def handle_tick(self) -> None:
+        self._inbox.fetch_missing_batches()
         context, stepper = self.context, self.stepper
         now_s = context.environment.get_time()
         view = context.view

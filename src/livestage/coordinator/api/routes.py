@@ -28,6 +28,7 @@ from livestage.protocol.batches import MAX_BATCH_BYTES, validate_batch
 from livestage.protocol.commands import CommandOrder
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.health import Severity
+from livestage.protocol.inheritance import Inheritance
 from livestage.protocol.nodes import CoordinatorConfig
 from livestage.protocol.records import CommitRecord, ControlKind, ControlRecord
 from livestage.protocol.status import DrainStatus
@@ -89,6 +90,8 @@ class ClusterRoutes:
             web.post("/v1/batches", self._submit_batch),
             web.post("/v1/safe-to-stop", self._assess_stop),
             web.post("/v1/tickets", self._issue_ticket),
+            web.get("/v1/predecessors", self._get_predecessors),
+            web.post("/v1/predecessors", self._inherit_producers),
             web.post("/v1/drain", self._drain_workers),
             web.post("/v1/drain/status", self._get_drain_statuses),
             web.post("/v1/uncordon", self._uncordon_workers),
@@ -146,6 +149,14 @@ class ClusterRoutes:
             lambda done: self._coordinator.get_producer_sequence(producer, done)
         )
         return create_json_response(api.ProducerResponse(sequence))
+
+    async def _get_predecessors(self, request: web.Request) -> web.Response:
+        return create_json_response(await await_callback(self._coordinator.get_predecessor_job_ids))
+
+    async def _inherit_producers(self, request: web.Request) -> web.Response:
+        body = await parse_json_body(request, Inheritance)
+        await await_callback(partial(self._coordinator.inherit_producers, body))
+        return create_json_response({})
 
     async def _submit_batch(self, request: web.Request) -> web.Response:
         query = parse_query(request, _BatchQuery)

@@ -1,30 +1,33 @@
 """Accepts batches: each gets one step, after a majority of coordinators has it on disk."""
 
 import itertools
+import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
+
+from msgspec.structs import replace
 
 from livestage.coordinator import schema
 from livestage.coordinator.context import Context
 from livestage.coordinator.errors import BackpressureError, ResultCallback, SequenceConflictError
 from livestage.coordinator.log.access import LogAccess
+from livestage.coordinator.log.batch_replica import MAX_CONCURRENT_DOWNLOADS
 from livestage.coordinator.log.pending_batches import PendingBatches
-from livestage.coordinator.log.replica import LogReplica
 from livestage.coordinator.peers import Peers
 from livestage.coordinator.schema import StoredState, encode_value, get_step_key
 from livestage.coordinator.transactions import Draft, TransactionWriter
 from livestage.protocol.digests import compute_secure_digest
 from livestage.protocol.errors import InvalidInputError, LivestageError
+from livestage.protocol.inheritance import Inheritance
 from livestage.protocol.records import BatchRecord
-from livestage.protocol.replication import BatchStored, StoreBatch
+from livestage.protocol.replication import BatchStored, FetchBatch, StoreBatch
+from livestage.protocol.timeouts import TIMEOUTS
+from livestage.transfer.batch_fetcher import MAX_PUSHED_BATCH_BYTES
 
 MAX_PENDING_BYTES = 512 << 20
 MAX_PRODUCER_COUNT = 4096
 MAX_BATCHES_PER_TRANSACTION = 24
 MAX_ARCHIVED_PER_TRANSACTION = 48
-MAX_UNACKNOWLEDGED_COPIES = 16
-"""For each coordinator, while backfilling."""
-RESEND_INTERVAL_S = 0.5
 
 
 @dataclass
@@ -34,7 +37,7 @@ class _Replication:
     record: BatchRecord
     stored_by: dict[str, int] = field(default_factory=dict)
     """Coordinator name to the incarnation that acknowledged."""
-    sent_s: dict[str, float] = field(default_factory=dict)
+    sent_times: dict[str, float] = field(default_factory=dict)
     callbacks: list[ResultCallback[int]] = field(default_factory=list)
 
 
@@ -47,7 +50,6 @@ class Sequencer:
         peers: Peers,
         pending: PendingBatches,
         log: LogAccess,
-        replica: LogReplica,
     ) -> None:
         self._context = context
         self._state = state
@@ -55,12 +57,12 @@ class Sequencer:
         self._peers = peers
         self._pending = pending
         self._log = log
-        self._replica = replica
         self._batches = {step: _Replication(record) for step, record in state.batches.items()}
         """In step order. Those after the tail wait for their transaction."""
         self._last_batches = dict(state.producers)
         """Like `state.producers`, with the batches that wait."""
         self._last_step = state.tail
+        self._inheritances: list[tuple[Inheritance, ResultCallback[None]]] = []
 
     def submit_batch(
         self, producer: str, sequence: int, payload: memoryview, row_count: int, callback: ResultCallback[int]
@@ -68,7 +70,9 @@ class Sequencer:
         batch_digest = compute_secure_digest(payload)
         last = self._last_batches.get(producer)
         last_sequence = last.sequence if last else 0
-        if last is not None and sequence <= last_sequence:
+        if self._inheritances:
+            callback(BackpressureError("a predecessor job's sequence numbers are being stored"))
+        elif last is not None and sequence <= last_sequence:
             self._handle_resubmission(last, sequence, batch_digest, payload, callback)
         elif sequence > last_sequence + 1:
             message = f"producer {producer!r} submitted sequence {sequence}, expected {last_sequence + 1}"
@@ -99,6 +103,14 @@ class Sequencer:
             for name in self._get_live_coordinators():
                 self._send_copy(batch, name, payload)
 
+    def inherit_producers(self, inheritance: Inheritance, callback: ResultCallback[None]) -> None:
+        """Advance each producer to its batch of a predecessor job, unless it is that far already."""
+        new_names = {batch.producer for batch in inheritance.last_batches} - self._last_batches.keys()
+        if len(self._last_batches) + len(new_names) > MAX_PRODUCER_COUNT:
+            callback(InvalidInputError(f"last_batches exceeds the limit of {MAX_PRODUCER_COUNT} producers"))
+        else:
+            self._inheritances.append((inheritance, callback))
+
     def handle_batch_stored(self, sender: str, message: BatchStored) -> None:
         batch = self._batches.get(message.step)
         if batch is not None and batch.record.batch_digest == message.batch_digest:
@@ -107,54 +119,48 @@ class Sequencer:
                 self._writer.request_write()
 
     def handle_tick(self) -> None:
-        """Fetch the pending batches that this coordinator lacks, and send the others theirs."""
+        """Repeat the requests for the batches that wait. Each coordinator fetches accepted ones by itself."""
         while self._batches and (step := next(iter(self._batches))) <= self._state.head:
             del self._batches[step]
-        now_s = self._context.get_time()
+        now_time = self._context.get_time()
         waiting = [self._batches[step] for step in range(self._state.tail + 1, self._last_step + 1)]
         for name in self._get_live_coordinators():
             incarnation = self._get_incarnation(name)
-            batches = itertools.chain(waiting, self._batches.values())
-            missing = (batch for batch in batches if batch.stored_by.get(name) != incarnation)
-            for batch in itertools.islice(missing, MAX_UNACKNOWLEDGED_COPIES):
-                if name in batch.sent_s and now_s - batch.sent_s[name] < RESEND_INTERVAL_S:
-                    continue
+            missing = (batch for batch in waiting if batch.stored_by.get(name) != incarnation)
+            for batch in itertools.islice(missing, MAX_CONCURRENT_DOWNLOADS):
                 payload = self._pending.get_payload(batch.record.step, batch.record.batch_digest)
-                if payload is not None:
+                if (
+                    payload is not None
+                    and now_time - batch.sent_times.get(name, -math.inf) >= TIMEOUTS.retry_s
+                ):
                     self._send_copy(batch, name, payload)
-                elif name == self._context.name:
-                    batch.sent_s[name] = now_s
-                    self._replica.request_batch(batch.record.step, batch.record.batch_digest)
 
     def add_accepted_batches(self, draft: Draft) -> None:
-        """Append the waiting batches that a majority has stored."""
+        """Append the waiting batches that a majority has stored, and then any inherited ones."""
+        if self._inheritances and self._last_step == self._state.tail:
+            self._add_inheritance(draft, *self._inheritances[0])
         for step in range(self._state.tail + 1, self._last_step + 1)[:MAX_BATCHES_PER_TRANSACTION]:
             batch = self._batches[step]
             copies = [copy for copy in batch.stored_by.items() if copy[1] == self._get_incarnation(copy[0])]
             if len(copies) < self._context.majority:
                 return
-            draft.incarnations += copies[: self._context.majority]
             draft.counters[schema.TAIL_KEY] = step
             value = encode_value(batch.record)
             draft.puts[get_step_key(schema.BATCH_PREFIX, step)] = value
-            draft.puts[schema.PRODUCER_PREFIX + batch.record.producer.encode().hex()] = value
+            draft.puts[schema.get_producer_key(batch.record.producer)] = value
             draft.on_applied.append(self._create_acknowledgement(batch))
 
     def add_archived_records(self, draft: Draft) -> None:
         """Delete the commit records that a majority has in its logs, except the newest of them."""
-        logs = [(self._log.last_step, self._context.name, self._context.incarnation)]
-        for name, peer in self._peers.get_live_peers().items():
-            if self._get_incarnation(name) is not None:
-                logs.append((peer.last_log_step, name, peer.incarnation))
-        majority = sorted(logs, reverse=True)[: self._context.majority]
-        if len(majority) < self._context.majority:
+        peer_steps = [peer.status.last_log_step for peer in self._peers.get_live_peers().values()]
+        log_steps = sorted([self._log.last_step, *peer_steps], reverse=True)
+        if len(log_steps) < self._context.majority:
             return
-        previous_step = self._state.archived_step
-        step = min(majority[-1][0], self._state.head, previous_step + MAX_ARCHIVED_PER_TRANSACTION)
+        previous_step, majority_step = self._state.archived_step, log_steps[self._context.majority - 1]
+        step = min(majority_step, self._state.head, previous_step + MAX_ARCHIVED_PER_TRANSACTION)
         if step <= previous_step:
             return
         deleted_steps = range(max(1, previous_step), step)
-        draft.incarnations += [(name, incarnation) for _, name, incarnation in majority]
         draft.counters[schema.ARCHIVED_KEY] = step
         draft.deletes += [get_step_key(schema.COMMIT_PREFIX, deleted_step) for deleted_step in deleted_steps]
 
@@ -163,6 +169,28 @@ class Sequencer:
                 del self._state.commits[deleted_step]
 
         draft.on_applied.append(forget_records)
+
+    def _add_inheritance(
+        self, draft: Draft, inheritance: Inheritance, callback: ResultCallback[None]
+    ) -> None:
+        state = self._state
+        batches = {
+            batch.producer: replace(batch, step=0)
+            for batch in inheritance.last_batches
+            if batch.sequence > (last.sequence if (last := state.producers.get(batch.producer)) else 0)
+        }
+        draft.counters[schema.SETTINGS_VERSION_KEY] = state.counters[schema.SETTINGS_VERSION_KEY] + 1
+        draft.puts[schema.PREDECESSORS_KEY] = encode_value(inheritance.predecessor_job_ids)
+        draft.puts |= {schema.get_producer_key(name): encode_value(batch) for name, batch in batches.items()}
+
+        def apply_inheritance() -> None:
+            del self._inheritances[0]
+            state.predecessor_job_ids = inheritance.predecessor_job_ids
+            state.producers |= batches
+            self._last_batches |= batches
+            callback(None)
+
+        draft.on_applied.append(apply_inheritance)
 
     def _create_acknowledgement(self, batch: _Replication) -> Callable[[], None]:
         def acknowledge() -> None:
@@ -181,23 +209,23 @@ class Sequencer:
     def _get_incarnation(self, name: str) -> int | None:
         """Return the incarnation of coordinator `name` whose acknowledgements count."""
         if name == self._context.name:
-            incarnation = self._context.incarnation
-        elif name in self._peers.heartbeats:
-            incarnation = self._peers.heartbeats[name].incarnation
-        else:
-            return None
-        return None if incarnation in self._state.stale_incarnations else incarnation
+            return self._context.incarnation
+        return self._peers.heartbeats[name].incarnation if name in self._peers.heartbeats else None
 
     def _send_copy(self, batch: _Replication, name: str, payload: memoryview) -> None:
+        """Only the first request has the payload, since the link may be too slow for repeats of it."""
         step, batch_digest = batch.record.step, batch.record.batch_digest
-        batch.sent_s[name] = self._context.get_time()
+        is_pushed = name not in batch.sent_times and len(payload) <= MAX_PUSHED_BATCH_BYTES
+        batch.sent_times[name] = self._context.get_time()
         if name == self._context.name:
             reply = BatchStored(self._context.incarnation, step, batch_digest)
             self._pending.store_batch(
-                step, batch_digest, payload, name, lambda: self.handle_batch_stored(name, reply)
+                step, batch_digest, payload, lambda: self.handle_batch_stored(name, reply)
             )
-        else:
+        elif is_pushed:
             self._context.environment.send(name, StoreBatch(step, batch_digest, payload))
+        else:
+            self._context.environment.send(name, FetchBatch(step, batch_digest))
 
     def _handle_resubmission(
         self,
@@ -218,7 +246,7 @@ class Sequencer:
                 callback(SequenceConflictError(message, last.sequence))
             else:
                 # The producer's copy replaces one that every coordinator has lost.
-                self._pending.store_batch(record.step, batch_digest, payload, "", lambda: None)
+                self._pending.store_batch(record.step, batch_digest, payload)
                 callback(record.step)
 
         if sequence == last.sequence and last.step <= self._state.tail:

@@ -23,7 +23,6 @@ from livestage.coordinator.transactions import Draft, TransactionWriter
 from livestage.protocol.messages import Heartbeat, Role, Vote
 from livestage.protocol.metadata import MetadataStore
 from livestage.protocol.records import CommitRecord
-from livestage.protocol.replication import CommitRecords
 
 STARTUP_QUIET_S = 2.0
 """Step 1 waits this long after the last registration, unless every stage has all its holders."""
@@ -59,7 +58,7 @@ class Leader:
         )
         self.history = HeadHistory(state.head, context.get_time())
         self.fleet = Fleet(context, state)
-        self.sequencer = Sequencer(context, state, self.writer, peers, pending, log, replica)
+        self.sequencer = Sequencer(context, state, self.writer, peers, pending, log)
         self.committer = Committer(
             context, state, self.fleet, self.history, log, self._handle_commit, self._quarantine
         )
@@ -176,8 +175,6 @@ class Leader:
         if self.throttle.delay_s:
             self.context.environment.call_later(self.throttle.delay_s + TIMER_SLACK_S, self._publish_views)
         self._replica.add_records([record])
-        for peer in self.context.peer_names:
-            self.context.environment.send(peer, CommitRecords((record,)))
         if any(worker.member.drain for stage in self.fleet.stages for worker in stage.holders):
             self.membership.is_pass_requested = True
 

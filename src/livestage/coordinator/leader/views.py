@@ -10,6 +10,7 @@ from livestage.coordinator.schema import StoredState
 from livestage.coordinator.votes import REQUIRED_VOTE_COUNT
 from livestage.protocol.messages import NO_VERSION, BatchResponse, Heartbeat, Peer, Role, View
 from livestage.protocol.records import StageCommit, StepSpec
+from livestage.transfer.batch_fetcher import MAX_PUSHED_BATCH_BYTES
 
 RESEND_INTERVAL_S = 0.1
 
@@ -52,11 +53,11 @@ class Views:
         self._published, self._revoked = published, state.settings.revoked
         self._sequence += bool(stages or fleet.changed_workers)
         for stage in sorted(stages):
+            if stage == 0 or stage == len(fleet.stages) - 1:
+                self._push_batches(stage)  # First, since a worker fetches a listed batch that it lacks.
             stage_view = self._create_stage_view(stage)
             for worker in fleet.stages[stage].holders + fleet.stages[stage].learners:
                 self._send_view(worker, stage, stage_view)
-            if stage == 0 or stage == len(fleet.stages) - 1:
-                self._push_batches(stage)
         for name in fleet.changed_workers:
             if not fleet.workers[name].is_member:
                 self._send_view(fleet.workers[name], None, _StageView())
@@ -128,6 +129,10 @@ class Views:
     def _push_batches(self, stage: int) -> None:
         for spec in self._specs:
             payload = self._pending.get_payload(spec.step, spec.batch_digest)
-            if spec.step > self._pushed_step and payload is not None:
+            if (
+                spec.step > self._pushed_step
+                and payload is not None
+                and len(payload) <= MAX_PUSHED_BATCH_BYTES
+            ):
                 for worker in self._fleet.stages[stage].get_live_holders():
                     self._context.environment.send(worker.member.name, BatchResponse(spec.step, payload))

@@ -155,7 +155,7 @@ class LogAccess:
                 f"sequence {sequence} of producer {producer!r} was accepted, too long ago to find its step"
             )
 
-        self._run_read(search, callback)
+        self.run_read(search, callback)
 
     def _read(
         self,
@@ -173,9 +173,9 @@ class LogAccess:
         elif first_step > self.last_step:
             callback(UnavailableError(f"step {first_step} is not yet in the log of {self._context.name}"))
         else:
-            self._run_read(operation, callback)
+            self.run_read(operation, callback)
 
-    def _run_read(
+    def run_read(
         self, operation: Callable[[LogWriter], T | LivestageError], callback: ResultCallback[T]
     ) -> None:
         if self._queued_read_count >= MAX_QUEUED_READS:

@@ -1,7 +1,7 @@
 """A coordinator's batches that are not yet in its log, in memory and on disk."""
 
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from livestage.coordinator.context import Context
 from livestage.protocol.environment import FileSystem, Lane
@@ -12,8 +12,8 @@ from livestage.storage.log_pending import delete_pending_batch, write_pending_ba
 class _Batch:
     payload: memoryview
     is_durable: bool = False
-    waiters: dict[str, Callable[[], None]] = field(default_factory=dict)
-    """Not empty while a write is in progress."""
+    is_writing: bool = False
+    on_durable: Callable[[], None] | None = None
 
 
 class PendingBatches:
@@ -34,36 +34,38 @@ class PendingBatches:
         batch = self._batches.get(step, {}).get(batch_digest)
         return None if batch is None else batch.payload
 
+    def is_missing_on_disk(self, step: int, batch_digest: bytes) -> bool:
+        batch = self._batches.get(step, {}).get(batch_digest)
+        return step > self.discarded_step and (batch is None or not batch.is_durable)
+
     def store_batch(
         self,
         step: int,
         batch_digest: bytes,
         payload: memoryview,
-        requester: str,
-        on_durable: Callable[[], None],
+        on_durable: Callable[[], None] | None = None,
     ) -> None:
-        """Call `on_durable` once the batch is on disk, or never if the write fails. A repeat retries it."""
+        """Call the batch's newest `on_durable` once it is on disk. A repeat retries a failed write."""
         if step <= self.discarded_step:
             return
         batch = self._add_batch(step, batch_digest, payload)
-        if batch.is_durable:
-            on_durable()
-            return
-        is_writing = bool(batch.waiters)
-        batch.waiters[requester] = on_durable
-        if is_writing:
-            return
+        batch.on_durable = on_durable or batch.on_durable
 
         def handle_success(_: None) -> None:
-            batch.is_durable = True
-            waiters, batch.waiters = batch.waiters, {}
-            for waiter in waiters.values():
-                waiter()
+            batch.is_durable, batch.is_writing = True, False
+            callback, batch.on_durable = batch.on_durable, None
+            if callback is not None:
+                callback()
 
         def handle_error(error: Exception) -> None:
-            batch.waiters = {}
+            batch.is_writing = False
             self._context.report_disk_problem(f"cannot store a batch: {error}")
 
+        if batch.is_durable:
+            handle_success(None)
+        if batch.is_durable or batch.is_writing:
+            return
+        batch.is_writing = True
         self._context.environment.submit(
             Lane.DISK,
             lambda: write_pending_batch(self._file_system, step, batch_digest, batch.payload),

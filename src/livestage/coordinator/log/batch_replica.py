@@ -1,0 +1,79 @@
+"""Gets every batch that is not yet in this coordinator's log onto its disk."""
+
+import itertools
+from collections.abc import Callable, Sequence
+
+from livestage.coordinator.context import Context
+from livestage.coordinator.log.pending_batches import PendingBatches
+from livestage.protocol.digests import compute_secure_digest
+from livestage.protocol.messages import ReadResponse
+from livestage.protocol.records import BatchRecord
+from livestage.protocol.replication import BatchStored, FetchBatch, StoreBatch
+from livestage.protocol.timeouts import TIMEOUTS
+from livestage.transfer.batch_fetcher import BatchFetcher, BatchKey
+
+MAX_CONCURRENT_DOWNLOADS = 16
+
+
+class BatchReplica:
+    def __init__(self, context: Context, pending: PendingBatches, on_batch: Callable[[], None]) -> None:
+        self._context = context
+        self._pending = pending
+        self._on_batch = on_batch
+        self._fetcher = BatchFetcher(context.environment, context.peer_names)
+        self._requests: dict[BatchKey, tuple[str, float]] = {}
+        """The leader that waits for each batch, and when its request lapses."""
+        self._accepted: list[BatchKey] = []
+        """The accepted batches that were not on disk at the last tick, in step order."""
+
+    def has_batches(self, last_step: int) -> bool:
+        """Return whether every accepted batch up to `last_step` was on disk at the last tick."""
+        return not self._accepted or self._accepted[0][0] > last_step
+
+    def handle_tick(self, accepted_batches: Sequence[BatchRecord]) -> None:
+        now_time = self._context.get_time()
+        self._requests = {key: request for key, request in self._requests.items() if request[1] > now_time}
+        keys = ((batch.step, batch.batch_digest) for batch in accepted_batches)
+        self._accepted = sorted(key for key in keys if self._pending.is_missing_on_disk(*key))
+        for key in self._accepted[:MAX_CONCURRENT_DOWNLOADS]:
+            if (payload := self._pending.get_payload(*key)) is not None:
+                self._pending.store_batch(*key, payload)  # Repeats a failed write.
+        self._update_downloads()
+
+    def handle_store_batch(self, sender: str, message: StoreBatch) -> None:
+        if compute_secure_digest(message.payload) == message.batch_digest:
+            self._pending.store_batch(message.step, message.batch_digest, message.payload)
+        else:
+            problem = f"the batch of step {message.step} from {sender} is corrupt"
+            self._context.report_incident("batch_corrupt", problem)
+        self.handle_fetch_batch(sender, message)
+
+    def handle_fetch_batch(self, sender: str, message: FetchBatch | StoreBatch) -> None:
+        key = (message.step, message.batch_digest)
+        self._requests[key] = (sender, self._context.get_time() + TIMEOUTS.demotion_s)
+        if (payload := self._pending.get_payload(*key)) is None:
+            self._update_downloads()
+        else:
+            self._add_batch(*key, payload)
+
+    def handle_response(self, sender: str, response: ReadResponse) -> None:
+        for key, payload in self._fetcher.handle_response(sender, response).items():
+            self._add_batch(*key, payload)
+
+    def _add_batch(self, step: int, batch_digest: bytes, payload: memoryview) -> None:
+        def acknowledge_batch() -> None:
+            if (request := self._requests.pop((step, batch_digest), None)) is not None:
+                reply = BatchStored(self._context.incarnation, step, batch_digest)
+                self._context.environment.send(request[0], reply)
+
+        self._pending.store_batch(step, batch_digest, payload, acknowledge_batch)
+        self._update_downloads()
+        self._on_batch()
+
+    def _update_downloads(self) -> None:
+        keys = (
+            key
+            for key in itertools.chain(self._requests, self._accepted)
+            if self._pending.is_missing_on_disk(*key) and self._pending.get_payload(*key) is None
+        )
+        self._fetcher.set_missing_batches(list(itertools.islice(keys, MAX_CONCURRENT_DOWNLOADS)))

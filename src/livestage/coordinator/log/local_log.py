@@ -1,0 +1,131 @@
+"""Connects the parts that keep this coordinator's log and pending batches, and says if they are complete."""
+
+import math
+from collections.abc import Callable
+from typing import NamedTuple
+
+from livestage.coordinator.context import Context
+from livestage.coordinator.log.access import LogAccess, read_recent_records
+from livestage.coordinator.log.base_snapshot import BaseSnapshot, SnapshotVerifier
+from livestage.coordinator.log.batch_replica import BatchReplica
+from livestage.coordinator.log.object_server import ObjectServer
+from livestage.coordinator.log.pending_batches import PendingBatches
+from livestage.coordinator.log.replica import LogReplica
+from livestage.coordinator.peers import Peers
+from livestage.coordinator.store_copy import StoreCopy
+from livestage.protocol.environment import FileSystem
+from livestage.protocol.job import JobManifest
+from livestage.protocol.messages import Message, ReadResponse
+from livestage.protocol.records import CommitRecord
+from livestage.protocol.replication import FetchBatch, StoreBatch
+from livestage.protocol.status import CoordinatorStatus
+from livestage.storage.log import LogWriter
+from livestage.storage.log_pending import load_pending_batches
+from livestage.transfer.reader import RangeReader
+
+MAX_NORMAL_LAG_S = 5.0
+"""A coordinator is refilling while it lacks what took effect longer ago."""
+
+
+class LogContents(NamedTuple):
+    writer: LogWriter
+    recent_records: list[CommitRecord]
+    pending_batches: list[tuple[int, bytes, memoryview]]
+
+
+class _Target(NamedTuple):
+    """What had taken effect at `time`."""
+
+    time: float
+    head: int
+    tail: int
+
+
+def open_log(file_system: FileSystem, manifest: JobManifest) -> tuple[LogContents, list[str]]:
+    """Return the contents, and the damage that was found."""
+    writer = LogWriter(file_system, manifest)
+    batches, damaged_paths = load_pending_batches(file_system)
+    problems = writer.problems + [f"{path} is torn or damaged" for path in damaged_paths]
+    return LogContents(writer, read_recent_records(writer), batches), problems
+
+
+class LocalLog:
+    def __init__(
+        self,
+        context: Context,
+        file_system: FileSystem,
+        peers: Peers,
+        copy: StoreCopy,
+        verify_snapshot: SnapshotVerifier,
+        contents: LogContents,
+        on_commit: Callable[[CommitRecord], None],
+    ) -> None:
+        self._context = context
+        self._peers = peers
+        self._copy = copy
+        self._reader = RangeReader(context.environment)
+        self.access = LogAccess(context, contents.writer, on_commit)
+        self.access.add_records(contents.recent_records)
+        self.pending = PendingBatches(context, file_system)
+        self.pending.add_loaded(contents.pending_batches)
+        self._base_snapshot = BaseSnapshot(context, file_system, self.access, self._reader, verify_snapshot)
+        self.replica = LogReplica(
+            context, peers, self.access, self.pending, self._reader, self._base_snapshot
+        )
+        self._batches = BatchReplica(context, self.pending, self.replica.append_ready_entries)
+        self.server = ObjectServer(context, file_system, copy, self.access, self.pending)
+        self._target = _Target(-math.inf, 0, 0)
+        """The oldest that this disk is not known to have reached."""
+
+    def get_status(self) -> CoordinatorStatus:
+        return CoordinatorStatus(
+            name=self._context.name,
+            is_live=True,
+            last_log_step=self.access.last_step,
+            is_refilling=self._context.get_time() - self._target.time > MAX_NORMAL_LAG_S,
+            damaged_step_count=len(self.access.damaged_steps),
+            disk_problem=self._copy.write_problem
+            or self.replica.write_problem
+            or self._base_snapshot.problem,
+        )
+
+    def get_longest_log_step(self) -> int:
+        """Return the last step that a live coordinator has in its log."""
+        peer_steps = [peer.status.last_log_step for peer in self._peers.get_live_peers().values()]
+        return max([self.access.last_step, *peer_steps])
+
+    def add_committed_records(self, head: int) -> None:
+        """Take the commits up to a leader's `head` from the copy of the store. Later ones can be lost."""
+        if head > self.access.head:
+            commits = self._copy.get_state().commits
+            self.replica.add_records([commits[step] for step in commits if self.access.head < step <= head])
+
+    def handle_message(self, sender: str, message: Message) -> None:
+        """`sender` is a coordinator."""
+        match message:
+            case StoreBatch():
+                self._batches.handle_store_batch(sender, message)
+            case FetchBatch():
+                self._batches.handle_fetch_batch(sender, message)
+            case ReadResponse():
+                self._batches.handle_response(sender, message)
+                self._reader.handle_response(sender, message)
+
+    def handle_tick(self, has_caught_up: bool) -> None:
+        log, state, head = self.access, self._copy.get_state(), self._copy.confirmed.head
+        self.replica.handle_tick(head, state.archived_step)
+        committed = [record.batch for step, record in log.records.items() if step > log.last_step]
+        newest = [record.batch for step, record in state.commits.items() if step > log.head]
+        self._batches.handle_tick([*committed, *newest, *state.batches.values()])
+        if has_caught_up:
+            self._base_snapshot.handle_tick(head, list(self._peers.get_live_peers()))
+            self._update_target()
+
+    def _update_target(self) -> None:
+        copy, target = self._copy, self._target
+        newest = _Target(self._context.get_time(), copy.confirmed.head, copy.confirmed.tail)
+        if target.tail == 0:  # The first one is overdue from the start, since the disk may be empty.
+            target = self._target = newest._replace(time=target.time)
+        is_reached = self.access.last_step >= target.head and self._batches.has_batches(target.tail)
+        if is_reached and copy.missing is None:
+            self._target = newest

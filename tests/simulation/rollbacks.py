@@ -1,0 +1,187 @@
+"""Operator actions that make coordinators or the store forget: empty disks, old images and old backups.
+
+`python -m tests.simulation.rollbacks sweep FIRST_SEED SEED_COUNT --profile rollback` runs them among faults.
+"""
+
+import contextlib
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import pytest
+from msgspec.structs import replace
+
+from livestage.coordinator import schema
+from livestage.coordinator.store_copy import StoreCopy
+from livestage.protocol.metadata import Transaction
+from livestage.protocol.witness import Position, Witness
+from tests.simulation import profiles
+from tests.simulation.node import Node
+from tests.simulation.scheduler import Violation
+from tests.simulation.simulation import CONVERGENCE_LIMIT_S, Simulation
+
+
+class _Write(NamedTuple):
+    previous_position: Position
+    puts: dict[str, bytes]
+
+
+class ForgetfulStore:
+    """Checks that every transaction that takes effect follows the previous one that did.
+
+    A store that can be lost may apply a write that never takes effect, so the history gets each write only
+    when a coordinator has a witness of it, or of a later one.
+    """
+
+    def __init__(self, simulation: Simulation) -> None:
+        self.backups: list[dict[str, bytes]] = [{}]
+        """All that the store has held."""
+        self._simulation = simulation
+        self._store = simulation.cluster.store
+        self._writes: dict[Position, _Write] = {}
+        self._last_position = schema.decode_lineage(self._store.values).position
+        self._is_loss_armed = False
+        self._store.on_apply = self._record_transaction
+
+    def restore_backup(self, values: dict[str, bytes]) -> None:
+        position = schema.decode_lineage(values).position
+        self._simulation.scheduler.log_event("store", "simulator.store_restored", position=position)
+        self._store.values = dict(values)
+
+    def restore_random_backup(self) -> None:
+        choose = self._simulation.random.choice
+        self.restore_backup(choose(choose(([{}], self.backups, self.backups[-3:]))))
+
+    def lose_next_write(self) -> None:
+        """Restore a backup while a write is on its way to the coordinators' disks."""
+        self._is_loss_armed = True
+
+    def record_effect(self, position: Position) -> None:
+        if (write := self._writes.pop(position, None)) is None:
+            return
+        self.record_effect(write.previous_position)
+        if write.previous_position != self._last_position:
+            raise Violation("forgotten", f"{position} took effect without {self._last_position}")
+        self._last_position = position
+        self._simulation.history.record_write(write.puts)
+
+    def _record_transaction(self, sender: str, transaction: Transaction) -> None:
+        simulation, puts = self._simulation, transaction.puts
+        if puts.keys() == {schema.LEASE_KEY}:
+            return
+        self.backups.append(dict(self._store.values))
+        if schema.TERM_KEY in puts:
+            term = schema.decode_leadership(puts).term
+            if term >= simulation.history.term:
+                simulation.history.term, simulation.history.leader = term, sender
+        elif schema.LEASE_KEY not in transaction.compares:  # Only a takeover compares it.
+            lineage, previous = (
+                schema.decode_lineage(puts),
+                schema.decode_lineage(self._store.values).position,
+            )
+            if lineage.index == 2 and previous == lineage.ended_terms[-1]:
+                previous = replace(lineage.position, index=1)  # The store lost only the term's empty write.
+            if lineage.position > self._last_position:
+                self._writes[lineage.position] = _Write(previous, puts)
+        if self._is_loss_armed:
+            self._is_loss_armed = False
+            simulation.scheduler.call_later(simulation.random.expovariate(200), self.restore_random_backup)
+
+
+@contextlib.contextmanager
+def create_forgetful_store(simulation: Simulation) -> Iterator[ForgetfulStore]:
+    store, add_witness = ForgetfulStore(simulation), StoreCopy.add_witness
+
+    def record_witness(copy: StoreCopy, witness: Witness) -> None:
+        store.record_effect(witness.position)
+        add_witness(copy, witness)
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(StoreCopy, "add_witness", record_witness)
+        yield store
+
+
+def wait_for_complete_coordinators(simulation: Simulation) -> None:
+    """Wait as an operator does, until the leader reports that no coordinator lacks anything."""
+
+    def are_complete() -> bool:
+        leader = simulation.cluster.get_leader()
+        statuses = leader.process.machine.node.get_coordinator_statuses() if leader else ()
+        return bool(statuses) and all(status.is_live and not status.is_refilling for status in statuses)
+
+    simulation.scheduler.run_for(1)  # A killed coordinator's last report is live for this long.
+    simulation.wait_until(are_complete, CONVERGENCE_LIMIT_S, "refill", "complete coordinators")
+
+
+def empty_disks_in_turn(simulation: Simulation) -> None:
+    cluster = simulation.cluster
+    for node in simulation.random.sample(cluster.coordinators, len(cluster.coordinators)):
+        wait_for_complete_coordinators(simulation)
+        cluster.replace_disk(node)
+        cluster.start_node(node)
+
+
+def restore_old_host_image(simulation: Simulation, store: ForgetfulStore, absence_s: float) -> Node:
+    """Leave a majority of hosts stopped that has forgotten `absence_s`. Return the one that has not.
+
+    One host is down for that time. Another is then restored from an image, with its member of the store.
+    """
+    cluster = simulation.cluster
+    newest, absent, restored = simulation.random.sample(cluster.coordinators, 3)
+    image = restored.disk.copy_durable()
+    simulation.scheduler.run_for(simulation.random.choice((0, 2)))
+    cluster.kill_node(absent, is_power_loss=True)
+    backup = dict(cluster.store.values)
+    simulation.scheduler.run_for(absence_s)
+    cluster.replace_disk(restored, simulation.random.choice((image, image, None)))
+    cluster.kill_node(newest, is_power_loss=True)
+    store.restore_backup(backup)
+    return newest
+
+
+def start_all_but(simulation: Simulation, stopped: Node, worker_delay_s: float | None) -> None:
+    """With `worker_delay_s`, all workers lose power, and return that long after the coordinators."""
+    cluster = simulation.cluster
+    for node in cluster.workers if worker_delay_s is not None else ():
+        cluster.kill_node(node, is_power_loss=True)
+        simulation.scheduler.call_later(worker_delay_s + simulation.random.random(), cluster.start_node, node)
+    for node in cluster.coordinators:
+        if node is not stopped:
+            cluster.start_node(node)
+
+
+def run_rollbacks(simulation: Simulation) -> None:
+    """P2 and P6: nothing that took effect is forgotten, and the job continues once its data is back."""
+    cluster, generator = simulation.cluster, simulation.random
+    simulation.faults._is_coordinator_disk_damaged = True  # Only this profile replaces coordinators' disks.
+
+    def lose_store_among_faults() -> None:
+        for _ in range(generator.randint(1, 6)):
+            generator.choice((store.restore_random_backup, store.lose_next_write))()
+            if generator.random() < 0.3:
+                cluster.kill_node(node := generator.choice(cluster.coordinators), is_power_loss=True)
+                simulation.scheduler.call_later(generator.uniform(0, 4), cluster.start_node, node)
+            profiles.disturb_cluster(simulation, generator.uniform(0.1, 4))
+
+    def run_with_old_host_image() -> None:
+        wait_for_complete_coordinators(simulation)
+        newest = restore_old_host_image(simulation, store, generator.random() * generator.choice((0.5, 8)))
+        start_all_but(simulation, newest, generator.choice((None, 0, 3, 15)))
+        simulation.scheduler.run_for(generator.uniform(0, 20))
+
+    with create_forgetful_store(simulation) as store:
+        simulation.warm_up()
+        actions = [lose_store_among_faults]
+        if len(cluster.coordinators) > 1:
+            actions += [run_with_old_host_image, lambda: empty_disks_in_turn(simulation)]
+        for action in generator.choices(actions, k=generator.randint(1, 2)):
+            simulation.faults.heal()
+            action()
+        profiles.heal_and_require_progress(simulation, "rollbacks")
+
+
+profiles.PROFILES["rollback"] = (0, run_rollbacks)
+
+if __name__ == "__main__":
+    from tests.simulation.__main__ import app
+
+    app()
