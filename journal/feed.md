@@ -1,5 +1,7 @@
 # The feed
 
+[feed-checkpoint.md](feed-checkpoint.md) replaces the read log below, and [csv-misreads.md](csv-misreads.md) the slot rule.
+
 ## Resuming without repeating or skipping
 
 The cluster knows each producer's last sequence number. That is enough only if batch n is a function of the

@@ -1,9 +1,34 @@
-"""An in-memory `BatchReceiver`."""
+"""An in-memory `BatchReceiver`, and a feed that submits to it."""
 
+import contextlib
 import random
 
+import numpy as np
+
 from livestage.client.errors import ConflictError
+from livestage.compute.model import PipelineModel
+from livestage.feed.batchers import RowBatcher
+from livestage.feed.csv_reader.options import CsvOptions
+from livestage.feed.notices import Notices
+from livestage.feed.read_log import ReadLog
+from livestage.feed.stream_feed import resume_feed
+from livestage.feed.submission import Submitter
+from livestage.forecasting.batcher import create_batcher
+from livestage.forecasting.jobs import create_forecaster_job
 from livestage.protocol.batches import decode_batch
+
+HEADER = "time,value\n"
+ROWS_PER_BATCH = 4
+JOB = create_forecaster_job(patch_count=2, patch_length=4, batch_rows=ROWS_PER_BATCH)
+
+
+class ValueModel(PipelineModel):
+    """Only its mapping from rows to batches is used."""
+
+    build_stage = get_inputs = compute_loss = None
+
+    def create_example_batch(self):
+        return {"value": np.zeros(ROWS_PER_BATCH, np.int64)}
 
 
 class CrashError(Exception):
@@ -39,3 +64,38 @@ class FakeCluster:
     def _crash_randomly(self):
         if self._random.random() < self.crash_probability:
             raise CrashError
+
+
+def format_rows(start, stop):
+    return "".join(f"{index},{1000 + index}\n" for index in range(start, stop))
+
+
+def append_text(path, text):
+    with path.open("a") as file:
+        file.write(text)
+
+
+def create_test_batcher(job=None, rows_per_batch=None, seed=0, report=print, **options):
+    """Without `job`, the batcher is that of `ValueModel`."""
+    if job is None:
+        return RowBatcher(ValueModel(), CsvOptions(**options), rows_per_batch, Notices(report))
+    return create_batcher(job, CsvOptions(**options), rows_per_batch, seed, Notices(report))
+
+
+def feed_source(
+    source, cluster, log_paths, should_follow=False, timeout_s=None, should_discard=False, **options
+):
+    """Return the feed's batcher and its notices. `options` are those of `create_test_batcher`."""
+    notices = []
+    with contextlib.ExitStack() as resources:
+        logs = [resources.enter_context(ReadLog(path)) for path in log_paths]
+        submitter = Submitter(cluster, "test", notices.append, timeout_s=timeout_s)
+        feed = resume_feed(
+            source,
+            lambda: create_test_batcher(report=notices.append, **options),
+            submitter,
+            logs,
+            should_discard,
+        )
+        feed.run(should_follow)
+    return feed.batcher, notices

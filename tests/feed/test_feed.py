@@ -1,93 +1,63 @@
 """The feed submits every batch exactly once, whatever happens to it and however its source grows."""
 
+import gzip
 import os
 import random
+import shutil
 import threading
+from pathlib import Path
+from types import SimpleNamespace
+from unittest import mock
 
-import numpy as np
 import pytest
 
 from livestage.client.errors import BackpressureError, UnavailableError
-from livestage.compute.model import PipelineModel
-from livestage.feed.batchers import RowBatcher
-from livestage.feed.csv_reader import sources
-from livestage.feed.csv_reader.options import CsvOptions
-from livestage.feed.csv_reader.sources import (
-    FileSource,
-    SourceChangedError,
-    StreamSource,
-    read_all_extents,
-)
+from livestage.feed import read_log, source_reader, sources
+from livestage.feed.csv_reader.tables import TableReader
 from livestage.feed.read_log import ReadLog
-from livestage.feed.submission import StreamFeed, Submitter, feed_steps
-from livestage.forecasting.batcher import create_batcher
-from livestage.forecasting.jobs import create_forecaster_job
-from livestage.protocol.errors import InvalidInputError
-from tests.feed.receivers import CrashError, FakeCluster
-
-HEADER = "time,value\n"
-ROWS_PER_BATCH = 4
-JOB = create_forecaster_job(patch_count=2, patch_length=4, batch_rows=4)
-
-
-class ValueModel(PipelineModel):
-    """Only its mapping from rows to batches is used."""
-
-    build_stage = get_inputs = compute_loss = None
-
-    def create_example_batch(self):
-        return {"value": np.zeros(ROWS_PER_BATCH, np.int64)}
+from livestage.feed.sources import FileSource, SourceChangedError, StreamSource
+from livestage.feed.submission import Submitter, feed_steps
+from livestage.forecasting import batcher
+from livestage.protocol.errors import CorruptDataError, InvalidInputError
+from tests.feed.receivers import (
+    HEADER,
+    JOB,
+    CrashError,
+    FakeCluster,
+    append_text,
+    create_test_batcher,
+    feed_source,
+    format_rows,
+)
 
 
-class ScriptedSource(FileSource):
-    """Runs the next action whenever the followed files are exhausted, and crashes after the last."""
-
-    def __init__(self, path, actions):
-        super().__init__(path)
-        self._actions = actions
-
-    def read_extents(self, should_follow):
-        for extent in super().read_extents(should_follow):
-            yield extent
-            if extent is None:
-                if not self._actions:
-                    raise CrashError
-                self._actions.pop(0)()
-
-
-@pytest.fixture(autouse=True)
-def remove_delays(monkeypatch):
-    monkeypatch.setattr(sources, "POLL_INTERVAL_S", 0)
+@pytest.fixture(autouse=True, params=["default_sizes", "small_sizes"])
+def set_limits(monkeypatch, request):
+    """Small sizes give the test files several extents and checkpoints."""
     monkeypatch.setattr(sources, "SETTLE_TIME_S", 0)
+    if request.param == "small_sizes":
+        monkeypatch.setattr(sources, "MAX_EXTENT_BYTES", 50)
+        monkeypatch.setattr(read_log, "MIN_UPDATE_BYTES", 1500)
 
 
-def format_rows(start, stop):
-    return "".join(f"{index},{1000 + index}\n" for index in range(start, stop))
+def run_feed(tmp_path, source, cluster, is_forecaster=False, actions=None, **options):
+    """With `actions`, follow the source. Run the next one whenever it is exhausted, and then crash."""
 
+    def run_next_action(_):
+        if not actions:
+            raise CrashError
+        actions.pop(0)()
 
-def append_text(path, text):
-    with path.open("a") as file:
-        file.write(text)
-
-
-def run_feed(tmp_path, source, cluster, is_forecaster=False, timeout_s=None):
-    notices = []
-    batcher = (
-        create_batcher(JOB, CsvOptions(), None, 0)
-        if is_forecaster
-        else RowBatcher(ValueModel(), CsvOptions(), None)
-    )
-    with ReadLog(tmp_path / "state" / "log.jsonl") as read_log:
-        submitter = Submitter(cluster, "test", notices.append, timeout_s=timeout_s)
-        StreamFeed(source, batcher, submitter, read_log).run(isinstance(source, ScriptedSource))
-    return notices
+    log_paths, job = [tmp_path / "state" / "log.jsonl"], JOB if is_forecaster else None
+    with mock.patch.object(source_reader, "time", SimpleNamespace(sleep=run_next_action)):
+        return feed_source(source, cluster, log_paths, actions is not None, job=job, **options)[1]
 
 
 def follow_through_crashes(tmp_path, path, actions, cluster, is_forecaster=False):
     crash_count = 0
     while actions:
         with pytest.raises(CrashError):
-            run_feed(tmp_path, ScriptedSource(path, actions), cluster, is_forecaster)
+            run_feed(tmp_path, FileSource(path), cluster, is_forecaster, actions)
         crash_count += 1
     assert crash_count > 2
     cluster.crash_probability = 0
@@ -138,7 +108,7 @@ CHANGES = {
     "edited": lambda path: path.write_text(HEADER + format_rows(0, 20).replace("1001", "9001")),
     "row_inserted": lambda path: path.write_text(HEADER + format_rows(-1, 20)),
     "truncated": lambda path: path.write_text(HEADER + format_rows(0, 5)),
-    "renamed": lambda path: path.rename(path.with_name("b.csv")),
+    "replaced": lambda path: path.write_text(HEADER + format_rows(50, 70)),
 }
 
 
@@ -146,11 +116,11 @@ CHANGES = {
 @pytest.mark.parametrize("change", CHANGES)
 def test_changed_source_is_refused(tmp_path, fed_file, change, is_running):
     path, cluster = fed_file
-    source = ScriptedSource(path.parent, [lambda: CHANGES[change](path)] if is_running else [])
+    actions = [lambda: CHANGES[change](path)] if is_running else []
     if not is_running:
         CHANGES[change](path)
     with pytest.raises(SourceChangedError, match=r"a\.csv"):
-        run_feed(tmp_path, source, cluster)
+        run_feed(tmp_path, FileSource(path.parent), cluster, actions=actions)
     assert len(cluster.batches) == 2
 
 
@@ -190,7 +160,7 @@ def test_unterminated_line_that_was_submitted_may_be_terminated_but_not_extended
     path.write_text(text)
     run_feed(tmp_path, FileSource(path.parent), cluster)
     path.write_text(text + "5\n" + format_rows(12, 16))
-    with pytest.raises(InvalidInputError, match="to 13 differ from those fed earlier"):
+    with pytest.raises(InvalidInputError, match="first 12 rows differ from those fed earlier"):
         run_feed(tmp_path, FileSource(path.parent), cluster)
     path.write_text(text + "\n" + format_rows(12, 16))
     run_feed(tmp_path, FileSource(path.parent), cluster)
@@ -242,7 +212,7 @@ def run_feed_from_pipe(tmp_path, text, cluster):
     writer = threading.Thread(target=write_bytes)
     writer.start()
     try:
-        run_feed(tmp_path, StreamSource("stdin", read_end), cluster)
+        run_feed(tmp_path, StreamSource(Path("stdin"), read_end), cluster)
     finally:
         writer.join()
         os.close(read_end)
@@ -251,7 +221,7 @@ def run_feed_from_pipe(tmp_path, text, cluster):
 def test_stream_resumes_only_if_it_repeats_from_its_start(tmp_path):
     cluster = FakeCluster()
     run_feed_from_pipe(tmp_path, HEADER + format_rows(0, 10), cluster)
-    with pytest.raises(SourceChangedError, match=r"stdin: lines 2 to \d differ"):
+    with pytest.raises(SourceChangedError, match="stdin: the first 8 rows differ"):
         run_feed_from_pipe(tmp_path, HEADER + format_rows(10, 30), cluster)
     run_feed_from_pipe(tmp_path, HEADER + format_rows(0, 20), cluster)
     assert cluster.list_values() == list(range(1000, 1020))
@@ -269,23 +239,26 @@ def test_backpressure_is_reported_once_and_awaited(tmp_path, fed_file):
     assert cluster.list_values() == list(range(1000, 1016))
 
 
-def test_second_feed_of_one_producer_is_refused(tmp_path):
-    with ReadLog(tmp_path / "log.jsonl"), pytest.raises(InvalidInputError, match="another feed"):
-        ReadLog(tmp_path / "log.jsonl")
+def test_second_feed_of_one_producer_is_refused_after_the_log_was_replaced(tmp_path, fed_file):
+    path, cluster = fed_file
+    with pytest.raises(InvalidInputError, match="another feed"):
+        run_feed(
+            tmp_path,
+            FileSource(path.parent),
+            cluster,
+            actions=[lambda: ReadLog(tmp_path / "state" / "log.jsonl")],
+        )
 
 
 @pytest.mark.parametrize("is_forecaster", [False, True])
 def test_fixed_step_count_resumes_and_never_reads_past_the_train_fraction(tmp_path, is_forecaster):
     def run_steps(text, cluster, step_count):
         (path := tmp_path / "data.csv").write_text(text)
-        options = CsvOptions()
-        batcher = (
-            create_batcher(JOB, options, None, 0)
-            if is_forecaster
-            else RowBatcher(ValueModel(), options, None)
-        )
-        builders = batcher.iterate_fixed_batches("data.csv", read_all_extents(path), 0.8)
-        feed_steps(builders, Submitter(cluster, "test", print), step_count)
+        with ReadLog(tmp_path / "log.jsonl") as log:
+            steps_batcher = create_test_batcher(JOB if is_forecaster else None)
+            feed_steps(
+                FileSource(path), steps_batcher, Submitter(cluster, "test", print), log, step_count, 0.8
+            )
         return cluster.batches
 
     cluster, text = FakeCluster(), HEADER + format_rows(0, 100)
@@ -294,6 +267,8 @@ def test_fixed_step_count_resumes_and_never_reads_past_the_train_fraction(tmp_pa
     other_future = HEADER + format_rows(0, 80) + "".join(f"{index},-5\n" for index in range(80, 100))
     assert run_steps(other_future, FakeCluster(), 60) == cluster.batches
     assert run_steps(text.replace("1079", "5"), FakeCluster(), 60) != cluster.batches
+    with pytest.raises(SourceChangedError, match="batch 60 is not the one"):
+        run_steps(text.replace(",10", ",-10"), cluster, 70)
 
 
 def test_lost_read_log_is_refused_if_only_earlier_batches_of_a_directory_differ(tmp_path):
@@ -302,12 +277,240 @@ def test_lost_read_log_is_refused_if_only_earlier_batches_of_a_directory_differ(
 
     def feed_file(name, values, read_log_name):
         (spool / name).write_text(HEADER + "".join(f"{value},{value}\n" for value in values))
-        batcher = RowBatcher(ValueModel(), CsvOptions(), ROWS_PER_BATCH)
-        with ReadLog(tmp_path / read_log_name) as read_log:
-            StreamFeed(FileSource(spool), batcher, Submitter(cluster, "test", print), read_log).run(False)
+        feed_source(FileSource(spool), cluster, [tmp_path / read_log_name])
 
     for name, values in (("a.csv", range(4)), ("c.csv", range(20, 24)), ("b.csv", range(10, 14))):
         feed_file(name, values, "lost.jsonl")
     with pytest.raises(SourceChangedError, match="batch 2"):
         feed_file("a.csv", range(8), "new.jsonl")
     assert len(cluster.batches) == 3
+
+
+def compress_file(path):
+    path.with_name(path.name + ".gz").write_bytes(gzip.compress(path.read_bytes()))
+
+
+def write_next_file(path):
+    path.write_text(HEADER + format_rows(10, 20))
+
+
+def move_file(path, old_name, new_name):
+    (path.parent / old_name).rename(path.parent / new_name)
+
+
+MAINTENANCE = {
+    "deleted": [os.unlink, lambda path: write_next_file(path.with_name("b.csv"))],
+    "renamed_and_grown": [
+        lambda path: move_file(path, "a.csv", "b.csv"),
+        lambda path: append_text(path.with_name("b.csv"), format_rows(10, 20)),
+    ],
+    "moved_out_and_back": [
+        lambda path: move_file(path, "a.csv", "../a.csv"),
+        lambda path: append_text(path.parent / "../a.csv", format_rows(10, 20)),
+        lambda path: move_file(path, "../a.csv", "a.csv"),
+    ],
+    "compressed": [compress_file, os.unlink, write_next_file],
+    "rotated": [lambda path: move_file(path, "a.csv", "a.csv.1"), write_next_file],
+    "copied_and_truncated": [
+        lambda path: shutil.copy(path, path.with_name("a.csv-20240131")),
+        lambda path: path.write_text(""),
+        write_next_file,
+    ],
+    "saved_in_another_notation": [
+        lambda path: path.write_text((HEADER + format_rows(0, 20)).replace(",", ";"), newline="\r\n")
+    ],
+}
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+@pytest.mark.parametrize("name", MAINTENANCE)
+def test_spool_maintenance_loses_and_repeats_no_row(tmp_path, fed_file, name, is_running):
+    """Rows 8 and 9 wait for a full batch when their file is changed."""
+    path, cluster = fed_file
+    actions = [lambda action=action: action(path) for action in MAINTENANCE[name]]
+    while actions and not is_running:
+        actions.pop(0)()
+    for _ in range(2):
+        with pytest.raises(CrashError):
+            run_feed(tmp_path, FileSource(path.parent), cluster, actions=actions)
+        assert cluster.list_values() == list(range(1000, 1020))
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_random_maintenance_and_crashes_feed_each_row_once(tmp_path, seed):
+    directory, generator, cluster = tmp_path / "data", random.Random(seed), FakeCluster(0.08, seed)
+    directory.mkdir()
+    row_count = 0
+
+    def maintain_spool(index):
+        """The feed has read every row, so any file may be deleted before the next rows are written."""
+        nonlocal row_count
+        for path in sorted(directory.iterdir()):
+            if generator.random() < 0.3 and path.suffix != ".csv":
+                path.unlink()
+        for path in generator.sample([directory / f"{name}.csv" for name in "abc"], 2):
+            start, row_count = row_count, row_count + generator.randrange(1, 12)
+            append_text(path, HEADER * (not path.exists()) + format_rows(start, row_count))
+            if generator.random() < 0.5:
+                rotated = path.rename(f"{path}.{index}")
+                if generator.random() < 0.5:
+                    compress_file(rotated)
+                    rotated.unlink()
+                if generator.random() < 0.5:
+                    row_count += 1
+                    path.write_text(HEADER + format_rows(row_count - 1, row_count))
+
+    follow_through_crashes(tmp_path, directory, [lambda i=i: maintain_spool(i) for i in range(16)], cluster)
+    (directory / "z.csv").write_text(HEADER + format_rows(row_count, 400))
+    run_feed(tmp_path, FileSource(directory), cluster)
+    assert sorted(cluster.list_values()) == list(range(1000, 1400))
+
+
+def test_new_small_file_with_the_rows_of_a_deleted_one_is_fed(tmp_path):
+    (spool := tmp_path / "spool").mkdir()
+    cluster = FakeCluster()
+    for index in range(4):
+        (path := spool / f"{index}.csv").write_text("value\n7\n")
+        os.utime(path, (index, index))
+        run_feed(tmp_path, FileSource(spool), cluster)
+        path.unlink()
+    assert cluster.list_values() == [7] * 4
+
+
+def test_file_that_is_deleted_before_its_end_was_read_is_named(tmp_path, fed_file):
+    path, cluster = fed_file
+    append_text(path, "10,10")
+    with pytest.raises(CrashError):
+        run_feed(tmp_path, FileSource(path.parent), cluster, actions=[])
+    path.unlink()
+    assert run_feed(tmp_path, FileSource(path.parent), cluster) == [
+        "a.csv was removed or renamed before its end was read"
+    ]
+
+
+def test_incomplete_compressed_file_is_awaited_with_follow_and_otherwise_refused(tmp_path, fed_file):
+    path, cluster = fed_file
+    data, compressed = gzip.compress((HEADER + format_rows(10, 200)).encode()), path.with_name("b.csv.gz")
+    compressed.write_bytes(data[:-100])
+    with pytest.raises(InvalidInputError, match=r"b\.csv\.gz cannot be decompressed"):
+        run_feed(tmp_path, FileSource(path.parent), cluster)
+    with pytest.raises(CrashError):
+        run_feed(tmp_path, FileSource(path.parent), cluster, actions=[lambda: compressed.write_bytes(data)])
+    assert cluster.list_values() == list(range(1000, 1200))
+
+
+@pytest.mark.parametrize("is_forecaster", [False, True])
+@pytest.mark.parametrize("layout", ["one_file", "kept_files", "deleted_files"])
+def test_restart_cost_does_not_grow_with_the_rows_fed(tmp_path, monkeypatch, layout, is_forecaster):
+    monkeypatch.setattr(sources, "MAX_EXTENT_BYTES", 1000)
+    monkeypatch.setattr(read_log, "MIN_UPDATE_BYTES", 5000)
+    monkeypatch.setattr(source_reader, "MAX_REMOVED_FILES", 2)
+    monkeypatch.setattr(batcher, "MAX_RETAINED_OBSERVATIONS", 100)
+    (spool := tmp_path / "spool").mkdir()
+    cluster = FakeCluster()
+    for index in range(10):
+        path = spool / ("a.csv" if layout == "one_file" else f"{index}.csv")
+        append_text(path, text := HEADER + format_rows(1000 * index, 1000 * index + 1000))
+        with mock.patch.object(
+            TableReader, "read_rows", autospec=True, side_effect=TableReader.read_rows
+        ) as spy:
+            run_feed(
+                tmp_path,
+                FileSource(spool),
+                cluster,
+                is_forecaster,
+                rows_per_batch=100,
+                merge_files=is_forecaster,
+            )
+        assert sum(len(call.args[1]) for call in spy.call_args_list) == len(text)
+        assert (tmp_path / "state" / "log.jsonl").stat().st_size < 20_000
+        if layout == "deleted_files":
+            path.unlink()
+    assert len(cluster.batches) == 100
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        ({"rows_per_batch": 5}, "--rows-per-batch is 5, but it was 4"),
+        ({"merge_files": True}, "--merge-files differs"),
+        ({"seed": 1}, "batch 5 is not the one"),
+        ({"value_columns": ("a",)}, "rows differ"),
+    ],
+)
+def test_changed_options_are_refused_and_leave_the_feed_resumable(tmp_path, options, message):
+    path, cluster = tmp_path / "a.csv", FakeCluster()
+    path.write_text("time,a,b\n" + "".join(f"{i},{i**3 % 97},{i**2 % 89}\n" for i in range(42)))
+    run_feed(tmp_path, FileSource(path), cluster, True)
+    with pytest.raises(SourceChangedError, match=message):
+        run_feed(tmp_path, FileSource(path), cluster, True, **options)
+    append_text(path, "42,1,1\n43,2,2\n")
+    run_feed(tmp_path, FileSource(path), cluster, True, header_line=1)
+    assert len(cluster.batches) == 6
+
+
+def test_file_that_gives_no_valid_batch_can_be_deleted(tmp_path, fed_file):
+    path, cluster = fed_file
+    path.unlink()
+    path.with_name("b.csv").write_text(HEADER + "10,1\n11,2\n12,3\n13,\n14,5\n15,6\n")
+    with pytest.raises(InvalidInputError, match="build_batch raised"):
+        run_feed(tmp_path, FileSource(path.parent), cluster)
+    path.with_name("b.csv").unlink()
+    path.with_name("c.csv").write_text(HEADER + format_rows(20, 24) + "24,\n")
+    run_feed(tmp_path, FileSource(path.parent), cluster)
+
+    path.with_name("c.csv").unlink()
+    path.with_name("d.csv").write_text(HEADER + format_rows(24, 28))
+    with pytest.raises(InvalidInputError, match="pass --discard-removed"):
+        run_feed(tmp_path, FileSource(path.parent), cluster)
+    assert "discarded 1 rows of removed files" in run_feed(
+        tmp_path, FileSource(path.parent), cluster, should_discard=True
+    )
+    assert cluster.list_values() == [*range(1000, 1010), 1, 2, *range(1020, 1028)]
+
+
+def test_old_copy_of_the_read_log_catches_up(tmp_path, fed_file):
+    path, cluster = fed_file
+    shutil.copytree(tmp_path / "state", tmp_path / "backup" / "state")
+    for start, directory in ((10, tmp_path), (20, tmp_path / "backup")):
+        append_text(path, format_rows(start, start + 10))
+        run_feed(directory, FileSource(path.parent), cluster)
+    assert cluster.list_values() == list(range(1000, 1028))
+
+
+def test_corrupt_read_log_is_refused(tmp_path, fed_file):
+    path, cluster = fed_file
+    log_path = tmp_path / "state" / "log.jsonl"
+    log_path.write_bytes(log_path.read_bytes().replace(b"AAAA", b"AAAB", 1))
+    with pytest.raises(CorruptDataError, match="does not match its checksum"):
+        run_feed(tmp_path, FileSource(path.parent), cluster)
+
+
+@pytest.mark.parametrize("rows_per_batch", [4, 3])
+@pytest.mark.parametrize("change", ["none", "deleted", "moved", "new_input"])
+def test_successor_receives_the_rows_that_its_predecessor_did_not_acknowledge(
+    tmp_path, fed_file, change, rows_per_batch
+):
+    """The receiver keeps its sequence number, as a successor does."""
+    path, cluster = fed_file
+    if change in ("moved", "new_input"):
+        path = path.parent.rename(tmp_path / "other") / path.name
+    if change == "deleted":
+        path.unlink()
+        write_next_file(path.with_name("b.csv"))
+    elif change == "new_input":
+        write_next_file(path)
+    else:
+        append_text(path, format_rows(10, 20))
+    log_paths = [tmp_path / "successor" / "log.jsonl", tmp_path / "state" / "log.jsonl"]
+    for _ in range(2):
+        feed_source(FileSource(path.parent), cluster, log_paths, rows_per_batch=rows_per_batch)
+        assert cluster.list_values() == list(range(1000, 1020))
+
+
+def test_successor_that_has_not_inherited_the_producer_yet_is_refused(tmp_path, fed_file):
+    path, cluster = fed_file
+    run_feed(tmp_path, FileSource(path.parent), cluster)
+    log_paths = [tmp_path / "successor" / "log.jsonl", tmp_path / "state" / "log.jsonl"]
+    with pytest.raises(InvalidInputError, match="log resubmit` finish first"):
+        feed_source(FileSource(path.parent), FakeCluster(), log_paths)

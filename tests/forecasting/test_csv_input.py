@@ -1,5 +1,9 @@
 """CSV files, in the forms in which people save them, become the same series or a precise error."""
 
+import bz2
+import gzip
+import lzma
+import zipfile
 from datetime import datetime, timedelta
 
 import numpy as np
@@ -10,6 +14,7 @@ from hypothesis import strategies as st
 
 from livestage.feed.csv_reader.options import CsvOptions, DateOrder, DecimalMark
 from livestage.feed.csv_reader.tables import TableReader, infer_columns
+from livestage.feed.notices import Notices
 from livestage.forecasting.dataset import load_series
 from livestage.protocol.errors import InvalidInputError
 
@@ -31,10 +36,10 @@ def format_european(number):
     return f"{number:,.2f}".translate(str.maketrans(",.", ".,"))
 
 
-def load_text(tmp_path, text, **options):
+def load_text(tmp_path, text, report=print, **options):
     path = tmp_path / "link.csv"
     path.write_bytes(text if isinstance(text, bytes) else text.encode())
-    return load_series(path, CsvOptions(**options))
+    return load_series(path, CsvOptions(**options), Notices(report))
 
 
 CLEAN = format_table()
@@ -67,6 +72,17 @@ EQUIVALENT_FILES = {
     "changing_zone": format_table(
         time_format=lambda t: f"{(t + timedelta(hours=t.day % 2)).isoformat()}+0{t.day % 2}:00"
     ),
+    "zone_in_title": format_table("Time (UTC+02:00),bytes", time_format=lambda t: t + timedelta(hours=2)),
+    "zone_column": format_table(
+        "time,tz,bytes", time_format=lambda t: f"{t - timedelta(hours=t.day % 2)},GMT-{t.day % 2}"
+    ),
+    "zone_in_clock_column": format_table(
+        "date,time,bytes", time_format=lambda t: f"{t + timedelta(hours=1):%Y-%m-%d,%H:%M} CET"
+    ),
+    "year_first_month_name": format_table(time_format="%Y-%b-%d %H:%M"),
+    "unit": format_table(value="{} B/s".format),
+    "mixed_prefixes": format_table(value=lambda n: f"{n / 1000:.5f} kb/s" if n >= 1000 else f"{n}bps"),
+    "unit_and_decimal_comma": format_table(delimiter=";", value=lambda n: f"{format_european(n)} %"),
     "unix_seconds": format_table(time_format=format_unix_time),
     "unix_nanoseconds": format_table(time_format=lambda time: format_unix_time(time, 10**9)),
     "spreadsheet_days": format_table(
@@ -84,18 +100,31 @@ def test_equivalent_file_gives_the_same_series(tmp_path, name):
     assert series.slots.tolist() == list(range(72))
     assert series.values.tolist() == VALUES
     assert series.interval_s == pytest.approx(3600)
+    last_time = series.axis.scale.origin_time + series.axis.last_time * series.axis.scale.unit_s
+    assert last_time == pytest.approx(format_unix_time(TIMES[-1]), abs=0.01)
 
 
 @settings(derandomize=True, deadline=None, database=None, max_examples=60)
 @given(st.sampled_from(sorted(EQUIVALENT_FILES)), st.lists(st.integers(0, 2500), max_size=8))
 def test_rows_do_not_depend_on_read_boundaries(name, offsets):
     data = EQUIVALENT_FILES[name].encode()
-    expected = TableReader("f", CsvOptions(), infer_columns).read_rows(data, is_end=True)
-    reader = TableReader("f", CsvOptions(), infer_columns)
-    bounds = [0, *sorted(offsets), 10**6]
-    frames = [reader.read_rows(data[bounds[index] : bounds[index + 1]]) for index in range(len(bounds) - 1)]
-    frames.append(reader.read_rows(b"", is_end=True))
-    assert pd.concat(frames).to_dict("split") == expected.to_dict("split")
+    assert read_parts(data, sorted(offsets)) == read_parts(data, [])
+
+
+def read_parts(data, offsets):
+    """Return the rows. Each part gets a new reader, if the previous one has a state to continue from."""
+    reader, parts = TableReader("f", CsvOptions(), select_all_columns, Notices()), []
+    for start, end in zip([0, *offsets], [*offsets, None], strict=True):
+        parts.append(reader.read_rows(data[start:end], is_end=end is None))
+        if state := reader.get_state():
+            reader = TableReader("f", CsvOptions(), select_all_columns, Notices(), state)
+    return [
+        row for rows in parts if rows for row in zip(rows.line_numbers, *rows.columns.values(), strict=True)
+    ]
+
+
+def select_all_columns(source_name, header):
+    return infer_columns(header)
 
 
 @settings(derandomize=True, deadline=None, database=None, max_examples=400)
@@ -103,7 +132,7 @@ def test_rows_do_not_depend_on_read_boundaries(name, offsets):
 def test_mutated_file_gives_rows_or_an_input_error(offset, removed_count, inserted):
     text = CLEAN[:offset] + inserted + CLEAN[offset + removed_count :]
     try:
-        rows = TableReader("f", CsvOptions(), infer_columns).read_rows(text.encode(), is_end=True)
+        rows = read_parts(text.encode(), [])
     except InvalidInputError as error:
         assert str(error).startswith("f")
     else:
@@ -135,6 +164,9 @@ AMBIGUOUS_NUMBERS = format_table(delimiter=";", value=lambda number: f"{int(numb
         (format_table("time,x,X", value="{},1".format), r"repeats the columns \['x'\]"),
         (format_table(time_format="%Y-%m-%d"), "72 rows have only 3 distinct times"),
         (CLEAN.encode("utf-16"), "is not utf-8-sig text .* pass --encoding"),
+        (format_table(value="{} Mb/s".format).replace("917.25 Mb", "917.25 MB"), "line 3.* another unit"),
+        (format_table(value="{} Mb/s".format).replace("1003.5 Mb/s", "1003.5"), "line 8.* another unit"),
+        (gzip.compress(CLEAN.encode(), mtime=0), "A compressed file needs the suffix"),
         ("time,bytes\n", "has no data rows"),
         ("".join(CLEAN.splitlines(True)[:3]), "has 2 observations, and 24 are needed"),
     ],
@@ -174,7 +206,7 @@ def test_long_and_wide_tables_give_the_same_series(tmp_path):
 
 def test_varying_text_column_needs_a_stated_role(tmp_path):
     text = pd.DataFrame({"time": TIMES, "kind": ["up", "down"] * 36, "bytes": VALUES}).to_csv(index=False)
-    with pytest.raises(InvalidInputError, match="line 3: column 'kind' has both 'up' and 'down'"):
+    with pytest.raises(InvalidInputError, match="column 'kind' divides its rows into 2 groups"):
         load_text(tmp_path, text)
     assert load_text(tmp_path, text, id_columns=("kind",))[1].values.tolist() == VALUES[::2]
     assert load_text(tmp_path, text, id_columns=("none",))[0].values.tolist() == VALUES
@@ -207,3 +239,153 @@ def test_directory_has_a_series_per_file_and_a_time_table_gives_the_interval(tmp
     ]
     [merged] = load_series(tmp_path, CsvOptions(value_columns=("n_bytes",), merge_files=True))
     assert merged.values.tolist() == VALUES[:36] * 2
+
+
+@pytest.mark.parametrize("word", ["NIL", "offline", "k.A.", "#DIV/0!", "no reply"])
+@pytest.mark.parametrize("indices", [range(3), range(40), range(30, 35)], ids=str)
+def test_any_word_in_a_value_column_is_a_gap(tmp_path, word, indices):
+    cells = [word if index in indices else value for index, value in enumerate(VALUES)]
+    table = pd.DataFrame({"time": TIMES, "cell": "a", "traffic": cells, "users": VALUES})
+    traffic, _ = load_text(tmp_path, table.to_csv(index=False))
+    assert traffic.values.tolist() == [cell for cell in cells if cell != word]
+
+
+def test_every_unused_file_column_and_series_is_named(tmp_path):
+    table = pd.DataFrame(
+        {"time": TIMES, "host": ["a"] * 70 + ["brief"] * 2, "bytes": [*VALUES[:9], "down", *VALUES[10:]]}
+    )
+    table.assign(vendor="acme", spare="", note="x", end_time=TIMES).to_csv(tmp_path / "a.csv")
+    for name in ("b.csv.zst", ".c.csv", "d.xlsx", "e.csv"):
+        (tmp_path / name).write_text("time,bytes\n")
+    notices = []
+    assert [series.name for series in load_series(tmp_path, notices=Notices(notices.append))] == ["a/bytes"]
+    names = [
+        "b.csv.zst",
+        ".c.csv",
+        "d.xlsx",
+        "e.csv",
+        "column 1",
+        "vendor",
+        "spare",
+        "note",
+        "end_time",
+        "down",
+        "brief/",
+    ]
+    assert [name for name in names if name not in "\n".join(notices).replace(str(tmp_path), "")] == []
+
+
+@pytest.mark.parametrize("suffix", [".csv.gz", ".CSV.BZ2", ".csv.xz", ".csv.2.gz", ".csv.zip"])
+def test_compressed_file_is_read_alone_and_in_a_directory(tmp_path, suffix):
+    path = tmp_path / f"link{suffix}"
+    if suffix.endswith("zip"):
+        with zipfile.ZipFile(path, "w", zipfile.ZIP_DEFLATED) as archive:
+            archive.writestr("link.csv", CLEAN)
+    else:
+        path.write_bytes({"gz": gzip, "Z2": bz2, "xz": lzma}[suffix[-2:]].compress(CLEAN.rstrip().encode()))
+    for source in (path, tmp_path):
+        assert [(series.name, series.values.tolist()) for series in load_series(source)] == [
+            ("link/bytes", VALUES)
+        ]
+
+
+def format_two_series(name, labels, delay_s):
+    tables = [
+        pd.DataFrame({"time": TIMES, "host": "a", name: labels[0], "bytes": VALUES}),
+        pd.DataFrame(
+            {
+                "time": [t + timedelta(seconds=delay_s) for t in TIMES],
+                "host": "a",
+                name: labels[1],
+                "bytes": VALUES[::-1],
+            }
+        ),
+    ]
+    return pd.concat(tables).to_csv(index=False)
+
+
+@pytest.mark.parametrize(
+    ("name", "labels"),
+    [
+        ("port", [1, 2]),
+        ("port", ["1/2/10", "1/2/11"]),
+        ("ifName", ["eth0", "eth1"]),
+        ("band", ["800 MHz", "2 GHz"]),
+    ],
+)
+def test_second_id_column_with_a_common_name_separates_the_series(tmp_path, name, labels):
+    all_series = load_text(tmp_path, format_two_series(name, labels, 2))
+    assert sorted(series.values.tolist() for series in all_series) == [VALUES, VALUES[::-1]]
+
+
+@pytest.mark.parametrize("value_columns", [(), ("bytes",)])
+@pytest.mark.parametrize(
+    ("labels", "delay_s"),
+    [("xy", 0), ("xy", 2), ("xy", 1800), (["4G", "5G"], 1800), ([1, 2], 0), ([1, 2], 60)],
+)
+def test_second_id_column_with_an_unknown_name_is_never_merged(tmp_path, labels, delay_s, value_columns):
+    text = format_two_series("lane", labels, delay_s)
+    with pytest.raises(InvalidInputError, match="pass --id-column host --id-column lane"):
+        load_text(tmp_path, text, value_columns=value_columns)
+    all_series = load_text(tmp_path, text, id_columns=("host", "lane"))
+    assert [series.values.tolist() for series in all_series] == [VALUES, VALUES[::-1]]
+
+
+@pytest.mark.parametrize("observed_share", [1, 0.9, 0.5])
+def test_attributes_of_a_series_are_not_taken_for_ids(tmp_path, observed_share):
+    generator, times = np.random.default_rng(0), pd.date_range("2024-01-01", periods=1000, freq="h")
+    table = pd.DataFrame(
+        {"time": times, "host": "a", "bytes": generator.normal(size=1000), "hour": times.hour}
+    )
+    table["weekday"], table["request"] = times.day_name(), [f"r{index}" for index in range(1000)]
+    for count in (2, 5, 40):
+        table[f"state{count}"] = [f"s{value}" for value in generator.integers(count, size=1000)]
+    table = table[generator.random(1000) < observed_share]
+    for copies in ([table], [table, table]):
+        assert [series.name for series in load_text(tmp_path, pd.concat(copies).to_csv(index=False))] == [
+            "a/bytes",
+            "a/hour",
+        ]
+
+
+def format_influx_block(tags, field, values):
+    prefix = ",,0,2024-01-01T00:00:00Z,2024-02-01T00:00:00Z"
+    lines = [
+        "#group,false,false,true,true,false,false,true,true" + ",true" * len(tags),
+        "#datatype,string,long,dateTime:RFC3339,dateTime:RFC3339,dateTime:RFC3339,double,string,string"
+        + ",string" * len(tags),
+        "#default,_result,,,,,,," + "," * len(tags),
+        ",result,table,_start,_stop,_time,_value,_field,_measurement," + ",".join(tags),
+        *(
+            f"{prefix},{time.isoformat()}Z,{value},{field},net,{','.join(tags.values())}"
+            for time, value in zip(TIMES, values, strict=False)
+        ),
+    ]
+    return "\r\n".join(lines) + "\r\n\r\n"
+
+
+@pytest.mark.parametrize("has_annotations", [True, False])
+def test_influx_export_has_a_series_per_field_and_tag_set(tmp_path, has_annotations):
+    text = (
+        format_influx_block({"host": "a"}, "drops", [1])
+        + format_influx_block({"host": "a"}, "sent", VALUES)
+        + format_influx_block({"host": "a"}, "version", ["v1.2"] * 72)
+        + format_influx_block({"lane": "1", "host": "a"}, "sent", VALUES[::-1])
+        + format_influx_block({"host": "b"}, "sent", VALUES[:30])
+    )
+    text = "".join(line for line in text.splitlines(True) if has_annotations or line[0] != "#")
+    assert {series.name: series.values.tolist() for series in load_text(tmp_path, text)} == {
+        "sent/a/net/value": VALUES,
+        "sent/a/net,lane=1/value": VALUES[::-1],
+        "sent/b/net/value": VALUES[:30],
+    }
+
+
+def test_influx_1_export_has_a_series_per_tag_set(tmp_path):
+    blocks = [
+        format_table(
+            "name,tags,time,mean", lambda t, host=host: f'net,"host={host},if=0",{format_unix_time(t, 10**9)}'
+        )
+        for host in "ab"
+    ]
+    assert [series.values.tolist() for series in load_text(tmp_path, "".join(blocks))] == [VALUES, VALUES]

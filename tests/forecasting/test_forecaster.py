@@ -1,10 +1,12 @@
 """The forecaster learns, is scored as documented, and has the sizes that a job requests."""
 
+import io
 import itertools
 import json
 from pathlib import Path
 
 import numpy as np
+import pandas as pd
 import pytest
 import safetensors.torch
 import torch
@@ -92,6 +94,59 @@ def test_scores_equal_a_direct_computation():
     )
     assert evaluation.improvement == pytest.approx(1 - expected[0] / expected[1:].min())
     assert evaluation.skipped_series == ["constant"]
+
+
+def save_constant_forecaster(path, output, **options):
+    """Save a model that forecasts the last value plus `output` mean absolute deviations."""
+    weights = (
+        load_model(create_forecaster_job(1, patch_count=2, horizon=3, **options))
+        .build_stage(0, 1)
+        .state_dict()
+    )
+    weights["head.projection.weight"].zero_()
+    weights["head.projection.bias"].copy_(torch.tensor(output))
+    safetensors.torch.save_file(weights, path)
+    return path
+
+
+@pytest.mark.parametrize(
+    ("slots", "has_score"),
+    [(np.r_[:100], False), (np.r_[:320], False), (np.r_[:100, 1000:1100], False), (np.r_[:400], True)],
+    ids=["hours", "barely_a_day", "gap", "enough"],
+)
+def test_day_before_is_scored_only_if_the_data_has_that_day(tmp_path, slots, has_score):
+    forecaster = load_forecaster(save_constant_forecaster(tmp_path / "snapshot", 0))
+    evaluation = evaluate_forecaster(forecaster, [Series("a", slots, np.sin(slots), 300)])
+    assert (evaluation.mean.day_before is not None) == has_score
+
+
+def test_only_a_series_with_negative_values_has_negative_forecasts(tmp_path):
+    forecaster = load_forecaster(save_constant_forecaster(tmp_path / "snapshot", [-5, -1, 1]))
+    history = np.tile([[0.0, 2.0], [-1.0, 1.0]], 24)
+    assert forecaster.predict_values(history).tolist() == [[0, 1, 3], [-4, 0, 2]]
+
+
+@pytest.mark.parametrize(("log_scale", "expected"), [(False, [0, 99, 198]), (True, [0, 99, 9999])])
+@pytest.mark.parametrize("time_form", ["dates", "index", "time_table"])
+def test_forecast_command_continues_each_series_in_its_unit(tmp_path, capsys, log_scale, expected, time_form):
+    snapshot = save_constant_forecaster(tmp_path / "snapshot", [-3, 0, 2], log_scale=log_scale)
+    (directory := tmp_path / "data").mkdir()
+    times = pd.DataFrame({"time": pd.date_range("2024-01-01", periods=48, freq="h"), "id_time": range(48)})
+    table = times[["time" if time_form == "dates" else "id_time"]].assign(
+        received=[0, 99] * 24, sent=[0, 99] * 24
+    )
+    table.to_csv(directory / "link.csv", index=False)
+    if time_form == "time_table":
+        times.to_csv(directory / "times.csv", index=False)
+    with pytest.raises(SystemExit, match="0"):
+        main(["forecast", str(snapshot), "--data", str(directory)])
+    output = pd.read_csv(io.StringIO(capsys.readouterr().out))
+    next_times = [48, 49, 50] if time_form == "index" else [f"2024-01-03T0{hour}:00:00Z" for hour in range(3)]
+    assert output.to_dict("list") == {
+        "series": ["link/received"] * 3 + ["link/sent"] * 3,
+        "time": next_times * 2,
+        "value": pytest.approx(expected * 2),
+    }
 
 
 def test_snapshot_alone_rebuilds_an_expert_model(tmp_path):

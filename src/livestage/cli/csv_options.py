@@ -1,4 +1,4 @@
-"""The options that `feed` and `evaluate` share for reading CSV files."""
+"""The options that `feed`, `evaluate` and `forecast` share for reading CSV files."""
 
 import functools
 import inspect
@@ -7,7 +7,7 @@ from typing import Annotated, Any
 
 import typer
 
-from livestage.feed.csv_reader.options import NO_ID_COLUMN, CsvOptions, DateOrder, DecimalMark
+from livestage.feed.csv_reader.options import NO_COLUMN, CsvOptions, DateOrder, DecimalMark
 
 DEFAULT_CSV_OPTIONS = CsvOptions()
 
@@ -18,13 +18,17 @@ def _create_csv_options(
     ] = None,
     id_column: Annotated[
         list[str] | None,
-        typer.Option(
-            help=f"Forecaster: a column that identifies the series, or {NO_ID_COLUMN!r}. Repeatable."
-        ),
+        typer.Option(help=f"Forecaster: a column that identifies the series, or {NO_COLUMN!r}. Repeatable."),
     ] = None,
     value_column: Annotated[
         list[str] | None,
         typer.Option(help="Forecaster: a column to forecast. Repeatable. Default: all numeric columns."),
+    ] = None,
+    counter_column: Annotated[
+        list[str] | None,
+        typer.Option(
+            help=f"Forecaster: a cumulative counter, or {NO_COLUMN!r}. Repeatable. Default: by its values."
+        ),
     ] = None,
     merge_files: Annotated[
         bool,
@@ -49,6 +53,7 @@ def _create_csv_options(
         time_column=time_column,
         id_columns=tuple(id_column or ()),
         value_columns=tuple(value_column or ()),
+        counter_columns=tuple(counter_column or ()),
         merge_files=merge_files,
     )
 

@@ -2,9 +2,9 @@
 
 import contextlib
 import dataclasses
+import functools
 import os
 import re
-import sys
 import time
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -16,6 +16,8 @@ from livestage.cli.csv_options import DEFAULT_CSV_OPTIONS, add_csv_options
 from livestage.cli.options import ConfigOption, JsonOption, create_client
 from livestage.cli.output import print_json
 from livestage.feed.csv_reader.options import CsvOptions
+from livestage.feed.file_names import COMPRESSION_SUFFIX
+from livestage.feed.notices import Notices, print_notice
 from livestage.protocol.api import PRODUCER_PATTERN
 from livestage.protocol.errors import InvalidInputError
 
@@ -45,21 +47,17 @@ class DigestReceiver:
 
 class ProgressPrinter:
     def __init__(self) -> None:
-        self._next_print_s = 0.0
+        self._next_print_time = 0.0
 
     def print_progress(self, progress: "FeedProgress") -> None:
-        if time.monotonic() >= self._next_print_s:
-            self._next_print_s = time.monotonic() + PROGRESS_INTERVAL_S
+        if time.monotonic() >= self._next_print_time:
+            self._next_print_time = time.monotonic() + PROGRESS_INTERVAL_S
             print_notice(f"batch {progress.last_sequence} is step {progress.last_step}")
 
 
-def print_notice(message: str) -> None:
-    print(message, file=sys.stderr, flush=True)
-
-
 def get_default_producer(source: Path, is_fixed: bool) -> str:
-    """Use only the source's last name, so that data that is moved is not fed twice."""
-    name = "stdin" if str(source) == "-" else Path(os.path.abspath(source)).name
+    """Use only the source's last name, so that data that is moved or compressed is not fed twice."""
+    name = "stdin" if str(source) == "-" else COMPRESSION_SUFFIX.sub("", Path(os.path.abspath(source)).name)
     return f"{'steps' if is_fixed else 'feed'}-{re.sub(r'[^A-Za-z0-9._-]', '_', name)}"[:64]
 
 
@@ -97,6 +95,12 @@ def feed_batches(
     state_directory: Annotated[
         Path | None, typer.Option(help="Holds the read log. Default: $XDG_STATE_HOME/livestage/feed.")
     ] = None,
+    discard_removed: Annotated[
+        bool,
+        typer.Option(
+            "--discard-removed", help="Drop the rows that were read from deleted files but not submitted."
+        ),
+    ] = False,
     dry_run: Annotated[
         Path | None,
         typer.Option(
@@ -110,9 +114,10 @@ def feed_batches(
     is_json: JsonOption = False,
 ) -> None:
     """Submit batches made from CSV rows. Run it again to resume, with no batch repeated or skipped."""
-    from livestage.feed.csv_reader.sources import open_source
     from livestage.feed.read_log import ReadLog
-    from livestage.feed.submission import BatchReceiver, StreamFeed, Submitter, feed_steps
+    from livestage.feed.sources import open_source
+    from livestage.feed.stream_feed import resume_feed
+    from livestage.feed.submission import BatchReceiver, Submitter, feed_steps
     from livestage.forecasting.batcher import create_batcher
     from livestage.protocol.config_files import load_config
     from livestage.protocol.job import JobConfig
@@ -134,7 +139,7 @@ def feed_batches(
 
     with contextlib.ExitStack() as resources:
         receiver: BatchReceiver
-        read_log = None
+        logs: list[ReadLog] = []
         if dry_run is not None:
             job, client = load_config(dry_run, JobConfig), None
             receiver = digests = DigestReceiver()
@@ -142,11 +147,13 @@ def feed_batches(
             receiver = client = resources.enter_context(create_client(config))
             manifest = client.get_manifest()
             job = manifest.config
-            if not steps:
-                # The lock precedes the query, so that no earlier feed still advances the sequence number.
-                directory = (state_directory or get_default_state_directory()) / manifest.job_id
-                read_log = resources.enter_context(ReadLog(directory / f"{producer}.jsonl"))
-        batcher = create_batcher(job, csv_options, rows_per_batch, seed)
+            # The lock precedes the query, so that no earlier feed still advances the sequence number.
+            root = state_directory or get_default_state_directory()
+            for job_id in (manifest.job_id,):
+                log_path = root / job_id / f"{producer}.jsonl"
+                if job_id == manifest.job_id or log_path.exists():
+                    logs.append(resources.enter_context(ReadLog(log_path)))
+        batcher_factory = functools.partial(create_batcher, job, csv_options, rows_per_batch, seed, Notices())
         on_progress = ProgressPrinter().print_progress if client else lambda _: None
         submitter = Submitter(receiver, producer, print_notice, period, timeout, on_progress)
         progress = submitter.progress
@@ -154,16 +161,19 @@ def feed_batches(
             print_notice(f"producer {producer!r} resumes after batch {progress.resumed_sequence}")
 
         if steps:
-            extents = filter(None, opened_source.read_extents(should_follow=False))
-            feed_steps(batcher.iterate_fixed_batches(str(path), extents, train_fraction), submitter, steps)
+            feed_steps(
+                opened_source, batcher_factory(), submitter, logs[0] if logs else None, steps, train_fraction
+            )
         else:
-            StreamFeed(opened_source, batcher, submitter, read_log).run(follow)
-            batcher.check_usable(str(path))
-            if remainder := batcher.row_count % batcher.rows_per_batch:
-                print_notice(f"the last {remainder} rows await a full batch of {batcher.rows_per_batch}")
-        if wait and client is not None and progress.last_step is not None:
-            print_notice(f"waiting for step {progress.last_step} to commit")
-            client.wait_for_commit(progress.last_step)
+            feed = resume_feed(opened_source, batcher_factory, submitter, logs, discard_removed)
+            feed.run(follow)
+            feed.batcher.check_usable(str(path))
+            if row_count := feed.batcher.waiting_row_count:
+                print_notice(f"the last {row_count} rows await a full batch of {feed.batcher.rows_per_batch}")
+        # After an upgrade or in a successor, the step of the last batch is unknown until one is submitted.
+        if wait and client is not None and (step := progress.last_step or client.get_status().tail):
+            print_notice(f"waiting for step {step} to commit")
+            client.wait_for_commit(step)
 
     if client is None:
         count, digest = progress.last_sequence, digests.hasher.hexdigest(16)
@@ -175,4 +185,5 @@ def feed_batches(
         print_json(dataclasses.asdict(progress))
     else:
         count = progress.last_sequence - progress.resumed_sequence
-        print(f"Submitted {count} batches. Batch {progress.last_sequence} is step {progress.last_step}.")
+        last_batch = f" Batch {progress.last_sequence} is step {progress.last_step}."
+        print(f"Submitted {count} batches.{last_batch if progress.last_step else ''}")

@@ -40,6 +40,7 @@ COMMAND_GROUPS: dict[str, dict[str, str]] = {
         "learning-rate": "Scale the learning rate from the next step on.",
         "export": "Write a snapshot of one committed step.",
         "evaluate": "Measure a forecaster snapshot's error on a data set.",
+        "forecast": "Write a forecaster snapshot's next values for each series, as CSV.",
     },
     "Operate": {
         "safe-to-stop": "Say whether workers, coordinators or etcd members may be stopped now.",

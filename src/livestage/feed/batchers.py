@@ -7,23 +7,23 @@ demand, so a resumed feed passes over acknowledged ones cheaply.
 import abc
 import itertools
 import warnings
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
 from functools import partial
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
-import pandas as pd
+import msgspec
+import numpy as np
 
+from livestage.feed.csv_reader.cells import Column, ColumnKind
 from livestage.feed.csv_reader.options import CsvOptions, normalize_name
 from livestage.feed.csv_reader.records import Header
-from livestage.feed.csv_reader.sources import Extent
-from livestage.feed.csv_reader.tables import (
-    Column,
-    ColumnKind,
-    TableReader,
-    find_column,
-    infer_columns,
-)
+from livestage.feed.csv_reader.rows import Rows, StoredRows, decode_rows, encode_rows
+from livestage.feed.csv_reader.tables import find_column, infer_columns
+from livestage.feed.notices import Notices
+from livestage.feed.read_log_v1 import infer_v1_columns
+from livestage.feed.source_reader import read_all_rows
+from livestage.feed.sources import Source, SourceChangedError
 from livestage.protocol.batches import encode_batch
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig
@@ -32,43 +32,43 @@ if TYPE_CHECKING:
     from livestage.compute.model import PipelineModel
 
 BatchBuilder = Callable[[], bytes]
-"""Valid only until its iterator is advanced."""
 
 
 class Batcher(abc.ABC):
     """Makes one batch per `rows_per_batch` rows."""
 
-    def __init__(self, rows_per_batch: int) -> None:
+    def __init__(self, options: CsvOptions, rows_per_batch: int, notices: Notices) -> None:
+        self.options = options
         self.rows_per_batch = rows_per_batch
+        self.notices = notices
         self.row_count = 0
-        self._readers: dict[str, TableReader] = {}
-        self._parts: list[tuple[str, pd.DataFrame]] = []
+        self.waiting_row_count = 0
+        """The rows since the last full `rows_per_batch`."""
 
-    def read_extent(self, extent: Extent) -> pd.DataFrame | None:
-        if extent.name not in self._readers:
-            self._readers[extent.name] = self._create_reader(extent.name)
-        return self._readers[extent.name].read_rows(extent.data, extent.is_end)
+    def add_rows(self, rows: Rows) -> tuple[int, bool]:
+        """Take `rows` up to the end of a batch. Return their number, and whether the batch is complete."""
+        part = rows[: self.rows_per_batch - self.waiting_row_count]
+        self._store_rows(part)
+        self.row_count += len(part)
+        self.waiting_row_count = (self.waiting_row_count + len(part)) % self.rows_per_batch
+        return len(part), not self.waiting_row_count
 
-    def check_unambiguous(self) -> None:
-        for reader in self._readers.values():
-            reader.check_unambiguous()
+    def restore_batch(self, parts: Sequence[Rows]) -> None:
+        """Take the rows of an acknowledged batch, whatever their number."""
+        for rows in parts:
+            self._store_rows(rows)
+            self.row_count += len(rows)
 
-    def add_rows(self, source_name: str, rows: pd.DataFrame) -> Iterator[BatchBuilder]:
-        """Yield the batches that `rows` completes. Call `pop_parts` after each."""
-        start = 0
-        while start < len(rows):
-            part = rows.iloc[start : start + self.rows_per_batch - self.row_count % self.rows_per_batch]
-            start += len(part)
-            self.row_count += len(part)
-            self._parts.append((source_name, part))
-            self._store_rows(source_name, part)
-            if self.row_count % self.rows_per_batch == 0 and (builder := self._complete_batch()):
-                yield builder
+    def encode_state(self) -> msgspec.Raw:
+        """Call it when `waiting_row_count` is 0."""
+        return msgspec.Raw(msgspec.json.encode((self.row_count, self._export_rows())))
 
-    def pop_parts(self) -> list[tuple[str, pd.DataFrame]]:
-        """Return the rows that were added since the last call, with their files' names."""
-        parts, self._parts = self._parts, []
-        return parts
+    def restore_state(self, state: msgspec.Raw) -> None:
+        self.row_count, rows = msgspec.json.decode(state, type=tuple[int, msgspec.Raw])
+        try:
+            self._import_rows(rows)
+        except msgspec.ValidationError as error:
+            raise SourceChangedError("the read log is that of another kind of model") from error
 
     def check_usable(self, source_name: str) -> None:
         """Raise `InvalidInputError` if the rows so far are not enough for a batch."""
@@ -77,43 +77,67 @@ class Batcher(abc.ABC):
                 f"{source_name} has {self.row_count} data rows, and --rows-per-batch is {self.rows_per_batch}"
             )
 
-    @abc.abstractmethod
-    def iterate_fixed_batches(
-        self, source_name: str, extents: Iterable[Extent], train_fraction: float
-    ) -> Iterator[BatchBuilder]:
-        """Read all `extents`, then yield endless batches from the first `train_fraction` of the data."""
+    def report_unused_data(self) -> None:  # noqa: B027
+        """Name the columns and rows so far that no batch can contain."""
 
     @abc.abstractmethod
-    def _create_reader(self, source_name: str) -> TableReader: ...
-
-    def _store_rows(self, source_name: str, rows: pd.DataFrame) -> None:  # noqa: B027
-        """Override it to keep rows beyond their own batch."""
+    def select_columns(self, source_name: str, header: Header) -> list[Column]: ...
 
     @abc.abstractmethod
-    def _complete_batch(self) -> BatchBuilder | None: ...
+    def select_v1_layouts(self, header: Header) -> list[list[Column]]:
+        """Return each set of columns that release 0.1 may have read."""
+
+    @abc.abstractmethod
+    def build_batch(self) -> bytes:
+        """Return the batch that the last rows completed."""
+
+    @abc.abstractmethod
+    def iterate_fixed_batches(self, source: Source, train_fraction: float) -> Iterator[BatchBuilder]:
+        """Read all of `source`, then yield endless batches from the first `train_fraction` of the data."""
+
+    @abc.abstractmethod
+    def _store_rows(self, rows: Rows) -> None: ...
+
+    @abc.abstractmethod
+    def _export_rows(self) -> object:
+        """Return what `_store_rows` has retained, for JSON encoding."""
+
+    @abc.abstractmethod
+    def _import_rows(self, encoded: msgspec.Raw) -> None: ...
 
 
 class RowBatcher(Batcher):
     """For a user's model: consecutive rows go to its `build_batch`, each row once."""
 
-    def __init__(self, model: "PipelineModel", csv_options: CsvOptions, rows_per_batch: int | None) -> None:
+    def __init__(
+        self, model: "PipelineModel", options: CsvOptions, rows_per_batch: int | None, notices: Notices
+    ) -> None:
         example = model.create_example_batch()
-        super().__init__(rows_per_batch or len(next(iter(example.values()))))
+        super().__init__(options, rows_per_batch or len(next(iter(example.values()))), notices)
         self._model = model
-        self._csv_options = csv_options
         self._tensor_names = {normalize_name(name): name for name in example}
-        self._first_columns: dict[str, Column] = {}
+        self._kinds: dict[str, ColumnKind] = {}
+        self._v1_kinds: dict[str, ColumnKind] = {}
+        self._parts: list[Rows] = []
 
-    def iterate_fixed_batches(
-        self, source_name: str, extents: Iterable[Extent], train_fraction: float
-    ) -> Iterator[BatchBuilder]:
+    def select_columns(self, source_name: str, header: Header) -> list[Column]:
+        return self._unify_columns(infer_columns(header), self._kinds)
+
+    def select_v1_layouts(self, header: Header) -> list[list[Column]]:
+        return [self._unify_columns(infer_v1_columns(header), self._v1_kinds)]
+
+    def build_batch(self) -> bytes:
+        return self._encode_parts(self._parts)
+
+    def iterate_fixed_batches(self, source: Source, train_fraction: float) -> Iterator[BatchBuilder]:
         builders: list[BatchBuilder] = []
-        for extent in extents:
-            if (rows := self.read_extent(extent)) is not None:
-                for builder in self.add_rows(extent.name, rows):
-                    builders.append(builder)
-                    self.pop_parts()
-        self.check_usable(source_name)
+        for rows in read_all_rows(source, self.options, self.select_columns, self.notices):
+            while rows:
+                row_count, is_complete = self.add_rows(rows)
+                rows = rows[row_count:]
+                if is_complete:
+                    builders.append(partial(self._encode_parts, self._parts))
+        self.check_usable(str(source.path))
         count = int(train_fraction * self.row_count) // self.rows_per_batch
         if not count:
             raise InvalidInputError(
@@ -122,53 +146,63 @@ class RowBatcher(Batcher):
             )
         return itertools.cycle(builders[:count])
 
-    def _create_reader(self, source_name: str) -> TableReader:
-        return TableReader(source_name, self._csv_options, self._select_columns)
+    def _unify_columns(self, columns: list[Column], kinds: dict[str, ColumnKind]) -> list[Column]:
+        """One batch can span files, so all files must agree with the first, which fills `kinds`."""
+        text_columns = [find_column(columns, name, "--text-column") for name in self.options.text_columns]
+        if not kinds:
+            kinds.update({c.name: ColumnKind.TEXT if c in text_columns else c.kind for c in columns})
+        if (names := sorted(column.name for column in columns)) != sorted(kinds):
+            raise InvalidInputError(f"the columns are {names}, but the first file's are {sorted(kinds)}")
+        return [replace(c, kind=ColumnKind.TEXT if c in text_columns else kinds[c.name]) for c in columns]
 
-    def _select_columns(self, header: Header) -> list[Column]:
-        columns = infer_columns(header)
-        text_columns = [
-            find_column(columns, name, "--text-column") for name in self._csv_options.text_columns
-        ]
-        columns = [replace(c, kind=ColumnKind.TEXT) if c in text_columns else c for c in columns]
-        # One batch can span files, so all files must agree with the first.
-        self._first_columns = self._first_columns or {column.name: column for column in columns}
-        names = sorted(column.name for column in columns)
-        if names != sorted(self._first_columns):
-            raise InvalidInputError(
-                f"the columns are {names}, but the first file's are {sorted(self._first_columns)}"
+    def _store_rows(self, rows: Rows) -> None:
+        if not self._kinds:  # After a restart, the first rows come from the read log.
+            self._kinds = {name: ColumnKind(values.dtype.name) for name, values in rows.columns.items()}
+        if not self.waiting_row_count:
+            self._parts = []
+        self._parts.append(rows)
+
+    def _export_rows(self) -> list[StoredRows]:
+        return [encode_rows(rows) for rows in self._parts]
+
+    def _import_rows(self, encoded: msgspec.Raw) -> None:
+        parts = [decode_rows(rows) for rows in msgspec.json.decode(encoded, type=list[StoredRows])]
+        for rows in parts:
+            self._store_rows(rows)
+        self._parts = parts
+
+    def _encode_parts(self, parts: Sequence[Rows]) -> bytes:
+        import pandas as pd  # It takes 0.3 s, and the forecaster's feed does not need it.
+
+        columns: dict[str, Any] = {}
+        for name in parts[0].columns:
+            values = np.concatenate([rows.columns[name] for rows in parts])
+            is_time = values.dtype.kind == "M"
+            columns[self._tensor_names.get(name, name)] = (
+                pd.to_datetime(values, utc=True) if is_time else values
             )
-        return [replace(column, kind=self._first_columns[column.name].kind) for column in columns]
-
-    def _complete_batch(self) -> BatchBuilder:
-        return partial(self._build_batch, tuple(self._parts))
-
-    def _build_batch(self, parts: Sequence[tuple[str, pd.DataFrame]]) -> bytes:
-        rows = pd.concat([part for _, part in parts], ignore_index=True).rename(columns=self._tensor_names)
+        frame = pd.DataFrame(columns)
         try:
             with warnings.catch_warnings():
                 # NumPy turns a missing value into an arbitrary integer, with only a warning.
                 warnings.filterwarnings("error", "invalid value encountered in cast")
-                return encode_batch(self._model.build_batch(rows))
+                return encode_batch(self._model.build_batch(frame))
         except Exception as error:
-            source_name, first_part = parts[0]
             raise InvalidInputError(
-                f"{source_name}, the {len(rows)} rows from line {first_part.index[0]}: build_batch raised "
-                f"{error!r}. It received the columns {dict(rows.dtypes.astype(str))}"
+                f"{parts[0].source_name}, the {len(frame)} rows from line {parts[0].line_numbers[0]}: "
+                f"build_batch raised {error!r}. It received the columns {dict(frame.dtypes.astype(str))}"
             ) from error
 
 
-def create_row_batcher(job: JobConfig, csv_options: CsvOptions, rows_per_batch: int | None) -> RowBatcher:
-    if (
-        csv_options.time_column
-        or csv_options.id_columns
-        or csv_options.value_columns
-        or csv_options.merge_files
-    ):
+def create_row_batcher(
+    job: JobConfig, options: CsvOptions, rows_per_batch: int | None, notices: Notices
+) -> RowBatcher:
+    roles = (options.time_column, options.id_columns, options.value_columns, options.counter_columns)
+    if any(roles) or options.merge_files:
         raise InvalidInputError(
-            "--time-column, --id-column, --value-column and --merge-files apply to the built-in forecaster, "
-            f"but the job's model is {job.model!r}, whose build_batch chooses the columns"
+            "--time-column, --id-column, --value-column, --counter-column and --merge-files apply to the "
+            f"built-in forecaster, but the job's model is {job.model!r}, whose build_batch selects columns"
         )
     from livestage.compute.model import load_model  # Imports PyTorch, which the forecaster's feed avoids.
 
-    return RowBatcher(load_model(job), csv_options, rows_per_batch)
+    return RowBatcher(load_model(job), options, rows_per_batch, notices)

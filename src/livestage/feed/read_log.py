@@ -1,74 +1,72 @@
-"""The feed's record of which rows of which files went into each batch.
+"""The feed's write-ahead log of the rows that it has read.
 
-The files of a directory grow independently, so their final contents do not determine the order of the rows.
-A restarted feed takes the rows in the logged order, checks their digests, and so arrives at the same batches.
+The files of a directory grow independently and may be deleted, so their final contents do not determine the
+batches. The log is a checkpoint at an acknowledged batch, followed by the later rows in the order of reading.
+A restart needs no file to arrive at the same batches. The log is replaced by a new checkpoint before it
+outgrows the old one, so its size does not depend on the number of rows fed.
 
-The file is JSON lines: a header with the format version, then one entry per batch.
+The file is JSON lines: the format version, the checkpoint, and the updates, each with a checksum.
 """
 
 import fcntl
 import os
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator
 from pathlib import Path
-from typing import Self
+from typing import BinaryIO, Self, TypeVar
 
-import blake3
 import msgspec
-import numpy as np
-import pandas as pd
 from msgspec import Struct
 
+from livestage.feed.csv_reader.options import CsvOptions
+from livestage.feed.csv_reader.rows import StoredRows, decode_rows, encode_rows
+from livestage.feed.file_reader import Position
+from livestage.feed.source_reader import Entry
+from livestage.protocol.digests import compute_digest
 from livestage.protocol.errors import CorruptDataError, InvalidInputError
-from livestage.storage.files import sync_paths
+from livestage.storage.files import TEMPORARY_SUFFIX, LocalFileSystem, publish_file
 
-READ_LOG_FORMAT_VERSION = 1
-DIGEST_BYTES = 12
-_HEADER = msgspec.json.encode({"format_version": READ_LOG_FORMAT_VERSION}) + b"\n"
+READ_LOG_FORMAT_VERSION = 2
+MIN_UPDATE_BYTES = 1 << 20
+MAX_UPDATE_RATIO = 0.25
+"""A checkpoint is due once the updates exceed both `MIN_UPDATE_BYTES` and this share of the last one."""
 
-
-class RowRange(Struct, frozen=True, array_like=True):
-    """The next `row_count` rows of the file `name`."""
-
-    name: str
-    row_count: int
-    digest: bytes
+Body = TypeVar("Body")
 
 
-class ReadEntry(Struct, frozen=True, array_like=True):
+class Checkpoint(Struct, frozen=True):
     sequence: int
-    ranges: tuple[RowRange, ...]
+    """Of the last batch that `batcher_state` includes. The cluster has acknowledged it."""
+    can_rebuild_batch: bool
+    """False if that batch came from another release or for another job, whose batches may differ."""
+    source_path: str
+    options: CsvOptions
+    rows_per_batch: int
+    batcher_state: msgspec.Raw
 
 
-def describe_rows(name: str, rows: pd.DataFrame) -> RowRange:
-    """The digest covers parsed values, so saving a file in another notation does not change it."""
-    hasher = blake3.blake3()
-    for column in sorted(rows.columns):
-        values = rows[column]
-        if values.dtype.kind in "fM":
-            hasher.update(
-                values.to_numpy("datetime64[us]" if values.dtype.kind == "M" else np.float64).tobytes()
-            )
-        else:
-            hasher.update(msgspec.json.encode(values.tolist()))
-    return RowRange(name, len(rows), hasher.digest(DIGEST_BYTES))
+class Update(Struct, frozen=True, omit_defaults=True):
+    positions: dict[int, Position]
+    """After all rows so far, by file id. Unchanged ones are omitted."""
+    entries: tuple[tuple[int, Position, StoredRows], ...] = ()
+    rejected_file_ids: frozenset[int] = frozenset()
+    """Their unacknowledged rows gave no valid batch, so a restart discards the logged copies."""
+
+    @classmethod
+    def from_entries(cls, positions: dict[int, Position], entries: Iterable[Entry]) -> Self:
+        return cls(positions, tuple((file_id, start, encode_rows(rows)) for file_id, start, rows in entries))
+
+    def decode_entries(self) -> list[Entry]:
+        return [Entry(file_id, start, decode_rows(rows)) for file_id, start, rows in self.entries]
 
 
 class ReadLog:
     """Holds an exclusive lock on `path` until it is closed."""
 
     def __init__(self, path: Path) -> None:
-        self._path = path
-        self._entry_offset = 0
-        path.parent.mkdir(parents=True, exist_ok=True)
-        self._file = path.open("a+b")
-        try:
-            fcntl.flock(self._file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError as error:
-            self._file.close()
-            raise InvalidInputError(
-                f"another feed with the same --producer is running and holds {path}"
-            ) from error
-        sync_paths([path.parent])
+        self.path = path
+        self._directory = LocalFileSystem(path.parent)
+        self._file = _open_locked(path)
+        self._checkpoint_bytes = self._update_bytes = 0
 
     def __enter__(self) -> Self:
         return self
@@ -76,34 +74,83 @@ class ReadLog:
     def __exit__(self, *_: object) -> None:
         self._file.close()
 
-    def iterate_entries(self) -> Iterator[ReadEntry]:
+    def read_version(self) -> int | None:
+        """Return `None` if the log is empty."""
         self._file.seek(0)
-        self._entry_offset = 0
-        while line := self._file.readline():
-            if not line.endswith(b"\n"):  # A crash interrupted the write, so its batch was not submitted.
-                self.truncate_at_entry()
-                return
-            if self._entry_offset:
-                yield self._decode_entry(line)
-            elif line != _HEADER:
-                raise CorruptDataError(f"{self._path} starts with {line[:40]!r}, expected {_HEADER!r}")
-            self._entry_offset += len(line)
+        if not (line := self._file.readline()).endswith(b"\n"):
+            return None
+        for version in range(1, READ_LOG_FORMAT_VERSION + 1):
+            if line == _encode_header(version):
+                return version
+        expected = _encode_header(READ_LOG_FORMAT_VERSION)
+        raise CorruptDataError(f"{self.path} starts with {line[:40]!r}, expected {expected!r}")
 
-    def truncate_at_entry(self) -> None:
-        """Delete the entry that `iterate_entries` yielded last, and all after it."""
-        self._file.truncate(self._entry_offset)
+    def iterate_lines(self, line_type: type[Body]) -> Iterator[Body]:
+        """Yield the lines after the version. A crash may have torn the last, before anything relied on it."""
+        self.read_version()
+        for line in self._file:
+            if line.endswith(b"\n"):
+                yield self._decode(line, line_type)
 
-    def append_entries(self, entries: Sequence[ReadEntry]) -> None:
-        """Return once `entries` are durable, which must precede the submission of their batches."""
-        header = b"" if self._file.seek(0, os.SEEK_END) else _HEADER
-        self._file.write(header + msgspec.json.Encoder().encode_lines(entries))
+    def read_checkpoint(self) -> tuple[Checkpoint, list[Update]]:
+        """Return the checkpoint and the updates after it."""
+        bodies: list[msgspec.Raw] = []
+        for checksum, body in self.iterate_lines(tuple[bytes, msgspec.Raw]):
+            if checksum != compute_digest(memoryview(body)):
+                raise self._create_error(f"line {len(bodies) + 2} does not match its checksum")
+            bodies.append(body)
+        if len(bodies) < 2:
+            raise self._create_error("the checkpoint is incomplete")
+        return self._decode(bodies[0], Checkpoint), [self._decode(body, Update) for body in bodies[1:]]
+
+    def write_checkpoint(self, checkpoint: Checkpoint, update: Update) -> None:
+        """Replace the log atomically and durably. `update` has all positions, and the unbatched rows."""
+        temporary_path = self.path.with_name(self.path.name + TEMPORARY_SUFFIX)
+        old_file, self._file = self._file, _open_locked(temporary_path)
+        with old_file:
+            self._file.truncate(0)
+            lines = [_encode_header(READ_LOG_FORMAT_VERSION), _encode_line(checkpoint), _encode_line(update)]
+            self._file.writelines(lines)
+            self._file.flush()
+            publish_file(self._directory, temporary_path.name, self.path.name)
+        self._checkpoint_bytes, self._update_bytes = sum(map(len, lines)), 0
+
+    def append_update(self, update: Update) -> None:
+        """Return once `update` is durable. It must follow a call of `write_checkpoint`."""
+        self._update_bytes += self._file.write(_encode_line(update))
         self._file.flush()
         os.fdatasync(self._file.fileno())
 
-    def _decode_entry(self, line: bytes) -> ReadEntry:
+    def is_checkpoint_due(self) -> bool:
+        return self._update_bytes > max(MIN_UPDATE_BYTES, MAX_UPDATE_RATIO * self._checkpoint_bytes)
+
+    def _decode(self, data: bytes | msgspec.Raw, body_type: type[Body]) -> Body:
         try:
-            return msgspec.json.decode(line, type=ReadEntry)
-        except msgspec.DecodeError as error:
-            raise CorruptDataError(
-                f"{self._path} is corrupt at byte {self._entry_offset}: {error}. Delete it and feed again"
-            ) from error
+            return msgspec.json.decode(data, type=body_type)
+        except (msgspec.DecodeError, UnicodeError) as error:
+            raise self._create_error(str(error)) from error
+
+    def _create_error(self, reason: str) -> CorruptDataError:
+        return CorruptDataError(f"{self.path} is corrupt: {reason}. Restore or delete it, and feed again")
+
+
+def _open_locked(path: Path) -> BinaryIO:
+    file = open(path, "a+b", opener=lambda name, flags: os.open(name, flags, 0o600))  # noqa: SIM115
+    try:
+        fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        # The holder releases a file's lock when it has replaced the file.
+        if os.path.samestat(os.fstat(file.fileno()), path.stat()):
+            return file
+    except BlockingIOError:
+        pass
+    file.close()
+    raise InvalidInputError(f"another feed with the same --producer is running and holds {path}")
+
+
+def _encode_header(version: int) -> bytes:
+    return msgspec.json.encode({"format_version": version}) + b"\n"
+
+
+def _encode_line(body: Struct) -> bytes:
+    data = msgspec.json.encode(body)
+    return b"[%b,%b]\n" % (msgspec.json.encode(compute_digest(data)), data)

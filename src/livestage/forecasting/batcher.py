@@ -1,20 +1,23 @@
 """The forecaster's mapping from the feed's rows to batches."""
 
 import itertools
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from functools import partial
 
-import pandas as pd
+import msgspec
 
 from livestage.feed.batchers import BatchBuilder, Batcher, create_row_batcher
+from livestage.feed.csv_reader.cells import Column
 from livestage.feed.csv_reader.options import CsvOptions
-from livestage.feed.csv_reader.sources import Extent
-from livestage.feed.csv_reader.tables import (
-    TableReader,
-)
-from livestage.forecasting.dataset import SeriesStore
+from livestage.feed.csv_reader.records import Header
+from livestage.feed.csv_reader.rows import Rows
+from livestage.feed.notices import Notices
+from livestage.feed.sources import Source
+from livestage.forecasting.dataset import SeriesStore, StoredObservations
 from livestage.forecasting.options import FORECASTER_MODEL, ForecasterOptions, get_forecaster_options
 from livestage.forecasting.series import Series
+from livestage.forecasting.series_columns import Role
+from livestage.forecasting.series_columns_v1 import list_v1_layouts
 from livestage.forecasting.windows import sample_batch, select_training_series
 from livestage.protocol.batches import encode_batch
 from livestage.protocol.job import JobConfig
@@ -24,55 +27,71 @@ MAX_RETAINED_OBSERVATIONS = 16_384
 
 
 class WindowBatcher(Batcher):
-    """For the forecaster: each batch is drawn from the series as they are after its last row."""
+    """Each batch is drawn from the series as they are after its last row."""
 
     def __init__(
-        self, options: ForecasterOptions, csv_options: CsvOptions, rows_per_batch: int | None, seed: int
+        self,
+        model_options: ForecasterOptions,
+        options: CsvOptions,
+        rows_per_batch: int | None,
+        seed: int,
+        notices: Notices,
     ) -> None:
-        super().__init__(rows_per_batch or options.batch_rows)
-        self._options = options
+        super().__init__(options, rows_per_batch or model_options.batch_rows, notices)
+        self._model_options = model_options
         self._seed = seed
-        self._store = SeriesStore(csv_options, MAX_RETAINED_OBSERVATIONS)
+        self._store = SeriesStore(options, notices, MAX_RETAINED_OBSERVATIONS)
 
-    def add_rows(self, source_name: str, rows: pd.DataFrame) -> Iterator[BatchBuilder]:
-        if self._store.has_values(source_name):
-            yield from super().add_rows(source_name, rows)
+    def add_rows(self, rows: Rows) -> tuple[int, bool]:
+        if rows.list_names(Role.TIME_INDEX):
+            return len(rows), False
+        row_count, is_complete = super().add_rows(rows)
+        return row_count, is_complete and bool(self._store.trainable_keys)
 
     def check_usable(self, source_name: str) -> None:
         self._store.check_trainable(source_name)
         super().check_usable(source_name)
 
-    def iterate_fixed_batches(
-        self, source_name: str, extents: Iterable[Extent], train_fraction: float
-    ) -> Iterator[BatchBuilder]:
-        all_series = SeriesStore(self._store.options).load_series(source_name, extents)
-        selected = select_training_series(all_series, self._options, train_fraction)
+    def report_unused_data(self) -> None:
+        self._store.report_unused_data()
+
+    def select_columns(self, source_name: str, header: Header) -> list[Column]:
+        return self._store.select_columns(source_name, header)
+
+    def select_v1_layouts(self, header: Header) -> list[list[Column]]:
+        return list_v1_layouts(header, self.options)
+
+    def build_batch(self) -> bytes:
+        return self._draw_batch(self._get_series, len(self._store.trainable_keys), self.row_count)
+
+    def iterate_fixed_batches(self, source: Source, train_fraction: float) -> Iterator[BatchBuilder]:
+        all_series = SeriesStore(self.options, self.notices).load_series(source)
+        selected = select_training_series(all_series, self._model_options, train_fraction)
+        omitted_names = {series.name for series in all_series} - {series.name for series in selected}
+        self.notices.report_names("series that are too short to train on", sorted(omitted_names))
         for sequence in itertools.count(1):
             yield partial(self._draw_batch, selected.__getitem__, len(selected), sequence)
 
-    def _create_reader(self, source_name: str) -> TableReader:
-        return self._store.create_reader(source_name)
+    def _store_rows(self, rows: Rows) -> None:
+        self._store.add_rows(rows)
 
-    def _store_rows(self, source_name: str, rows: pd.DataFrame) -> None:
-        self._store.add_rows(source_name, rows)
+    def _export_rows(self) -> list[StoredObservations]:
+        return self._store.export_observations()
 
-    def _complete_batch(self) -> BatchBuilder | None:
-        series_count = len(self._store.trainable_keys)
-        return (
-            partial(self._draw_batch, self._get_series, series_count, self.row_count)
-            if series_count
-            else None
-        )
+    def _import_rows(self, encoded: msgspec.Raw) -> None:
+        self._store.import_observations(msgspec.json.decode(encoded, type=list[StoredObservations]))
 
     def _get_series(self, index: int) -> Series:
         series = self._store.get_series(self._store.trainable_keys[index])
-        return series.apply_log_scale() if self._options.log_scale else series
+        return series.apply_log_scale() if self._model_options.log_scale else series
 
     def _draw_batch(self, get_series: Callable[[int], Series], series_count: int, draw: int) -> bytes:
-        return encode_batch(sample_batch(get_series, series_count, self._options, self._seed, draw))
+        return encode_batch(sample_batch(get_series, series_count, self._model_options, self._seed, draw))
 
 
-def create_batcher(job: JobConfig, csv_options: CsvOptions, rows_per_batch: int | None, seed: int) -> Batcher:
+def create_batcher(
+    job: JobConfig, options: CsvOptions, rows_per_batch: int | None, seed: int, notices: Notices
+) -> Batcher:
     if job.model == FORECASTER_MODEL:
-        return WindowBatcher(get_forecaster_options(job), csv_options, rows_per_batch, seed)
-    return create_row_batcher(job, csv_options, rows_per_batch)
+        return WindowBatcher(get_forecaster_options(job), options, rows_per_batch, seed, notices)
+    return create_row_batcher(job, options, rows_per_batch, notices)

@@ -2,198 +2,300 @@
 
 import array
 import bisect
-from collections.abc import Iterable
+import zlib
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
-from pathlib import Path, PurePosixPath
+from pathlib import Path
+from typing import Any, NamedTuple
 
 import numpy as np
-import pandas as pd
+from numpy.typing import NDArray
 
-from livestage.feed.csv_reader.options import NO_ID_COLUMN, CsvOptions
+from livestage.feed.csv_reader.cells import Column
+from livestage.feed.csv_reader.options import NO_COLUMN, CsvOptions, normalize_name
 from livestage.feed.csv_reader.records import Header
-from livestage.feed.csv_reader.sources import Extent, read_all_extents
-from livestage.feed.csv_reader.tables import Column, ColumnKind, TableReader
-from livestage.forecasting.series import FloatArray, Series, build_series
-from livestage.forecasting.series_columns import SeriesColumns, choose_series_columns
+from livestage.feed.csv_reader.rows import AUXILIARY_PREFIX, Rows
+from livestage.feed.file_names import get_stem
+from livestage.feed.notices import Notices
+from livestage.feed.source_reader import read_all_rows
+from livestage.feed.sources import Source, open_source
+from livestage.forecasting import hidden_ids
+from livestage.forecasting.series import FloatArray, Series, TimeScale, build_series
+from livestage.forecasting.series_columns import Role, choose_series_columns
 from livestage.forecasting.windows import MIN_OBSERVATION_COUNT
 from livestage.protocol.errors import InvalidInputError
 
 MAX_SERIES_COUNT = 100_000
 MAX_MAGNITUDE = 1e100
-MIN_UNIX_TIME_S = 1e8
+MIN_UNIX_TIME = 1e8
 """A numeric time from here up is a Unix time, in seconds or in a power of 1,000 of them."""
 SPREADSHEET_DAY_RANGE = (20_000, 80_000)
+SPREADSHEET_DAY_OF_1970 = 25_569
 SECONDS_PER_DAY = 86_400
 
 SeriesKey = tuple[str, ...]
+"""The cells of the id columns, then the name of a column."""
+
+
+class StoredObservations(NamedTuple):
+    key: SeriesKey
+    role: str
+    id_columns: list[str]
+    time_column: str
+    times: bytes
+    values: bytes
 
 
 @dataclass
 class _Observations:
+    role: str
+    id_columns: list[str]
     time_column: str
     times: "array.array[float]" = field(default_factory=lambda: array.array("d"))
     values: "array.array[float]" = field(default_factory=lambda: array.array("d"))
     series: Series | None = None
     """Cached until the next observation."""
+    is_checked: bool = False
+    """The column was found not to be an id. Reset by the next observation."""
 
 
 class SeriesStore:
     """A series is one value column of one id. Without an id column, the file name is the id."""
 
-    def __init__(self, options: CsvOptions, max_observation_count: int | None = None) -> None:
+    def __init__(
+        self, options: CsvOptions, notices: Notices, max_observation_count: int | None = None
+    ) -> None:
         """With `max_observation_count`, each series keeps only that many of its latest rows."""
         self.trainable_keys: list[SeriesKey] = []
         """Sorted keys of the series that have `MIN_OBSERVATION_COUNT` observations."""
-        self.options = options
+        self._options = options
+        self._notices = notices
         self._max_observation_count = max_observation_count
-        self._columns: dict[str, SeriesColumns] = {}
-        self._observations: dict[SeriesKey, _Observations] = {}
-        self._seconds_per_index: dict[str, float] = {}
-        self._first_texts: dict[tuple[str, str], str] = {}
+        self._groups: dict[SeriesKey, dict[str, _Observations]] = {}
+        """By id and column name."""
+        self._series_count = 0
+        self._value_columns: set[str] = set()
+        self._index_scales: dict[str, TimeScale] = {}
 
-    def create_reader(self, source_name: str) -> TableReader:
-        """Return the reader whose rows `add_rows` accepts for `source_name`."""
+    def select_columns(self, source_name: str, header: Header) -> list[Column]:
+        columns, unused_names = choose_series_columns(header, self._options)
+        if unused_names:
+            message = f"these columns are neither the time, an id nor a value: {', '.join(unused_names)}"
+            self._notices.report_once(f"{source_name}: {message}", message)
+        return columns
 
-        def select_columns(header: Header) -> list[Column]:
-            self._columns[source_name] = choose_series_columns(header, self.options)
-            return self._columns[source_name].list_columns()
-
-        return TableReader(source_name, self.options, select_columns)
-
-    def load_series(self, source_name: str, extents: Iterable[Extent]) -> list[Series]:
-        """Add the rows of all `extents`, and return the series that are long enough to train on."""
-        readers: dict[str, TableReader] = {}
-        for extent in extents:
-            if extent.name not in readers:
-                readers[extent.name] = self.create_reader(extent.name)
-            rows = readers[extent.name].read_rows(extent.data, extent.is_end)
-            if rows is not None:
-                self.add_rows(extent.name, rows)
-        for reader in readers.values():
-            reader.check_unambiguous()
-        self.check_trainable(source_name)
+    def load_series(self, source: Source) -> list[Series]:
+        """Add all rows of `source`, and return the series that are long enough to train on."""
+        for rows in read_all_rows(source, self._options, self.select_columns, self._notices):
+            self.add_rows(rows)
+        self.check_trainable(str(source.path))
+        self.report_unused_data()
         return [self.get_series(key) for key in self.trainable_keys]
 
-    def has_values(self, source_name: str) -> bool:
-        return bool(self._columns[source_name].values)
-
-    def add_rows(self, source_name: str, rows: pd.DataFrame) -> None:
-        columns = self._columns[source_name]
-        times = _get_times(rows, columns.time)
-        if columns.time_index is not None:
-            index = rows[columns.time_index.name].to_numpy(np.float64)
-            if len(index) > 1 and index[-1] != index[0]:
-                duration_s = (times[-1] - times[0]) / (index[-1] - index[0])
-                self._seconds_per_index.setdefault(columns.time_index.name, float(duration_s))
+    def add_rows(self, rows: Rows) -> None:
+        (time_column,) = rows.list_names(Role.TIME)
+        times = _convert_times(rows.columns[time_column])
+        for name in rows.list_names(Role.TIME_INDEX):
+            index = rows.columns[name]
+            if index[-1] != index[0]:
+                unit_s = float((times[-1] - times[0]) / (index[-1] - index[0]))
+                self._index_scales.setdefault(name, TimeScale(unit_s, float(times[0] - index[0] * unit_s)))
             return
-        for column in columns.possible_ids:
-            self._check_constant_column(source_name, rows, column.name)
-        values = np.stack([rows[column.name].to_numpy(np.float64) for column in columns.values], axis=1)
-        has_value = ~np.isnan(values).all(axis=1)
-        _check_rows(source_name, rows, np.isnan(times) & has_value, f"column {columns.time.name!r} is empty")
-        is_too_large = (np.abs(values) > MAX_MAGNITUDE).any(axis=1)
-        _check_rows(source_name, rows, is_too_large, f"a value exceeds the limit of {MAX_MAGNITUDE}")
-        for identifier, indices in self._group_rows(source_name, rows, has_value).items():
-            for column, column_values in zip(columns.values, values[indices].T, strict=True):
-                is_present = ~np.isnan(column_values)
-                if is_present.any():
-                    key = (*identifier, column.name)
+        value_names = rows.list_names(Role.VALUE)
+        names = value_names + rows.list_names(Role.TEXT_LABEL, Role.OTHER_LABEL)
+        matrix = np.array([_convert_labels(rows.columns[name]) for name in names])
+        is_present = ~np.isnan(matrix)
+        has_value = is_present[: len(value_names)].any(axis=0)
+        _check_rows(rows, np.isnan(times) & has_value, f"column {time_column!r} is empty")
+        is_too_large = (np.abs(matrix[: len(value_names)]) > MAX_MAGNITUDE).any(axis=0)
+        _check_rows(rows, is_too_large, f"a value exceeds the limit of {MAX_MAGNITUDE}")
+        self._value_columns.update(value_names)
+        id_columns = sorted(rows.list_names(Role.ID, Role.TAG))
+        for identifier, indices in self._group_rows(rows, id_columns, has_value).items():
+            group_times = times[indices]
+            for name, values, mask in zip(names, matrix[:, indices], is_present[:, indices], strict=True):
+                if data := values[mask].tobytes():
+                    key, role = (*identifier, name), rows.roles[name]
                     self._append_observations(
-                        key, columns.time.name, times[indices][is_present], column_values[is_present]
+                        StoredObservations(
+                            key, role, id_columns, time_column, group_times[mask].tobytes(), data
+                        )
                     )
 
     def get_series(self, key: SeriesKey) -> Series:
-        observations = self._observations[key]
+        observations = self._groups[key[:-1]][key[-1]]
         if observations.series is None:
-            start = -(self._max_observation_count or 0)
-            times, values = np.array(observations.times[start:]), np.array(observations.values[start:])
-            unit_s = self._seconds_per_index.get(observations.time_column) or _infer_time_unit_s(times)
-            observations.series = build_series("/".join(key), times, values, unit_s)
+            times, values = self._get_retained(observations)
+            if not self._options.id_columns:
+                self._check_hidden_ids(key, times)
+            scale = self._index_scales.get(observations.time_column) or _infer_time_scale(
+                observations.time_column, times
+            )
+            counter_names = set(map(normalize_name, self._options.counter_columns))
+            is_counter = key[-1] in counter_names if counter_names else None
+            observations.series = build_series("/".join(key), times, values, scale, is_counter)
+            if observations.series.is_counter and is_counter is None:
+                self._notices.report_once(
+                    f"column {key[-1]!r} has cumulative counters such as {'/'.join(key)}, "
+                    "so their increases per interval are used",
+                    ("counter", key[-1]),
+                )
         return observations.series
 
     def check_trainable(self, source_name: str) -> None:
-        if not self._observations:
+        lengths = self._get_series_lengths()
+        if not lengths:
             raise InvalidInputError(f"{source_name} has no data rows with a time and a value")
         if not self.trainable_keys:
-            key, longest = max(self._observations.items(), key=lambda item: len(item[1].values))
+            key = max(lengths, key=lengths.__getitem__)
             raise InvalidInputError(
-                f"{source_name}: the longest of {len(self._observations)} series, {'/'.join(key)}, has "
-                f"{len(longest.values)} observations, and {MIN_OBSERVATION_COUNT} are needed. "
+                f"{source_name}: the longest of {len(lengths)} series, {'/'.join(key)}, has "
+                f"{lengths[key]} observations, and {MIN_OBSERVATION_COUNT} are needed. "
                 "--id-column and --merge-files set which rows form a series"
             )
 
-    def _check_constant_column(self, source_name: str, rows: pd.DataFrame, name: str) -> None:
-        for line_number, cell in rows[name].items():
-            if cell and (first := self._first_texts.setdefault((source_name, name), cell)) != cell:
-                raise InvalidInputError(
-                    f"{source_name}, line {line_number}: column {name!r} has both {first[:80]!r} and "
-                    f"{cell[:80]!r}. Pass --id-column {name} if these are separate series, or else "
-                    f"--id-column {NO_ID_COLUMN}"
+    def report_unused_data(self) -> None:
+        lengths = self._get_series_lengths()
+        short_names = ["/".join(key) for key in lengths if lengths[key] < MIN_OBSERVATION_COUNT]
+        self._notices.report_names(
+            f"series that are not used until they have {MIN_OBSERVATION_COUNT} observations", short_names
+        )
+        empty_names = self._value_columns - {key[-1] for key in lengths}
+        self._notices.report_names(
+            "columns that are not used, because they have no number", sorted(empty_names)
+        )
+
+    def export_observations(self) -> list[StoredObservations]:
+        stored = []
+        for key, item in self._list_observations():
+            times, values = self._get_retained(item)
+            stored.append(
+                StoredObservations(
+                    key, item.role, item.id_columns, item.time_column, times.tobytes(), values.tobytes()
                 )
+            )
+        return stored
+
+    def import_observations(self, stored: Iterable[StoredObservations]) -> None:
+        for observations in stored:
+            self._append_observations(observations)
+
+    def _get_series_lengths(self) -> dict[SeriesKey, int]:
+        return {key: len(item.values) for key, item in self._list_observations() if item.role == Role.VALUE}
+
+    def _list_observations(self) -> list[tuple[SeriesKey, _Observations]]:
+        return [((*key, name), item) for key, group in self._groups.items() for name, item in group.items()]
+
+    def _get_retained(self, observations: _Observations) -> tuple[FloatArray, FloatArray]:
+        start = -(self._max_observation_count or 0)
+        return np.frombuffer(observations.times[start:]), np.frombuffer(observations.values[start:])
+
+    def _check_hidden_ids(self, key: SeriesKey, times: FloatArray) -> None:
+        """Refuse to merge rows that another column shows to be of several series."""
+        group = self._groups[key[:-1]]
+        is_uneven = len(group) > 1 and hidden_ids.has_uneven_times(times)
+        for name, item in group.items():
+            name = name.removeprefix(AUXILIARY_PREFIX)
+            is_text = item.role == Role.TEXT_LABEL and name not in group
+            if item.is_checked or not (is_text or is_uneven):
+                continue
+            label_times, labels = self._get_retained(item)
+            if not is_text:
+                is_id = hidden_ids.explains_uneven_times(label_times, labels)
+            elif item.id_columns or self._options.merge_files:
+                is_id = hidden_ids.has_interleaved_labels(label_times, labels)
+            else:
+                is_id = bool(labels.min() != labels.max())
+            if is_id:
+                known = "".join(f" --id-column {column}" for column in item.id_columns)
+                raise InvalidInputError(
+                    f"series {'/'.join(key)}: column {name!r} divides its rows into {len(np.unique(labels))} "
+                    f"groups. If these are separate series, pass{known} --id-column {name}. "
+                    f"Otherwise pass{known or f' --id-column {NO_COLUMN}'}"
+                )
+            item.is_checked = True
 
     def _group_rows(
-        self, source_name: str, rows: pd.DataFrame, has_value: np.ndarray
-    ) -> dict[SeriesKey, list[int]]:
-        id_columns = self._columns[source_name].ids
+        self, rows: Rows, id_columns: list[str], has_value: NDArray[np.bool_]
+    ) -> Mapping[SeriesKey, list[int]]:
+        # Tags alone, such as a port, do not tell one device's file from another's.
+        is_global = self._options.merge_files or rows.list_names(Role.ID)
+        file_id = () if is_global else (get_stem(rows.source_name),)
         indices = np.flatnonzero(has_value).tolist()
         if not id_columns:
-            file_id = str(PurePosixPath(source_name).with_suffix(""))
-            return {() if self.options.merge_files else (file_id,): indices}
-        identifiers = []
-        for column in id_columns:
-            cells = rows[column.name].to_numpy(object)
-            _check_rows(source_name, rows, (cells == "") & has_value, f"id column {column.name!r} is empty")
+            return {file_id: indices}
+        identifiers = [[stem] * len(rows) for stem in file_id]
+        for name in id_columns:
+            cells = rows.columns[name]
+            if rows.roles[name] == Role.ID:
+                _check_rows(rows, (cells == "") & has_value, f"id column {name!r} is empty")
             # Spreadsheets and pandas write the id 7 as 7.0 once its column has held a missing value.
             identifiers.append(
-                [cell[:-2] if cell[:-2].isdigit() and cell[-2:] == ".0" else cell for cell in cells]
+                [cell[:-2] if cell[-2:] == ".0" and cell[:-2].isdigit() else cell for cell in cells]
             )
+        keys = list(zip(*identifiers, strict=True))
         groups: dict[SeriesKey, list[int]] = {}
         for index in indices:
-            groups.setdefault(tuple(cells[index] for cells in identifiers), []).append(index)
+            groups.setdefault(keys[index], []).append(index)
         return groups
 
-    def _append_observations(
-        self, key: SeriesKey, time_column: str, times: FloatArray, values: FloatArray
-    ) -> None:
-        if key not in self._observations:
-            if len(self._observations) >= MAX_SERIES_COUNT:
+    def _append_observations(self, added: StoredObservations) -> None:
+        group, is_value = self._groups.setdefault(added.key[:-1], {}), added.role == Role.VALUE
+        if (observations := group.get(added.key[-1])) is None:
+            self._series_count += is_value
+            if self._series_count > MAX_SERIES_COUNT:
                 raise InvalidInputError(
-                    f"series {'/'.join(key)} exceeds the limit of {MAX_SERIES_COUNT} series; see --id-column"
+                    f"series {'/'.join(added.key)} exceeds the limit of {MAX_SERIES_COUNT} series; "
+                    "see --id-column"
                 )
-            self._observations[key] = _Observations(time_column)
-        observations = self._observations[key]
-        if len(observations.values) < MIN_OBSERVATION_COUNT <= len(observations.values) + len(values):
-            bisect.insort(self.trainable_keys, key)
-        observations.times.frombytes(times.tobytes())
-        observations.values.frombytes(values.tobytes())
-        observations.series = None
+            observations = group[added.key[-1]] = _Observations(
+                added.role, added.id_columns, added.time_column
+            )
+        old_count = len(observations.values)
+        observations.times.frombytes(added.times)
+        observations.values.frombytes(added.values)
+        observations.series, observations.is_checked = None, False
+        if is_value and old_count < MIN_OBSERVATION_COUNT <= len(observations.values):
+            bisect.insort(self.trainable_keys, added.key)
         limit = self._max_observation_count
         if limit is not None and len(observations.values) > 2 * limit:
             del observations.times[:-limit], observations.values[:-limit]
 
 
-def load_series(path: Path, options: CsvOptions | None = None) -> list[Series]:
+def load_series(
+    path: Path, options: CsvOptions | None = None, notices: Notices | None = None
+) -> list[Series]:
     """Read a CSV file, a directory of them, or standard input if `path` is `-`. Short series are omitted."""
-    return SeriesStore(options or CsvOptions()).load_series(str(path), read_all_extents(path))
+    return SeriesStore(options or CsvOptions(), notices or Notices()).load_series(open_source(path))
 
 
-def _get_times(rows: pd.DataFrame, column: Column) -> FloatArray:
+def _convert_times(times: NDArray[Any]) -> FloatArray:
     """Return Unix times in seconds. Small numbers, which are an index or spreadsheet days, are unchanged."""
-    if column.kind is ColumnKind.TIME:
-        instants = rows[column.name].to_numpy(dtype="datetime64[us]")
-        return np.where(np.isnat(instants), np.nan, instants.astype(np.int64) / 1e6)
-    times = rows[column.name].to_numpy(np.float64)
-    exponents = sum(times >= MIN_UNIX_TIME_S * 1000**power for power in (1, 2, 3))
+    if times.dtype.kind == "M":
+        return np.where(np.isnat(times), np.nan, times.astype(np.int64) / 1e6)
+    exponents = sum(times >= MIN_UNIX_TIME * 1000**power for power in (1, 2, 3))
     return np.asarray(times / 1000.0**exponents)
 
 
-def _infer_time_unit_s(times: FloatArray) -> float | None:
-    if times.min() >= MIN_UNIX_TIME_S:
-        return 1.0
+def _convert_labels(cells: NDArray[Any]) -> FloatArray:
+    """Give each text a number, so that labels are stored like values. Numbers are unchanged."""
+    if cells.dtype != object:
+        return cells
+    checksums = np.fromiter(map(zlib.crc32, map(str.encode, cells)), np.float64, len(cells))
+    return np.where(checksums == 0, np.nan, checksums)  # The empty text has the checksum 0.
+
+
+def _infer_time_scale(time_column: str, times: FloatArray) -> TimeScale | None:
+    if times.min() >= MIN_UNIX_TIME:
+        return TimeScale(1.0, 0.0)
     is_in_day_range = SPREADSHEET_DAY_RANGE[0] < times.min() and times.max() < SPREADSHEET_DAY_RANGE[1]
-    return SECONDS_PER_DAY if is_in_day_range and (times % 1 != 0).any() else None
+    if is_in_day_range and ("date" in time_column or (times % 1 != 0).any()):
+        return TimeScale(SECONDS_PER_DAY, -SPREADSHEET_DAY_OF_1970 * SECONDS_PER_DAY)
+    return None
 
 
-def _check_rows(source_name: str, rows: pd.DataFrame, is_invalid: np.ndarray, reason: str) -> None:
+def _check_rows(rows: Rows, is_invalid: NDArray[np.bool_], reason: str) -> None:
     if is_invalid.any():
-        raise InvalidInputError(f"{source_name}, line {rows.index[int(is_invalid.argmax())]}: {reason}")
+        raise InvalidInputError(
+            f"{rows.source_name}, line {rows.line_numbers[is_invalid.argmax()]}: {reason}"
+        )

@@ -31,7 +31,7 @@ class Score(Struct, frozen=True):
     model: float
     last_value: float
     day_before: float | None
-    """`None` if the interval is unknown, or the horizon is longer than a day."""
+    """`None` if the interval is unknown, the horizon is longer than a day, or the data lacks that day."""
 
 
 class Evaluation(Struct, frozen=True):
@@ -54,13 +54,17 @@ class Forecaster:
         self._module = module
 
     def predict_values(self, history: FloatArray) -> FloatArray:
-        """Map [rows, context_length] values to the [rows, horizon] values that follow them."""
+        """Map [rows, context_length] values to the [rows, horizon] values that follow them.
+
+        Only a row with a negative value can have a negative forecast.
+        """
         batch = build_history_batch(history, self.options)
         inputs = self._model.get_inputs({name: torch.from_numpy(array) for name, array in batch.items()})
         with torch.no_grad():
             output = self._module(*inputs) if isinstance(inputs, tuple) else self._module(inputs)
         offset, scale = compute_normalization(history)
-        return np.asarray(offset + scale * output.numpy(), np.float64)
+        lower_bound = np.where(history.min(axis=1, keepdims=True) < 0, -np.inf, 0.0)
+        return np.asarray(np.maximum(offset + scale * output.numpy(), lower_bound), np.float64)
 
 
 def load_forecaster(snapshot: Path) -> Forecaster:
@@ -115,10 +119,12 @@ def evaluate_forecaster(
 def _score_series(forecaster: Forecaster, series: Series, train_fraction: float) -> Score | None:
     options = forecaster.options
     training_values = series.select_prefix(train_fraction).values
-    origins = _list_origins(series, series.get_split_slot(train_fraction), options)
+    split_slot = series.get_split_slot(train_fraction)
+    origins = _list_origins(series, split_slot, options)
     if not len(origins) or not len(training_values) or np.ptp(training_values) == 0:
         return None
     day_slots = round(SECONDS_PER_DAY / series.interval_s) if series.interval_s else 0
+    has_day_before = day_slots >= options.horizon and _has_day_before(series, split_slot, day_slots)
     error_sums, target_count = np.zeros(3), 0
     for start in range(0, len(origins), ORIGINS_PER_PASS):
         origin_column = origins[start : start + ORIGINS_PER_PASS, None]
@@ -130,7 +136,13 @@ def _score_series(forecaster: Forecaster, series: Series, train_fraction: float)
         error_sums += [np.abs(forecast - targets)[is_observed].sum() for forecast in forecasts]
         target_count += int(is_observed.sum())
     model, last_value, day = (error_sums / target_count / training_values.std()).tolist()
-    return Score(series.name, model, last_value, day if day_slots >= options.horizon else None)
+    return Score(series.name, model, last_value, day if has_day_before else None)
+
+
+def _has_day_before(series: Series, split_slot: int, day_slots: int) -> bool:
+    """Whether the series starts a day before every target, and was observed then for most of them."""
+    slots = series.slots[series.slots >= split_slot] - day_slots
+    return bool(slots[0] >= 0 and series.get_values(slots)[1].mean() >= 0.5)
 
 
 def _list_origins(series: Series, split_slot: int, options: ForecasterOptions) -> IndexArray:

@@ -120,7 +120,7 @@ def iterate_batches(job: JobConfig, data_path: Path | None, seed: int) -> Iterat
     """
     if data_path is None:
         return iterate_series_batches(job, generate_traffic(seed), seed)
-    from livestage.forecasting.dataset import load_series  # Imports pandas, which takes 0.3 s.
+    from livestage.forecasting.dataset import load_series
 
     return iterate_series_batches(job, load_series(Path(data_path)), seed)
 

@@ -1,113 +1,177 @@
 """Decides which columns of a long or wide table hold the time, the series ids and the values."""
 
+import enum
 import re
-from dataclasses import dataclass, field, replace
+from dataclasses import replace
 
-from livestage.feed.csv_reader.cells import CLOCK_TIME
-from livestage.feed.csv_reader.options import NO_ID_COLUMN, CsvOptions
+from livestage.feed.csv_reader import influx
+from livestage.feed.csv_reader.cells import ANY_TEXT, Column, ColumnKind
+from livestage.feed.csv_reader.numbers import split_quantity
+from livestage.feed.csv_reader.options import NO_COLUMN, CsvOptions
 from livestage.feed.csv_reader.records import Header
+from livestage.feed.csv_reader.rows import AUXILIARY_PREFIX
 from livestage.feed.csv_reader.tables import (
     COMMENT_NAME,
     TIME_NAME,
-    Column,
-    ColumnKind,
     find_column,
     get_sample_cells,
     infer_columns,
 )
+from livestage.feed.csv_reader.times import has_zone, is_clock_time
+from livestage.feed.csv_reader.zones import find_zone
 from livestage.protocol.errors import InvalidInputError
 
-_ID_NAME = re.compile(
+ID_NAME = re.compile(
     r".*_(id|name)|id_.*|id|name|metric|direction|interface|location|region|ip|address|"
     r"(series|cell|square|site|station|sensor|host|server|node|device|link|router|cabinet|item)(id|name)?"
 )
-_ROW_NUMBER_NAME = re.compile(r"index|row|row_(id|number)|no|unnamed_\d+")
+ROW_NUMBER_NAME = re.compile(r"index|row|row_(id|number)|no|unnamed_\d+")
+_TAG_NAME = re.compile(
+    r"((src|dst|source|destination|switch)_?)?(port|vlan|sector|asn|pci|shard|partition|if_?index)"
+    r"(_?(id|no|number|index))?"
+)
+_TEXT_TAG_NAME = re.compile(
+    r"if_?(name|descr|alias)|iface|nic|instance|job|pod|container|namespace|service|cluster|zone|rack|switch|"
+    r"peer|tenant|customer|city|country|band|carrier|channel|antenna|technology|protocol|queue|cpu|core|disk|"
+    r"tags?|field|measurement|variable|kpi|oid|units?"
+)
+"""With numbers, these may be measurements."""
+_FREQUENCY_NAME = re.compile(r"band|carrier|channel")
+_PORT_NAME = re.compile(r"(.*_)?(port|interface)(_.*)?")
+_ZONE_NAME = re.compile(r"tz|(time_?)?zone|(utc|tz|gmt)_?offset")
 _PREFERRED_TIME_NAMES = ("timestamp", "datetime", "time", "date", "start_time")
+_WORDS = re.compile(r"\D*")
 
 
-@dataclass(frozen=True)
-class SeriesColumns:
-    time: Column
-    ids: list[Column]
-    values: list[Column]
-    time_index: Column | None = None
-    """Set for a time table, which has no values and maps other files' time index to dates."""
+class Role(enum.StrEnum):
+    TIME = enum.auto()
+    TIME_INDEX = enum.auto()
+    """Of a time table, which has no values and maps other files' time index to dates."""
+    ID = enum.auto()
+    TAG = enum.auto()
+    """A further part of the id, which may be empty."""
+    VALUE = enum.auto()
+    TEXT_LABEL = enum.auto()
+    """An auxiliary column of unknown meaning, which is checked for being an id."""
+    OTHER_LABEL = enum.auto()
+    """The same for integers and comments, which need stronger evidence."""
 
-    possible_ids: list[Column] = field(default_factory=list)
-    """Text columns of unknown meaning in a table without ids. One that varies makes the table ambiguous."""
 
-    def list_columns(self) -> list[Column]:
-        return [self.time, *self.ids, *self.values, *self.possible_ids, *filter(None, [self.time_index])]
-
-
-def choose_series_columns(header: Header, options: CsvOptions) -> SeriesColumns:
+def choose_series_columns(header: Header, options: CsvOptions) -> tuple[list[Column], list[str]]:
+    """Return the columns to read, with their roles, and the names of the unused ones to report."""
     columns = infer_columns(header)
-    numeric_times = [
+    # A port such as 1/2/10 has the form of a date.
+    candidates = list_time_candidates(header, [c for c in columns if not _PORT_NAME.fullmatch(c.name)])
+    if len(columns) == 2 and [column.kind for column in candidates] == [ColumnKind.TIME, ColumnKind.NUMBER]:
+        return [replace(candidates[0], role=Role.TIME), replace(candidates[1], role=Role.TIME_INDEX)], []
+    time = _join_time_cells(header, columns, choose_time_column(columns, candidates, options))
+    others = [_recognize_units(header, column) for column in columns if column.indices[0] not in time.indices]
+    stated = {
+        find_column(others, name, "--id-column"): Role.ID for name in options.id_columns if name != NO_COLUMN
+    }
+    stated |= {find_column(others, name, "--value-column"): Role.VALUE for name in options.value_columns}
+    for name in set(options.counter_columns) - {NO_COLUMN}:
+        find_column(others, name, "--counter-column")
+
+    selected, unused = [replace(time, role=Role.TIME)], []
+    is_influx, has_values = influx.is_influx_header(header.titles), False
+    for column in others:
+        role = stated.get(column) or _infer_role(header, column, options)
+        if role is Role.VALUE:
+            # InfluxDB has text fields in the same column as numeric ones.
+            selected.append(
+                Column(
+                    column.name, ColumnKind.NUMBER, column.indices, role, ANY_TEXT if is_influx else _WORDS
+                )
+            )
+            has_values = True
+        elif role in (Role.ID, Role.TAG):
+            selected.append(Column(column.name, ColumnKind.TEXT, column.indices, role))
+        else:
+            if role is not None and not options.id_columns:
+                selected.append(Column(AUXILIARY_PREFIX + column.name, ColumnKind.TEXT, column.indices, role))
+            if role is Role.TEXT_LABEL and not options.value_columns:
+                # Its first cells may be words for a missing value.
+                selected.append(Column(column.name, ColumnKind.NUMBER, column.indices, Role.VALUE, ANY_TEXT))
+                has_values = True
+            elif column.kind is not ColumnKind.NUMBER or not options.value_columns:
+                unused.append(column.name)
+    if not has_values:
+        first_row = dict(zip(header.names, header.sample[0].cells, strict=False))
+        raise InvalidInputError(f"no column of values in the row {first_row}; pass --value-column")
+    return selected, unused
+
+
+def list_time_candidates(header: Header, columns: list[Column]) -> list[Column]:
+    """Return the columns of dates, and then the numeric columns that are named like a time."""
+    return [column for column in columns if column.kind is ColumnKind.TIME] + [
         column
         for column in columns
         if column.kind is ColumnKind.NUMBER
         and TIME_NAME.fullmatch(column.name)
         and get_sample_cells(header, column.indices[0])
     ]
-    dates = [column for column in columns if column.kind is ColumnKind.TIME]
-    if len(columns) == 2 and dates and numeric_times and dates[0].name != numeric_times[0].name:
-        return SeriesColumns(dates[0], [], [], numeric_times[0])
-
-    time = _choose_time_column(header, columns, dates or numeric_times, options)
-    others = [column for column in columns if column.indices[0] not in time.indices]
-    values = [find_column(others, name, "--value-column") for name in options.value_columns]
-    others = [column for column in others if column not in values]
-    unassigned = [
-        column
-        for column in others
-        if not TIME_NAME.fullmatch(column.name) and not _ROW_NUMBER_NAME.fullmatch(column.name)
-    ]
-    if options.id_columns:
-        ids = [
-            find_column(others, name, "--id-column") for name in options.id_columns if name != NO_ID_COLUMN
-        ]
-    else:
-        ids = [column for column in unassigned if _ID_NAME.fullmatch(column.name)]
-    values = values or [
-        column
-        for column in unassigned
-        if column.kind is ColumnKind.NUMBER and column not in ids and not _ID_NAME.fullmatch(column.name)
-    ]
-    if not values:
-        first_row = dict(zip(header.names, header.sample[0].cells, strict=False))
-        raise InvalidInputError(f"no column of values in the row {first_row}; pass --value-column")
-    possible_ids = [
-        column
-        for column in ([] if ids or options.id_columns else unassigned)
-        if column.kind is ColumnKind.TEXT and not COMMENT_NAME.fullmatch(column.name)
-    ]
-    return SeriesColumns(
-        time,
-        sorted((replace(column, kind=ColumnKind.TEXT) for column in ids), key=lambda column: column.name),
-        [replace(column, kind=ColumnKind.NUMBER) for column in values],
-        possible_ids=possible_ids,
-    )
 
 
-def _choose_time_column(
-    header: Header, columns: list[Column], candidates: list[Column], options: CsvOptions
-) -> Column:
+def choose_time_column(columns: list[Column], candidates: list[Column], options: CsvOptions) -> Column:
     if options.time_column is not None:
         time = find_column(columns, options.time_column, "--time-column")
-        time = replace(time, kind=ColumnKind.TIME) if time.kind is ColumnKind.TEXT else time
-    else:
-        preferred = [column for name in _PREFERRED_TIME_NAMES for column in candidates if column.name == name]
-        candidates = preferred[:1] or candidates
-        if len(candidates) != 1:
-            problem = "several time columns" if candidates else "no time column"
-            names = [column.name for column in candidates or columns]
-            raise InvalidInputError(f"found {problem} in {names}; pass --time-column")
-        time = candidates[0]
-    if time.kind is ColumnKind.TIME and not any(
-        ":" in cell for cell in get_sample_cells(header, time.indices[0])
+        return replace(time, kind=ColumnKind.TIME) if time.kind is ColumnKind.TEXT else time
+    candidates = [column for column in candidates if column.kind is candidates[0].kind]
+    preferred = [column for name in _PREFERRED_TIME_NAMES for column in candidates if column.name == name]
+    candidates = preferred[:1] or candidates
+    if len(candidates) != 1:
+        problem = "several time columns" if candidates else "no time column"
+        names = [column.name for column in candidates or columns]
+        raise InvalidInputError(f"found {problem} in {names}; pass --time-column")
+    return candidates[0]
+
+
+def _join_time_cells(header: Header, columns: list[Column], time: Column) -> Column:
+    """Add the columns of the clock time and the zone, where the dates lack them."""
+    if time.kind is not ColumnKind.TIME:
+        return time
+    samples = {
+        column: sample for column in columns if (sample := get_sample_cells(header, column.indices[0]))
+    }
+    indices = time.indices
+    if not any(":" in cell for cell in get_sample_cells(header, indices[0])):
+        indices += next((c.indices for c in samples if all(map(is_clock_time, samples[c]))), ())
+    texts = map(" ".join, zip(*(header.list_sample_cells(index) for index in indices), strict=False))
+    if not any(map(has_zone, texts)):
+        zones = (c for c in samples if _ZONE_NAME.fullmatch(c.name) and all(map(find_zone, samples[c])))
+        indices += next((column.indices for column in zones), ())
+    return replace(time, indices=indices)
+
+
+def _recognize_units(header: Header, column: Column) -> Column:
+    if (
+        column.kind is not ColumnKind.TEXT
+        or COMMENT_NAME.fullmatch(column.name)
+        or _FREQUENCY_NAME.fullmatch(column.name)
     ):
-        for column in columns:
-            sample = get_sample_cells(header, column.indices[0])
-            if sample and all(map(CLOCK_TIME.fullmatch, sample)):
-                return replace(time, indices=time.indices + column.indices)
-    return time
+        return column
+    has_units = all(map(split_quantity, get_sample_cells(header, column.indices[0])))
+    return replace(column, kind=ColumnKind.NUMBER) if has_units else column
+
+
+def _infer_role(header: Header, column: Column, options: CsvOptions) -> Role | None:
+    name, is_number = column.name, column.kind is ColumnKind.NUMBER
+    if influx.is_influx_header(header.titles):
+        if name in influx.QUERY_COLUMNS:
+            return None
+        if name != "value" and ("_value" in header.titles or not is_number):
+            return None if options.id_columns else Role.ID if name in ("field", "measurement") else Role.TAG
+    if TIME_NAME.fullmatch(name) or ROW_NUMBER_NAME.fullmatch(name):
+        # These may also number the parts of a device.
+        return Role.OTHER_LABEL if name in ("slot", "index", "no") else None
+    if ID_NAME.fullmatch(name):
+        return None if options.id_columns else Role.ID
+    if _TAG_NAME.fullmatch(name) or (not is_number and _TEXT_TAG_NAME.fullmatch(name)):
+        return None if options.id_columns else Role.TAG
+    if not is_number:
+        is_plain_text = column.kind is ColumnKind.TEXT and not COMMENT_NAME.fullmatch(name)
+        return Role.TEXT_LABEL if is_plain_text else Role.OTHER_LABEL
+    if not options.value_columns:
+        return Role.VALUE
+    return Role.OTHER_LABEL if all(map(str.isdigit, get_sample_cells(header, column.indices[0]))) else None

@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from livestage.protocol.errors import InvalidInputError
 
-NO_ID_COLUMN = "none"
+NO_COLUMN = "none"
 
 
 class DateOrder(enum.Enum):
@@ -32,6 +32,8 @@ class CsvOptions(Struct, frozen=True, kw_only=True):
     time_column: str | None = None
     id_columns: tuple[str, ...] = ()
     value_columns: tuple[str, ...] = ()
+    counter_columns: tuple[str, ...] = ()
+    """The cumulative counters. If it is empty, they are recognized by their values."""
     merge_files: bool = False
     """Files without an id column are parts of the same series, not one series each.
 

@@ -7,11 +7,16 @@ import itertools
 import re
 from collections import Counter
 from collections.abc import Sequence
-from dataclasses import dataclass
 from typing import NamedTuple
 
-from livestage.feed.csv_reader.cells import is_date, is_number
+from msgspec import Struct
+
+from livestage.feed.csv_reader import influx
+from livestage.feed.csv_reader.cells import is_missing
+from livestage.feed.csv_reader.numbers import is_number
 from livestage.feed.csv_reader.options import CsvOptions, normalize_name
+from livestage.feed.csv_reader.times import is_date
+from livestage.feed.notices import Notices
 from livestage.protocol.errors import InvalidInputError
 
 DELIMITERS = "\t;|,"
@@ -31,22 +36,40 @@ class Record(NamedTuple):
     cells: list[str]
 
 
-@dataclass(frozen=True)
-class Header:
+class Header(Struct, frozen=True, array_like=True):
     delimiter: str
+    titles: list[str]
+    """As in the file."""
     names: list[str]
     """Normalized. An unnamed column has the empty name."""
     sample: list[Record]
     """The first data records."""
 
+    def list_sample_cells(self, index: int) -> list[str]:
+        return [record.cells[index] for record in self.sample if index < len(record.cells)]
+
+
+class RecordReaderState(Struct, frozen=True, array_like=True):
+    header: Header
+    block_titles: list[str] | None
+    decoder_state: tuple[bytes, int]
+    consumed_line_count: int
+    lines: list[str]
+    partial_line: str
+
 
 class RecordReader:
     """Skips titles, units, empty rows, comments, repeated headers and totals, and refuses ragged rows."""
 
-    def __init__(self, source_name: str, options: CsvOptions) -> None:
+    def __init__(
+        self, source_name: str, options: CsvOptions, notices: Notices, state: RecordReaderState | None
+    ) -> None:
         self.header: Header | None = None
         self._source_name = source_name
         self._options = options
+        self._notices = notices
+        self._block_titles: list[str] | None = None
+        """The header of the current block of an InfluxDB export, if it is not the first."""
         text_decoder = codecs.getincrementaldecoder(options.encoding)()
         self._decoder = io.IncrementalNewlineDecoder(text_decoder, translate=True)
         self._lines: list[str] = []
@@ -55,9 +78,27 @@ class RecordReader:
         self._consumed_line_count = 0
         self._searched_line_count = 0
         self._was_last_line_unterminated = False
+        if state is not None:
+            self.header, self._block_titles = state.header, state.block_titles
+            self._decoder.setstate(state.decoder_state)
+            self._consumed_line_count = state.consumed_line_count
+            self._lines, self._partial_line = list(state.lines), state.partial_line
+
+    def get_state(self) -> RecordReaderState | None:
+        """Return `None` before the header, and after an unterminated line, which a writer may extend."""
+        if self.header is None or self._was_last_line_unterminated:
+            return None
+        return RecordReaderState(
+            self.header,
+            self._block_titles,
+            self._decoder.getstate(),
+            self._consumed_line_count,
+            list(self._lines),
+            self._partial_line,
+        )
 
     def read_records(self, data: bytes, is_end: bool = False) -> list[Record]:
-        """Return the records that `data` completes. With `is_end`, the last line needs no terminator."""
+        """Return the records that `data` completes. `is_end` marks the last call."""
         self._append_lines(data, is_end)
         if self.header is None:
             self._find_header(is_end)
@@ -71,16 +112,9 @@ class RecordReader:
             text = self._decoder.decode(data, final=is_end)
         except UnicodeError as error:
             raise InvalidInputError(
-                f"{self._source_name} is not {self._options.encoding} text ({error}); pass --encoding"
+                f"{self._source_name} is not {self._options.encoding} text ({error}); pass --encoding. "
+                "A compressed file needs the suffix of its format, and a compressed stream a decompressor"
             ) from error
-        if self._was_last_line_unterminated and text:
-            if not text.startswith("\n"):
-                raise self._create_error(
-                    self._consumed_line_count,
-                    "the line was extended after it had been read as the end of the file; "
-                    "use --follow for a file that is being written",
-                )
-            text, self._was_last_line_unterminated = text[1:], False
         *lines, self._partial_line = (self._partial_line + text).split("\n")
         if is_end and self._partial_line:
             lines.append(self._partial_line)
@@ -104,6 +138,9 @@ class RecordReader:
                 self.header = self.header or self._match_header(self._searched_line_count, sample_count)
         if self.header is not None:
             self._consumed_line_count = self.header.sample[0].line_number - 1
+            if sum(bool(line.strip()) for line in self._lines[: self._consumed_line_count]) > 1:
+                message = f"the data starts at line {self._consumed_line_count + 1}"
+                self._notices.report_once(f"{self._source_name}: {message}", message)
             del self._lines[: self._consumed_line_count]
             if repeated := [name for name, count in Counter(self.header.names).items() if name and count > 1]:
                 raise InvalidInputError(f"{self._source_name}: the header repeats the columns {repeated}")
@@ -133,12 +170,15 @@ class RecordReader:
                     line_number = first_index + reader.line_num + 1
             except csv.Error:
                 continue
+            if len(records) > 1 and influx.is_influx_header(records[-2].cells):
+                # A block may have a single row, so no larger sample is awaited.
+                return _create_header(delimiter, records[-2].cells, records[-1:])
             if len(records) <= sample_count:
                 continue
             preamble, sample = records[:-sample_count], records[-sample_count:]
             names = preamble[0].cells if header_line else _choose_header_cells(preamble, sample)
             if names is not None and (len(names) > 1 or not set(names[0]) & set(DELIMITERS)):
-                headers.append(Header(delimiter, [normalize_name(name) for name in names], sample))
+                headers.append(_create_header(delimiter, names, sample))
         return max(headers, key=lambda header: len(header.names), default=None)
 
     def _split_records(self, delimiter: str, is_end: bool) -> list[Record]:
@@ -150,7 +190,7 @@ class RecordReader:
                 if reader.line_num > len(self._lines):
                     break
                 line_number = self._consumed_line_count + line_count + 1
-                records.append(Record(line_number, [cell.strip() for cell in cells]))
+                records.append(Record(line_number, list(map(str.strip, cells))))
                 line_count = reader.line_num
         except csv.Error as error:
             raise self._create_error(self._consumed_line_count + line_count + 1, str(error)) from error
@@ -163,16 +203,23 @@ class RecordReader:
     def _is_data_record(self, record: Record, header: Header) -> bool:
         """Also gives `record` exactly one cell per column."""
         cells, names = record.cells, header.names
+        if len(cells) == len(names) and cells[0][:1].isdigit() and self._block_titles is None:
+            return True
         if _is_filler(cells):
             return False
         label_index = next(index for index, cell in enumerate(cells) if cell)
         if not cells[label_index][0].isdigit():
-            first_cells = header.sample[0].cells
-            is_data_column = label_index < len(first_cells) and _is_data(first_cells[label_index])
-            if is_data_column and _SUMMARY_LABEL.fullmatch(cells[label_index]):
+            label = cells[label_index]
+            if _SUMMARY_LABEL.fullmatch(label) and any(
+                map(_is_data, header.list_sample_cells(label_index)[:1])
+            ):
                 return False
-            if [normalize_name(cell) for cell in cells] == names:
+            if influx.is_influx_header(cells):
+                self._block_titles = None if cells == header.titles else cells
                 return False
+            if normalize_name(label) in names and [normalize_name(cell) for cell in cells] == names:
+                return False
+        names = self._block_titles or names
         if len(cells) != len(names):
             if any(cells[len(names) :]) or any(names[len(cells) :]):
                 reason = f"the row has {len(cells)} fields, and the header has {len(names)}"
@@ -180,14 +227,26 @@ class RecordReader:
                     record.line_number, f"{reason}: {header.delimiter.join(cells)[:80]!r}"
                 )
             cells[:] = (cells + [""] * len(names))[: len(names)]
+        if self._block_titles is not None:
+            if (aligned := influx.align_cells(cells, self._block_titles, header.titles)) is None:
+                raise self._create_error(
+                    record.line_number,
+                    f"the table has the columns {self._block_titles}, but the first table has "
+                    f"{header.titles}; export it to a separate file, or without pivot()",
+                )
+            cells[:] = aligned
         return True
 
     def _create_error(self, line_number: int, reason: str) -> InvalidInputError:
         return InvalidInputError(f"{self._source_name}, line {line_number}: {reason}")
 
 
+def _create_header(delimiter: str, titles: list[str], sample: list[Record]) -> Header:
+    return Header(delimiter, titles, [normalize_name(title) for title in titles], sample)
+
+
 def _is_filler(cells: Sequence[str]) -> bool:
-    return not any(cells) or cells[0].startswith(("```", "# "))
+    return not any(cells) or cells[0].startswith(("```", "# ")) or cells[0] in influx.ANNOTATIONS
 
 
 def _is_data(cell: str) -> bool:
@@ -214,7 +273,7 @@ def _is_header_of(names: Sequence[str], sample: Sequence[Record]) -> bool:
     if any(map(is_date, names)):
         return False
     return any(
-        name
+        not is_missing(name)
         and not _is_data(name)
         and all(index < len(record.cells) and _is_data(record.cells[index]) for record in sample)
         for index, name in enumerate(names)

@@ -1,0 +1,56 @@
+# Files that were misread
+
+Each kind below was accepted with a wrong result, or refused although it is ordinary. The guard against overcorrection
+was the batch digest of the real data sets: it is unchanged for Milan, for CESNET, and for the NAB files tried, except the one with a clock change.
+
+## Times
+
+The clock time and the zone went to pandas, and from there to dateutil. Probing it found more than the inverted
+`UTC+02:00`: `UTC +02:00` was read as UTC, and `12-30-00` as 12:00. Patching the input for each case would leave the next
+one, so a grammar now accepts the whole cell or refuses it. Zone names come from `zoneinfo`.
+
+## Jitter
+
+Slots were counted from the first row, with the median difference as the interval. With 2 s of jitter the median is off by
+milliseconds, which adds up to whole slots in a week of one-minute polls.
+
+| Option | Result |
+|---|---|
+| Round the interval, or fit one line to all times | Not built. Both fail for a poller that sleeps 60 s after each poll, or restarts at another phase |
+| Round each difference to whole intervals | Not built. A stretch of faster polls collapses into one slot |
+| The same, but count close rows from the start of their run | Chosen. Exact in tests with 25 s of jitter at 60 s, and across a gap of 2,000 polls |
+
+The NAB file with a 64-minute jump now has 12 empty slots instead of 11.
+
+## Counters
+
+Names do not tell: `bytes_total` is a counter in Prometheus and a sum per interval elsewhere. The values decide. None of the
+583 real series is taken for a counter, nor is any of their 80,548 windows of 48 rows, and 1 of 161,570 windows of 24 is.
+
+We first excluded only exact straight lines. A test with a ramp that was rounded to integers then came out as a counter, so the
+tolerance is now the values' last digit. A gauge that only rises, such as disk usage, cannot be told from a counter. It is
+reported, and `--counter-column` overrides the decision. A decrease is a wrap only if the implied rate is plausible beside its neighbors.
+Otherwise a reset at 3 billion would be a burst of 1.3 billion.
+
+## A second id
+
+| Option | Result |
+|---|---|
+| Every text column is an id | Not built. A status column would cut each series into pieces, silently |
+| Refuse every varying text column | Kept only for tables with no id. With an id, it would refuse correct files with a status |
+| More names, and a test on the times for the rest | Chosen |
+
+The test asks whether a column's values alternate faster than each of them recurs. A numeric column must also explain uneven
+times, because the hour of the day passes the first test. Two cases remain undecidable, and are merged: numeric ids under an unknown
+name that are polled at even offsets, and unknown ids whose time ranges do not overlap. The feed refuses and does not split by
+itself, because a stream may have submitted batches by the time that the evidence arrives.
+
+## Units and words
+
+For the forecaster, every column without another role is parsed for numbers, so its first rows no longer decide whether it exists. A user's
+model still receives `12 Mb/s` as text, because existing `build_batch` methods may parse it.
+
+## Rewritten forms
+
+We ran 177 rewritten forms of three samples. One was misread: whole spreadsheet day numbers in a `date` column were taken for an index.
+That is fixed. Full-width digits, negatives in brackets and a trailing minus are still refused, with the line and the value.

@@ -1,0 +1,41 @@
+"""`livestage forecast`: the built-in forecaster's next values for each series, as CSV."""
+
+import csv
+import io
+import sys
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from livestage.cli.csv_options import DEFAULT_CSV_OPTIONS, add_csv_options
+from livestage.feed.csv_reader.options import CsvOptions
+from livestage.protocol.errors import InvalidInputError
+
+app = typer.Typer()
+
+
+@app.command()
+@add_csv_options
+def write_forecast(
+    snapshot: Annotated[Path, typer.Argument(help="An export of the built-in forecaster.")],
+    data: Annotated[Path, typer.Option(help="A CSV file, a directory of them, or - for standard input.")],
+    output: Annotated[
+        Path | None, typer.Option("--output", "-o", help="The file to write. Default: standard output.")
+    ] = None,
+    csv_options: CsvOptions = DEFAULT_CSV_OPTIONS,
+) -> None:
+    """Write the values that follow each series, as CSV with the columns series, time and value."""
+    from livestage.forecasting.dataset import load_series
+    from livestage.forecasting.evaluation import load_forecaster
+    from livestage.forecasting.forecast import ForecastRow, iterate_forecasts
+
+    if output is not None and output.exists() and data.exists() and output.samefile(data):
+        raise InvalidInputError(f"--output is {str(output)!r}, which would overwrite --data")
+    rows = iterate_forecasts(load_forecaster(snapshot), load_series(data, csv_options))
+    text = io.StringIO()
+    csv.writer(text, lineterminator="\n").writerows([ForecastRow._fields, *rows])
+    if output is None:
+        sys.stdout.write(text.getvalue())
+    else:
+        output.write_text(text.getvalue(), encoding="utf-8")

@@ -1,0 +1,183 @@
+"""Converts cells to microseconds since 1970. A cell is a date, then an optional clock time and zone."""
+
+import math
+import re
+from collections.abc import Sequence
+from datetime import UTC, datetime, timedelta, tzinfo
+from typing import NamedTuple
+
+import numpy as np
+
+from livestage.feed.csv_reader.cells import CellError, Column, FloatArray, convert_distinct_cells, is_missing
+from livestage.feed.csv_reader.options import DateOrder
+from livestage.feed.csv_reader.zones import find_title_zone, find_zone
+
+AMBIGUITY_REASON = "is a date whose order of day and month is ambiguous; pass --date-order dmy, mdy or ymd"
+CLOCK_TIME = re.compile(r"\d{1,2}:\d\d(:\d\d([.,]\d+)?)?( ?[ap]m)?", re.IGNORECASE)
+COMPACT_DATE = re.compile(
+    r"((?:19|20)\d\d)(0[1-9]|1[0-2])([0-3]\d)(?:T?([0-2]\d)([0-5]\d)?([0-5]\d)?(Z?))?", re.ASCII
+)
+FIRST_TWO_DIGIT_YEAR = 1970
+
+_EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
+_MICROSECOND = timedelta(microseconds=1)
+_MONTH_NAMES = ["jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec"]
+_MONTH_NAME = rf"(?P<month>{'|'.join(_MONTH_NAMES)})[a-z]*\.?"
+_WEEKDAY = r"(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*\.?"
+_PREFIX = r"(?:[a-z]+\.?,? )?"
+_YEAR, _MONTH, _DAY = r"(?P<year>(?:19|20)\d\d)", r"(?P<month>\d\d?)", r"(?P<day>\d\d?)(?:st|nd|rd|th)?"
+_TRAILING_YEAR = r"(?P<year>\d{4}(?!\d)|\d\d(?![\d:]))"
+_REST = r"(?P<rest>.*)"
+
+
+def _compile_patterns(*patterns: str) -> list[re.Pattern[str]]:
+    return [re.compile(pattern, re.IGNORECASE | re.ASCII) for pattern in patterns]
+
+
+_UNORDERED_DATE = re.compile(r"(\d\d?)([-/.])(\d\d?)\2(\d{4}|\d\d)(?![\d.])(.*)", re.ASCII)
+_COMMON_DATES = _compile_patterns(
+    rf"(?P<year>\d{{4}})[-/.]{_MONTH}[-/.]{_DAY}(?!\d){_REST}",
+    rf"{_PREFIX}{_DAY}[-. ]+{_MONTH_NAME}[-, ]+{_TRAILING_YEAR}{_REST}",
+    rf"{_PREFIX}{_MONTH_NAME} {_DAY}[-, ]+{_TRAILING_YEAR}{_REST}",
+)
+_OTHER_DATES = _compile_patterns(
+    rf"(?:{_WEEKDAY},? )?{_YEAR}(?P<separator>[-/_: ]|\. ?){_MONTH}(?P=separator){_DAY}(?!\d){_REST}",
+    rf"{_PREFIX}{_YEAR}[-/_., ]*{_MONTH_NAME}[-/_ ]*{_DAY}(?![\d:]){_REST}",
+    rf"{_YEAR}[\u5e74\ub144] ?{_MONTH}[\u6708\uc6d4] ?{_DAY}[\u65e5\uc77c]{_REST}",
+    rf"{_YEAR}(?P<month>\d\d)(?P<day>\d\d){_REST}",
+    rf"{_DAY}/?{_MONTH_NAME}/?{_YEAR}{_REST}",
+    rf"{_PREFIX}{_MONTH_NAME}[-/ ]+{_DAY}[-/, ]+{_YEAR}{_REST}",
+    rf"{_PREFIX}{_MONTH_NAME} +{_DAY}(?P<rest> \d\d?:.*) {_YEAR}",
+)
+"""Identifiers can start like these, so they mark a column of dates only if the whole cell is valid."""
+_CLOCK_AND_ZONE = re.compile(
+    rf"\.?(?:,? \(?{_WEEKDAY}\)?)?"
+    r"(?:(?:[-T_:,@\s]|at)*(?P<hour>\d\d?)"
+    r"(?:(?P<separator>[-:._h]?)(?P<minute>\d\d|(?<=:)\d)"
+    r"(?:(?:(?P=separator)|m)(?P<second>\d\d|(?<=:)\d)(?:[.,](?P<fraction>\d+))?s?)?|h)?"
+    r"(?:\s?(?P<half>[ap])\.?m\b\.?)?)?"
+    rf"(?:,? {_WEEKDAY})?\s*(?P<zone>.*)",
+    re.IGNORECASE | re.DOTALL,
+)
+_ISO_COLUMN = re.compile(r"(?:\d{4}-\d\d-\d\d(?:[T ]\d\d:\d\d(?::\d\d(?:\.\d{1,9})?)?Z?)?\n)*+", re.ASCII)
+_DECIMAL_NUMBER = re.compile(r"\d+([.,]\d*)?")
+
+
+class DateParts(NamedTuple):
+    year: int
+    month: int
+    day: int
+    rest: str
+    """The clock time and the zone."""
+
+
+def has_common_date(cell: str) -> bool:
+    if "T" in cell and COMPACT_DATE.fullmatch(cell):
+        return True
+    return any(pattern.fullmatch(cell) for pattern in (*_COMMON_DATES, _UNORDERED_DATE))
+
+
+def is_date(cell: str) -> bool:
+    """A cell that is also a number, such as 20240131, does not count."""
+    if has_common_date(cell):
+        return True
+    try:
+        return not _DECIMAL_NUMBER.fullmatch(cell) and not math.isnan(_convert_time(cell, None, False, UTC))
+    except CellError:
+        return False
+
+
+def has_zone(cell: str) -> bool:
+    date = split_date(cell, None, False)
+    clock = date and _CLOCK_AND_ZONE.fullmatch(date.rest)
+    return bool(clock and clock["zone"])
+
+
+def is_clock_time(cell: str) -> bool:
+    match = CLOCK_TIME.match(cell)
+    return match is not None and (match[0] == cell or find_zone(cell[match.end() :].strip()) is not None)
+
+
+def split_date(cell: str, order: DateOrder | None, is_order_stated: bool) -> DateParts | None:
+    """Return `None` if `cell` does not start with a date. The parts are not validated."""
+    if match := _UNORDERED_DATE.fullmatch(cell):
+        first, separator, second, third, rest = match.groups()
+        if order is None or (separator == "." and not is_order_stated):
+            order = DateOrder.DAY_FIRST
+        year, month, day = {
+            DateOrder.DAY_FIRST: (third, second, first),
+            DateOrder.MONTH_FIRST: (third, first, second),
+            DateOrder.YEAR_FIRST: (first, second, third),
+        }[order]
+    elif match := next(filter(None, (item.fullmatch(cell) for item in _COMMON_DATES + _OTHER_DATES)), None):
+        year, month, day, rest = match.group("year", "month", "day", "rest")
+    else:
+        return None
+    full_year = (
+        int(year) if len(year) == 4 else FIRST_TWO_DIGIT_YEAR + (int(year) - FIRST_TWO_DIGIT_YEAR) % 100
+    )
+    month_number = int(month) if month.isdigit() else _MONTH_NAMES.index(month.lower()) + 1
+    return DateParts(full_year, month_number, int(day), rest)
+
+
+class TimeConverter:
+    """Converts the time columns of one file. A time without a zone has that of its column's title, or UTC."""
+
+    def __init__(self, titles: Sequence[str], is_order_stated: bool) -> None:
+        self._titles = titles
+        self._is_order_stated = is_order_stated
+
+    def convert_iso_times(self, column: Column, cells: Sequence[str]) -> FloatArray | None:
+        if self._get_zone(column) != UTC or not _ISO_COLUMN.fullmatch("\n".join(cells) + "\n"):
+            return None
+        try:
+            return np.array([cell.removesuffix("Z") for cell in cells], "datetime64[us]").astype(np.float64)
+        except ValueError:
+            return None  # `convert_cells` finds the cell.
+
+    def convert_cells(self, column: Column, cells: Sequence[str], order: DateOrder) -> FloatArray:
+        if column.convert_times is not None:
+            return column.convert_times(cells, order)
+        zone = self._get_zone(column)
+        return convert_distinct_cells(
+            cells, lambda cell: _convert_time(cell, order, self._is_order_stated, zone)
+        )
+
+    def _get_zone(self, column: Column) -> tzinfo:
+        return next(filter(None, (find_title_zone(self._titles[index]) for index in column.indices)), UTC)
+
+
+def _convert_time(cell: str, order: DateOrder | None, is_order_stated: bool, default_zone: tzinfo) -> float:
+    date = split_date(cell, order, is_order_stated)
+    clock = date and _CLOCK_AND_ZONE.fullmatch(date.rest)
+    if not date or not clock:
+        if is_missing(cell):
+            return math.nan
+        raise CellError(cell, "is not a date such as 2024-01-31 18:00")
+    if date.month > 12 or date.day > 31:
+        raise CellError(cell, f"is not a valid date if its month is {date.month} and its day is {date.day}")
+    zone = find_zone(clock["zone"]) if clock["zone"] else default_zone
+    if zone is None:
+        raise CellError(
+            cell,
+            f"ends with {clock['zone'][:40]!r}, which is neither a clock time nor one definite time zone; "
+            "write the zone as an offset such as +02:00, or as a name such as Europe/London",
+        )
+    try:
+        time = datetime(date.year, date.month, date.day, tzinfo=zone) + _convert_clock(clock)
+    except (ValueError, OverflowError) as error:
+        raise CellError(cell, "is not a valid date and time") from error
+    if zone is not UTC and time.utcoffset() != time.replace(fold=1).utcoffset():
+        raise CellError(cell, f"is skipped or repeated by a clock change in {zone}; write it with its offset")
+    return (time - _EPOCH) // _MICROSECOND
+
+
+def _convert_clock(clock: re.Match[str]) -> timedelta:
+    """Return the time since midnight. 24:00 is the end of the day, and a leap second is the next minute."""
+    hour, minute, second = int(clock["hour"] or 0), int(clock["minute"] or 0), int(clock["second"] or 0)
+    half = (clock["half"] or "").lower()
+    if (hour, minute, second) > (24, 0, 0) or minute > 59 or second > 60 or (half == "a" and hour > 12):
+        raise ValueError(clock[0])
+    if half:
+        hour = hour % 12 + 12 * (half == "p")
+    return timedelta(0, 3600 * hour + 60 * minute + second, int((clock["fraction"] or "")[:6].ljust(6, "0")))

@@ -1,0 +1,62 @@
+"""Parses the spellings of a time zone. A positive offset is east of Greenwich, also after `UTC` or `GMT`."""
+
+import functools
+import re
+import zoneinfo
+from datetime import timedelta, timezone, tzinfo
+
+_ABBREVIATIONS_BY_OFFSET = {
+    -10: "HST",
+    -9: "AKST",
+    -8: "PST AKDT",
+    -7: "MST PDT",
+    -6: "MDT",
+    -5: "EST CDT",
+    -4: "EDT",
+    -3: "BRT",
+    0: "Z UT UTC GMT WET",
+    1: "CET MEZ WEST WAT",
+    2: "CEST MESZ EET SAST",
+    3: "EEST MSK EAT",
+    8: "HKT SGT AWST",
+    9: "JST KST",
+    9.5: "ACST",
+    10: "AEST",
+    10.5: "ACDT",
+    11: "AEDT",
+    12: "NZST",
+    13: "NZDT",
+}
+"""Offsets are in hours. AST, BST, CST and IST are absent, because each is common for several offsets."""
+_ZONES = {
+    name: timezone(timedelta(hours=hours))
+    for hours, names in _ABBREVIATIONS_BY_OFFSET.items()
+    for name in names.split()
+}
+_OFFSET = re.compile(
+    r"(?:UTC?|GMT|Z)? ?([-+\u2212\u2013]) ?([01]?\d|2[0-3])(?::?([0-5]\d)(?::00)?)?"
+    r"(?: [A-Z]{2,5}| [-+]\d+| ?\(.*\)| ?\[.*\])?",  # A name after the offset only repeats it.
+    re.IGNORECASE | re.ASCII,
+)
+_DATABASE_NAME = re.compile(r"[A-Z][A-Za-z]+(/[A-Z][\w+-]+){1,2}", re.ASCII)
+
+
+@functools.lru_cache(maxsize=1024)
+def find_zone(text: str) -> tzinfo | None:
+    if text[:1] + text[-1:] in ("()", "[]"):
+        text = text[1:-1]
+    if match := _OFFSET.fullmatch(text):
+        offset = timedelta(hours=int(match[2]), minutes=int(match[3] or 0))
+        return timezone(offset if match[1] == "+" else -offset)
+    if _DATABASE_NAME.fullmatch(text):
+        try:
+            return zoneinfo.ZoneInfo(text)
+        except (zoneinfo.ZoneInfoNotFoundError, OSError):
+            return None
+    return _ZONES.get(text.upper())
+
+
+def find_title_zone(title: str) -> tzinfo | None:
+    """Return the zone with which a column title such as `Time (UTC+02:00)` ends."""
+    suffixes = (title[match.start() :].lstrip(" _") for match in re.finditer(r"[ _(\[]", title))
+    return next(filter(None, map(find_zone, suffixes)), None)

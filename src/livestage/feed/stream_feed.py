@@ -1,0 +1,241 @@
+"""Submits each batch as soon as its rows exist, and each row exactly once across restarts.
+
+A run has three phases:
+
+1. Replay the read log up to the cluster's last acknowledged batch.
+2. If the log ends earlier, because it was lost or is old, regenerate the missing batches from the source.
+   The cluster compares them. Nothing is logged until it has confirmed them all.
+3. Write a checkpoint, and feed. Rows are logged before any batch with them is submitted.
+"""
+
+from collections import deque
+from collections.abc import Callable, Sequence
+
+from msgspec import structs
+
+from livestage.feed.batchers import Batcher
+from livestage.feed.read_log import Checkpoint, ReadLog, Update
+from livestage.feed.read_log_v1 import Version1Replay
+from livestage.feed.source_reader import Entry, SourceReader
+from livestage.feed.sources import Signature, Source, SourceChangedError
+from livestage.feed.submission import Submitter
+from livestage.protocol.errors import InvalidInputError
+
+_UNKNOWN_SIGNATURE = Signature(0, -1, 0)
+
+
+class StreamFeed:
+    def __init__(
+        self, source: Source, batcher: Batcher, submitter: Submitter, read_log: ReadLog | None
+    ) -> None:
+        self._reader = SourceReader(source, batcher.options, batcher.select_columns, batcher.notices)
+        self._source_path = str(source.path.absolute())
+        self.batcher = batcher
+        self._submitter = submitter
+        self._progress = submitter.progress
+        self._read_log = read_log
+        self._queue: deque[Entry] = deque()
+        """Rows that the batcher has not received."""
+        self._batch_file_ids: set[int] = set()
+        """The files with rows in the batch after the last acknowledged one."""
+        self._can_rebuild_batch = True
+        self._is_logging = False
+
+    def replay_log(self, log: ReadLog, should_discard_removed: bool) -> None:
+        """Replay this feed's read log, or that of a job which this one succeeds."""
+        if log.read_version() == 1:
+            self._replay_version_1(log)
+        else:
+            self._replay_version_2(log, should_discard_removed)
+
+    def run(self, should_follow: bool = False) -> None:
+        """Rows that complete no batch are left for the next run."""
+        self._write_due_checkpoint()
+        self._submit_queue()
+        reported_row_count = 0
+        for entry in self._reader.iterate_entries(should_follow):
+            entries = [entry] if entry else []
+            positions = self._reader.pop_updated_positions()
+            if self._read_log is not None and self._is_logging and positions:
+                self._read_log.append_update(Update.from_entries(positions, entries))
+            self._queue += entries
+            self._submit_queue()
+            if entry is None:
+                self._submitter.check_resumed()
+            # A pipe has no point at which it is exhausted for now.
+            is_waiting = entry is None or not self._reader.source.is_seekable
+            if is_waiting and self.batcher.row_count > 2 * reported_row_count:
+                reported_row_count = self.batcher.row_count
+                self.batcher.report_unused_data()
+        self.batcher.report_unused_data()
+
+    def _submit_queue(self) -> None:
+        try:
+            while self._fill_batch():
+                # Without the read log, an equal last batch does not prove the order of a directory's files.
+                should_verify = self._reader.source.is_directory
+                self._submitter.submit_next(self.batcher.build_batch, should_verify)
+                self._can_rebuild_batch = True
+                self._batch_file_ids.clear()
+                self._write_due_checkpoint()
+        except SourceChangedError:
+            raise
+        except InvalidInputError as error:
+            present_ids = self._batch_file_ids & self._reader.get_present_ids()
+            if self._read_log is not None and self._is_logging:
+                self._read_log.append_update(Update({}, rejected_file_ids=frozenset(present_ids)))
+            if present_ids == self._batch_file_ids:
+                raise
+            raise InvalidInputError(
+                f"{error}. If the batch's rows from a removed file are the cause, pass --discard-removed"
+            ) from error
+
+    def _fill_batch(self) -> bool:
+        """Move rows from the queue to the batcher until a batch is complete. Return whether one is."""
+        while self._queue:
+            entry = self._queue.popleft()
+            self._batch_file_ids.add(entry.file_id)
+            row_count, is_complete = self.batcher.add_rows(entry.rows)
+            if row_count < len(entry.rows):
+                self._queue.appendleft(entry.skip_rows(row_count))
+            if is_complete:
+                return True
+        return False
+
+    def _write_due_checkpoint(self) -> None:
+        """Call it only when the batcher has no row after the last acknowledged batch."""
+        log, batcher, sequence = self._read_log, self.batcher, self._progress.last_sequence
+        if log is None or sequence < self._progress.resumed_sequence:
+            return
+        if not self._is_logging or log.is_checkpoint_due():
+            self._reader.pop_updated_positions()
+            state = batcher.encode_state()
+            log.write_checkpoint(
+                Checkpoint(
+                    sequence,
+                    self._can_rebuild_batch,
+                    self._source_path,
+                    batcher.options,
+                    batcher.rows_per_batch,
+                    state,
+                ),
+                Update.from_entries(self._reader.positions, self._queue),
+            )
+            self._is_logging = True
+
+    def _replay_version_2(self, log: ReadLog, should_discard_removed: bool) -> None:
+        checkpoint, updates = log.read_checkpoint()
+        batcher, progress, is_own_log = self.batcher, self._progress, log is self._read_log
+        self._check_checkpoint(checkpoint, log)
+        for update in updates:
+            self._reader.set_positions(update.positions)
+            self._queue += update.decode_entries()
+
+        rows_per_batch, batcher.rows_per_batch = batcher.rows_per_batch, checkpoint.rows_per_batch
+        if checkpoint.sequence:
+            batcher.restore_state(checkpoint.batcher_state)
+        sequence = checkpoint.sequence
+        while sequence < progress.resumed_sequence and self._fill_batch():
+            sequence += 1
+        batcher.rows_per_batch = rows_per_batch
+        self._batch_file_ids.clear()
+        self._submitter.skip_batches(sequence)
+        self._can_rebuild_batch = is_own_log and (
+            checkpoint.can_rebuild_batch or sequence > checkpoint.sequence
+        )
+        if self._can_rebuild_batch and sequence == progress.resumed_sequence > 0:
+            self._submitter.verify_last_batch(batcher.build_batch)
+
+        rejected_ids = set(updates[-1].rejected_file_ids)
+        names = sorted({entry.start.name for entry in self._queue if entry.file_id in rejected_ids})
+        self._reader.notices.report_names(
+            "after the error, the unsubmitted rows are fed only if they are still in", names
+        )
+        self._rewind_files(rejected_ids)
+        is_new_path = not is_own_log and checkpoint.source_path != self._source_path
+        self._reconcile_files(checkpoint.options != batcher.options, is_new_path)
+        if should_discard_removed:
+            row_count = self._rewind_files(
+                {entry.file_id for entry in self._queue} - self._reader.get_present_ids()
+            )
+            self._reader.notices.report_once(f"discarded {row_count} rows of removed files")
+
+    def _reconcile_files(self, has_new_options: bool, is_new_path: bool) -> None:
+        """Verify the files. Queued rows are read again if they were corrected or may be read differently."""
+        reader = self._reader
+        if has_new_options or not reader.source.is_seekable:
+            names = reader.source.list_files(reader.notices)
+            self._rewind_files({i for i in reader.get_present_ids() if reader.positions[i].name in names})
+        if has_new_options:
+            for file_id, position in list(reader.positions.items()):
+                reader.set_positions(
+                    {file_id: structs.replace(position, anchor=None, signature=_UNKNOWN_SIGNATURE)}
+                )
+        if is_new_path and reader.source.is_seekable:
+            reader.remove_replaced_files()  # A successor's new input may reuse the names of the old one.
+        errors = reader.scan_files()
+        if row_count := self._rewind_files(set(errors)):
+            reader.notices.report_once(
+                f"{row_count} rows that were not submitted are read again from changed files"
+            )
+            errors = reader.scan_files()
+        for error in errors.values():
+            raise error
+
+    def _check_checkpoint(self, checkpoint: Checkpoint, log: ReadLog) -> None:
+        progress, batcher = self._progress, self.batcher
+        if checkpoint.sequence > progress.resumed_sequence:
+            raise InvalidInputError(
+                f"{log.path} records that batch {checkpoint.sequence} of producer {progress.producer!r} was "
+                f"acknowledged, but the job has only {progress.resumed_sequence}. In a successor job, let "
+                "`livestage log resubmit` finish first"
+            )
+        if progress.resumed_sequence and checkpoint.options.merge_files != batcher.options.merge_files:
+            raise SourceChangedError("--merge-files differs from the earlier run")
+        # A successor's model may need another number of rows.
+        if (
+            progress.resumed_sequence
+            and log is self._read_log
+            and checkpoint.rows_per_batch != batcher.rows_per_batch
+        ):
+            raise SourceChangedError(
+                f"--rows-per-batch is {batcher.rows_per_batch}, but it was {checkpoint.rows_per_batch}"
+            )
+
+    def _rewind_files(self, file_ids: set[int]) -> int:
+        """Make the queued rows of these files unread, and return their number."""
+        rewound = [entry for entry in self._queue if entry.file_id in file_ids]
+        self._queue = deque(entry for entry in self._queue if entry.file_id not in file_ids)
+        for file_id, start, _ in reversed(rewound):
+            end = self._reader.positions.get(file_id, start)
+            self._reader.set_positions(
+                {file_id: structs.replace(start, name=end.name, is_removed=end.is_removed)}
+            )
+        return sum(len(entry.rows) for entry in rewound)
+
+    def _replay_version_1(self, log: ReadLog) -> None:
+        replay = Version1Replay(self._reader, self.batcher.select_v1_layouts)
+        for parts in replay.iterate_batches(log, self._progress.resumed_sequence):
+            self.batcher.restore_batch(parts)
+            self._submitter.skip_batches(1)
+        self._queue += replay.list_remaining_entries()
+        self._can_rebuild_batch = False
+
+
+def resume_feed(
+    source: Source,
+    create_batcher: Callable[[], Batcher],
+    submitter: Submitter,
+    logs: Sequence[ReadLog],
+    should_discard_removed: bool = False,
+) -> StreamFeed:
+    """`logs` are the producer's read logs in this job and in its predecessors, newest first."""
+    progress, own_log = submitter.progress, logs[0] if logs else None
+    for log in logs:
+        if log.read_version() is not None:
+            feed = StreamFeed(source, create_batcher(), submitter, own_log)
+            feed.replay_log(log, should_discard_removed)
+            # A log without any acknowledged batch was started before its job inherited the producer.
+            if progress.last_sequence or not progress.resumed_sequence:
+                return feed
+    return StreamFeed(source, create_batcher(), submitter, own_log)

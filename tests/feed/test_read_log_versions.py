@@ -1,0 +1,85 @@
+"""A feed resumes from the read log of each release with every row once, however it parses them now."""
+
+import gzip
+import shutil
+from pathlib import Path
+from unittest import mock
+
+import pytest
+
+from livestage.feed.read_log import ReadLog
+from livestage.feed.sources import FileSource, SourceChangedError
+from livestage.feed.submission import Submitter, feed_steps
+from livestage.forecasting.dataset import SeriesStore
+from tests.feed.receivers import FakeCluster, create_test_batcher, feed_source
+from tests.feed.write_read_log import FED_BATCH_COUNT, FED_ROW_COUNT, JOB, ROW_FORMATS, append_rows
+
+READ_LOGS = Path(__file__).parent / "read_logs"
+UNSUBMITTED_LINES = [("c.csv", line_number) for line_number in range(30, 46)]
+
+
+def create_cluster(version):
+    """No batch of release 0.1 equals a rebuilt one. For later versions, the last one is taken to."""
+    cluster = FakeCluster()
+    cluster.batches = [b""] * (FED_BATCH_COUNT - 1) + [b"" if version == 1 else mock.ANY]
+    return cluster
+
+
+@pytest.fixture
+def spool(tmp_path):
+    (directory := tmp_path / "spool").mkdir()
+    for name in ROW_FORMATS:
+        append_rows(directory / name, range(FED_ROW_COUNT))
+    return directory
+
+
+@pytest.fixture
+def stored_lines(monkeypatch):
+    """The file and line of each row that the forecaster's batcher receives."""
+    lines, add_rows = [], SeriesStore.add_rows
+
+    def record_rows(store, rows):
+        lines.extend((rows.source_name, line_number) for line_number in rows.line_numbers.tolist())
+        add_rows(store, rows)
+
+    monkeypatch.setattr(SeriesStore, "add_rows", record_rows)
+    return lines
+
+
+def compress_file(path):
+    path.with_name("old.csv.gz").write_bytes(gzip.compress(path.read_bytes()))
+    path.unlink()
+
+
+@pytest.mark.parametrize("change", [Path.touch, Path.unlink, compress_file])
+@pytest.mark.parametrize("version", [1, 2])
+def test_next_batch_has_exactly_the_unsubmitted_rows(tmp_path, spool, stored_lines, version, change):
+    log_paths = [Path(shutil.copy(READ_LOGS / f"v{version}.jsonl", tmp_path))]
+    cluster = create_cluster(version)
+    change(spool / "a.csv")
+    batcher, _ = feed_source(FileSource(spool), cluster, log_paths, job=JOB)
+    assert (len(cluster.batches), batcher.waiting_row_count) == (FED_BATCH_COUNT, 14)
+
+    stored_lines.clear()
+    append_rows(spool / "c.csv", range(FED_ROW_COUNT, FED_ROW_COUNT + 2))
+    feed_source(FileSource(spool), cluster, log_paths, job=JOB)
+    assert len(cluster.batches) == FED_BATCH_COUNT + 1
+    assert stored_lines == UNSUBMITTED_LINES
+
+
+@pytest.mark.parametrize("name", ROW_FORMATS)
+@pytest.mark.parametrize("version", [1, 2])
+def test_file_without_its_first_row_is_refused_and_the_log_is_kept(tmp_path, spool, version, name):
+    log_path = Path(shutil.copy(READ_LOGS / f"v{version}.jsonl", tmp_path))
+    (spool / name).unlink()
+    append_rows(spool / name, range(1, FED_ROW_COUNT + 5))
+    with pytest.raises(SourceChangedError, match=f"{name}: .* differ from those fed earlier"):
+        feed_source(FileSource(spool), create_cluster(version), [log_path], job=JOB)
+    assert log_path.read_bytes() == (READ_LOGS / log_path.name).read_bytes()
+
+
+def test_fixed_step_count_of_release_0_1_continues_although_its_last_batch_differs(tmp_path, spool):
+    cluster = create_cluster(1)
+    with ReadLog(tmp_path / "log.jsonl") as log:
+        feed_steps(FileSource(spool), create_test_batcher(JOB), Submitter(cluster, "test", print), log, 10, 1)
+    assert len(cluster.batches) == 10

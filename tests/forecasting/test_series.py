@@ -1,0 +1,98 @@
+"""Polls are laid on the right slots, and cumulative counters become rates."""
+
+import numpy as np
+import pytest
+
+from livestage.forecasting.series import TimeScale, build_series
+from livestage.forecasting.synthetic import generate_traffic
+
+START_TIME = 1_710_000_000.0
+SECONDS = TimeScale(1.0, 0.0)
+RATES = np.rint(1000 + 600 * np.sin(np.arange(500) / 20) + np.random.default_rng(0).uniform(0, 300, 500))
+
+
+def build_regular_series(values, is_counter=None):
+    return build_series(
+        "a", START_TIME + 300 * np.arange(len(values)), values.astype(float), SECONDS, is_counter
+    )
+
+
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize(
+    ("poll_count", "interval_s", "jitter_s", "gap_length"),
+    [(10_080, 60, 2, 2000), (10_080, 60, 25, 30), (5000, 5, 2, 30), (40, 60, 2, 5), (5000, 60.7, 0.5, 100)],
+)
+def test_jitter_neither_creates_nor_hides_a_gap(seed, poll_count, interval_s, jitter_s, gap_length):
+    generator = np.random.default_rng(seed)
+    slots = np.delete(np.arange(poll_count), [7, *range(20, 20 + gap_length)])
+    times = START_TIME + interval_s * slots + generator.uniform(0, jitter_s, len(slots))
+    series = build_series("a", times, generator.normal(size=len(slots)), SECONDS)
+    assert series.slots.tolist() == slots.tolist()
+    assert series.interval_s == pytest.approx(interval_s, rel=0.005)
+
+
+def test_poller_that_restarts_at_another_phase_loses_no_poll():
+    times = START_TIME + np.r_[0:6000:60, 6030:12_000:60] + np.random.default_rng(0).uniform(0, 2, 200)
+    assert len(build_series("a", times, RATES[:200], SECONDS).slots) == 200
+
+
+def test_stretch_of_faster_polls_keeps_its_duration():
+    times = START_TIME + np.r_[0:30_000:300, 30_000:33_000:60, 33_000:60_000:300]
+    assert build_series("a", times, RATES[: len(times)], SECONDS).slots.tolist() == list(range(200))
+
+
+@pytest.mark.parametrize(
+    ("factor", "initial", "modulus"),
+    [
+        (1, 0, 2**64),
+        (1, 10**15, 2**64),
+        (1, 2**32 - 200_000, 2**32),
+        (2**19, 0, 2**32),
+        (2**45, 2**63, 2**64),
+    ],
+    ids=["small", "large", "one_wrap", "frequent_wraps", "64_bit_wrap"],
+)
+def test_counter_gives_its_increases(factor, initial, modulus):
+    series = build_regular_series((initial + np.cumsum(RATES * factor)) % modulus)
+    assert series.values.tolist() == (RATES[1:] * factor).tolist()
+    assert series.slots.tolist() == list(range(499))
+
+
+@pytest.mark.parametrize("initial", [0, 3 * 10**9, 10**13])
+def test_counter_reset_is_a_gap(initial):
+    series = build_regular_series(np.r_[initial + np.cumsum(RATES[:200]), np.cumsum(RATES[200:])])
+    assert series.values.tolist() == np.delete(RATES, [0, 200]).tolist()
+    assert series.slots.tolist() == [slot for slot in range(499) if slot != 199]
+
+
+def test_counter_increase_is_scaled_to_the_interval_after_late_and_missed_polls():
+    times = np.delete(300.0 * np.arange(100) + 30 * (np.arange(100) % 10 == 3), [50, 51])
+    series = build_series("a", START_TIME + times, 2 * times, SECONDS, is_counter=True)
+    assert series.values.tolist() == pytest.approx([600] * 97)
+
+
+def test_mostly_idle_counter_is_recognized():
+    errors = np.random.default_rng(0).random(500) < 0.1
+    assert build_regular_series(np.cumsum(errors)).values.tolist() == errors[1:].tolist()
+
+
+GAUGES = {
+    "traffic": RATES,
+    "smooth_cycle": 5 + np.sin(np.arange(500) / 100),
+    "noisy_growth": RATES + 100 * np.arange(500),
+    "straight_line": np.arange(500),
+    "hour_of_day": np.arange(500) % 24,
+    "uniform_32_bit": np.random.default_rng(0).integers(2**32, size=500),
+    "synthetic": generate_traffic(0, 1)[0].values,
+}
+
+
+@pytest.mark.parametrize("name", GAUGES)
+def test_gauge_is_unchanged(name):
+    assert build_regular_series(GAUGES[name]).values.tolist() == GAUGES[name].tolist()
+
+
+def test_rising_gauge_can_be_declared():
+    assert (
+        build_regular_series(np.cumsum(RATES), is_counter=False).values.tolist() == np.cumsum(RATES).tolist()
+    )
