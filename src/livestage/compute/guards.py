@@ -1,7 +1,7 @@
 """Runs one step's model code, and refuses what would differ from the unsplit model or between holders."""
 
 import contextlib
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 import torch
 
@@ -11,7 +11,7 @@ from livestage.compute.losses import Tensors, UnsplittableError
 from livestage.compute.object_graph import Change
 from livestage.compute.parameter_hooks import SuspendedHooks
 from livestage.compute.parameter_writes import ParameterWrites
-from livestage.compute.stage_state import MODEL_ROOT, StageState
+from livestage.compute.stage_state import StageState
 from livestage.protocol.errors import InvalidInputError
 
 
@@ -39,8 +39,11 @@ class StepGuard:
         """Return the path of an object that the step has changed, and that `compute_loss` can reach."""
         return None
 
-    def check_forward(self, index: int, inputs: Tensors) -> None:
+    def check_forward(self, index: int) -> None:
         """Called after the module has run on a microbatch."""
+
+    def begin_backward(self, inputs: Iterable[torch.Tensor | None]) -> None:
+        """Called before autograd runs, with the inputs of the microbatches."""
 
     def end_backward(self, roots: Tensors | None) -> None:
         """Called after autograd has run from `roots`, which is `None` for the whole batch's loss."""
@@ -85,22 +88,25 @@ class ExactStepGuard(StepGuard):
 
     def _find_shared_changes(self) -> list[Change]:
         """Whether a global cache is filled depends on the process, so there only graph tensors count."""
-        changes = self._state.attributes.graph.find_changes()
         return [
-            *(change for change in changes if change.node.path.startswith(MODEL_ROOT)),
+            *self._state.attributes.graph.find_changes(self._state.model_nodes),
             *(change for change in self._state.global_variables.find_changes() if change.holds_graph),
         ]
 
-    def check_forward(self, index: int, inputs: Tensors) -> None:
-        if index == 0:
-            self._hooks.check_unchanged()
+    def check_forward(self, index: int) -> None:
         if not self._is_split:
             return
         if index == 0:
             self._first_changes = self.writes.describe_changes()
         else:
             self._check_parameters_settled()
-        if not self._has_gradients and any(
+
+    def begin_backward(self, inputs: Iterable[torch.Tensor | None]) -> None:
+        if self._has_gradients:
+            return
+        self._has_gradients = True
+        self._hooks.check_unchanged()
+        if self._is_split and any(
             tensor is not None and tensor.grad is not None for tensor in (*inputs, *self._names)
         ):
             raise UnsplittableError("the forward pass calls backward()")
@@ -111,7 +117,6 @@ class ExactStepGuard(StepGuard):
             raise UnsplittableError(f"the forward or backward pass writes parameter {min(changes)[0]!r}")
 
     def end_backward(self, roots: Tensors | None) -> None:
-        self._has_gradients = True
         if self._is_split and roots is not None:
             for name in dict.fromkeys(call.name for call in self._new_calls):
                 self.backward_calls[name] = ([call for call in self._new_calls if call.name == name], roots)

@@ -340,12 +340,15 @@ class ObjectGraph:
     def _list_suspects(self) -> list[Node]:
         if self._whole_copy.is_current():
             return self._viewless_nodes
-        copies = self._copies
-        return [node for node in self.nodes.values() if node not in copies or not copies[node].is_current()]
+        return self._select_suspects(self.nodes.values())
 
-    def find_changes(self) -> list[Change]:
+    def _select_suspects(self, nodes: Iterable[Node]) -> list[Node]:
+        return [node for node in nodes if node not in self._copies or not self._copies[node].is_current()]
+
+    def find_changes(self, nodes: Iterable[Node] | None = None) -> list[Change]:
         """Return the differences from the initial contents, in an order that every process shares."""
-        return [change for node in self._list_suspects() for change in node.find_changes()]
+        suspects = self._list_suspects() if nodes is None else self._select_suspects(nodes)
+        return [change for node in suspects for change in node.find_changes()]
 
     def restore_initial(self) -> None:
         for node in self._list_suspects():

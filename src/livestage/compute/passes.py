@@ -150,7 +150,7 @@ class StepPasses:
                 ]
                 arguments = copies if views is None else [create_view(copies, view) for view in views]
             output = stage.module(*arguments)
-            self.guard.check_forward(index, inputs)
+            self.guard.check_forward(index)
             if stage.is_last:
                 microbatch.output = output
                 if index == 0:
@@ -191,7 +191,11 @@ class StepPasses:
         microbatch.output = None
         microbatch.loss_gradients = [torch.ones_like(root) for root in microbatch.roots if root is not None]
 
+    def _begin_backward(self) -> None:
+        self.guard.begin_backward(leaf for item in self._microbatches.values() for leaf in item.inputs)
+
     def _compute_loss(self) -> None:
+        self._begin_backward()
         try:
             self._compute_joined_loss()
         except Exception:
@@ -251,6 +255,7 @@ class StepPasses:
 
     def _run_backward(self, index: int, gradients: Tensors) -> None:
         microbatch = self._microbatches[index]
+        self._begin_backward()
         if pairs := _pair_gradients(microbatch.roots, gradients):
             roots, root_gradients = zip(*pairs, strict=True)
             with self.run_model_code(Phase.BACKWARD, index), self._stage.gradients.defer_weight_gradients():

@@ -52,6 +52,7 @@ class StageState:
         )
         graph.add_namespace("optimizer.state", self.optimizer.state)
         self.attributes = AttributeState(graph)
+        self.model_nodes = [node for path, node in graph.nodes.items() if path.startswith(MODEL_ROOT)]
         self.foreign_parameters = {
             path: value
             for path, value in graph.objects.items()
