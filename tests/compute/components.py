@@ -170,6 +170,29 @@ class ScaledGradient(Dense):
 
 
 @register_in(LAYERS)
+class InPlaceHook(Dense):
+    """The addition gives the hook the tensor that the linear layer has already received."""
+
+    def forward(self, values):
+        skip = values * 1
+        skip.register_hook(lambda gradient: gradient.mul_(0.5))
+        return skip + self.linear(values)
+
+
+@register_in(LAYERS)
+class FixedPoint(Dense):
+    """Differentiates implicitly, with `autograd.grad` in the backward pass."""
+
+    def forward(self, values):
+        hidden, point = self.linear(values).tanh(), values.detach().requires_grad_()
+        image = self.linear(point).tanh()
+        hidden.register_hook(
+            lambda gradient: gradient + torch.autograd.grad(image, point, gradient, retain_graph=True)[0]
+        )
+        return hidden + values
+
+
+@register_in(LAYERS)
 class AveragedTeacher(Dense):
     def __init__(self):
         super().__init__()

@@ -66,6 +66,7 @@ def create_job(model=Composed, stage_count=3, microbatch_count=4, max_gradient_n
         model=f"{model.__module__}:{model.__name__}",
         stage_count=stage_count,
         microbatch_count=microbatch_count,
+        holders_per_stage=2,
         max_gradient_norm=max_gradient_norm,
         options=options,
     )

@@ -85,6 +85,32 @@ class SideChannel(Composed):
         return super().compute_loss(output, batch) + sum(terms)
 
 
+class SharedObject(Composed):
+    """The first and the last layer communicate through an object that the model does not refer to."""
+
+    class Writer(Dense):
+        def __init__(self, losses):
+            super().__init__()
+            self.losses, self.loss = losses, 0.0
+
+        def forward(self, values):
+            self.loss = self.linear(values).mean()
+            if self.losses is not None:
+                self.losses.append(self.loss)
+            return super().forward(values)
+
+    def __init__(self, channel):
+        super().__init__()
+        self.channel = channel
+
+    def build_unsplit(self):
+        losses = []
+        writer = self.Writer(losses if self.channel == "list" else None)
+        if self.channel == "view":
+            writer.transposed = writer.linear.weight.detach().T
+        return nn.Sequential(writer, Dense(), Function(lambda values: values + writer.loss + sum(losses)))
+
+
 class TriggeredLayer(Dense):
     """Misbehaves once a feature reaches `threshold`."""
 
@@ -145,6 +171,25 @@ class LateReader(Composed):
 
     def build_unsplit(self):
         return nn.Sequential(self.Layer(), Dense(), Dense())
+
+
+class AnnealedLoss(Composed):
+    step_count = 0
+
+    def compute_loss(self, output, batch):
+        self.step_count += 1
+        return super().compute_loss(output, batch) + output.abs().mean() / self.step_count
+
+
+class LossHistory(Composed):
+    def __init__(self):
+        super().__init__()
+        self.losses = []
+
+    def compute_loss(self, output, batch):
+        loss = super().compute_loss(output, batch)
+        self.losses.extend([loss.item()] * 8000)
+        return loss / len(self.losses) if batch["features"].max() >= TRIGGER_VALUE else loss
 
 
 class Tuned(Composed):

@@ -1,6 +1,7 @@
 """Small user models. Each exercises something that pipeline implementations get wrong."""
 
 import functools
+import io
 import itertools
 import math
 import random
@@ -276,7 +277,7 @@ class Faulty(Regressor):
         def __init__(self, fault):
             super().__init__(4, 4)
             self.fault = fault
-            self.counter = itertools.count(1)
+            self.counter = itertools.count(1) if fault == "iterator" else io.StringIO()
 
         def forward(self, values):
             if self.fault == "raises":
@@ -293,7 +294,8 @@ class Faulty(Regressor):
             if self.fault == "system_entropy":
                 values = values * random.SystemRandom().uniform(1, 2)
             if self.fault == "hidden_state":
-                values = values * math.sqrt(next(self.counter))
+                self.counter.write(" ")
+                values = values * math.sqrt(self.counter.tell())
             return super().forward(values)
 
     def __init__(self, fault):

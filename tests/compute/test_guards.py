@@ -5,8 +5,8 @@ import pytest
 from livestage.compute.check import profile_job
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.state import describe_state
-from tests.compute.composed import create_batch, create_job, start_pipeline
-from tests.compute.hazards import TRIGGER_VALUE, LateReader, Triggered
+from tests.compute.composed import assert_restarts_keep_the_bits, create_batch, create_job, start_pipeline
+from tests.compute.hazards import TRIGGER_VALUE, LateReader, LossHistory, Triggered
 from tests.compute.pipeline import LocalPipeline
 
 UNSPLITTABLE_ACTIONS = {
@@ -68,4 +68,14 @@ def test_reading_a_discarded_attribute_is_refused():
     with pytest.raises(
         InvalidInputError, match=r"stage\.0\.hidden was read, but it is not part of the state"
     ):
+        pipeline.run_step(create_triggering_batch(0))
+
+
+def test_unbounded_list_is_refused_only_when_it_is_read(tmp_path):
+    pipeline, batches = start_pipeline(create_job(LossHistory)), [create_batch(seed) for seed in range(4)]
+    assert_restarts_keep_the_bits(pipeline.job, batches, tmp_path)
+    for batch in batches:
+        pipeline.run_step(batch)
+    assert pipeline.executors[-1].capture().descriptor.size < 10_000
+    with pytest.raises(InvalidInputError, match=r"model\.losses has grown"):
         pipeline.run_step(create_triggering_batch(0))

@@ -85,6 +85,25 @@ def test_auxiliary_loss_that_cannot_reach_the_last_stage_is_refused(channel, mes
         build_manifest(create_job(SideChannel, channel=channel, position=1))
 
 
+@pytest.mark.parametrize(
+    ("channel", "message"),
+    [
+        ("list", "gradient in stage.0.losses"),
+        ("module", "stage 0 changes SharedObject.Writer.loss and stage 2 reads it"),
+        ("view", "stage.0.transposed is a view of a parameter"),
+    ],
+)
+def test_object_that_a_split_would_duplicate_is_refused(channel, message):
+    with pytest.raises(InvalidInputError, match=message):
+        build_manifest(create_job(hazards.SharedObject, channel=channel))
+
+
+def test_loss_that_counts_its_calls_keeps_the_microbatches(tmp_path):
+    pipeline = start_pipeline(create_job(hazards.AnnealedLoss))
+    assert pipeline.job.microbatch_count == 4
+    assert_equals_unsplit(pipeline, BATCHES, tmp_path)
+
+
 def test_running_job_refuses_outputs_that_it_cannot_join():
     with pytest.raises(InvalidInputError, match=r"shape \[9, 6\] for 3 rows, .* microbatch_count = 1"):
         LocalPipeline(create_job(OutputForm, form="flattened")).run_step(BATCHES[0])

@@ -86,6 +86,7 @@ def test_weights_tied_across_stages_are_refused(split):
             "stage 1: the forward or backward pass wrote a parameter",
         ),
         (create_job("Faulty", fault="unportable"), "stage 1: operators .*mm on torch.bfloat16"),
+        (create_job("Faulty", fault="iterator"), "stage.1.counter is an iterator"),
         (create_job("Faulty", fault="returns_dict"), "stage 1: a stage returned a dict"),
         (create_job("Faulty", fault="repeated_names"), "'weight' is also in stage 0"),
         (create_job(stage_count=7), "stage_count is 7, but the model has only 6 layers"),

@@ -5,14 +5,17 @@ A scalar stands for itself. Any other value is a list that starts with a type ta
 
 from collections import Counter, OrderedDict, deque
 from collections.abc import Sequence
-from typing import Any
+from typing import Any, NoReturn
 
 import numpy as np
 import torch
 
 from livestage.compute.object_graph import MISSING, ObjectGraph, fill_container, list_items
 from livestage.compute.tensors import view_as_bytes
+from livestage.protocol.errors import InvalidInputError
 
+MAX_ATTRIBUTE_CHARACTERS = 256 << 10
+"""For one attribute, without its arrays' contents. A snapshot's header holds the text of all stages."""
 DISCARDED: Any = object()
 """Replaces a value that a step wrote and did not carry to the next one."""
 
@@ -22,6 +25,29 @@ _IMMUTABLE_TYPES = {kind.__name__: kind for kind in (tuple, frozenset, torch.Siz
 
 class UnsupportedValueError(Exception):
     """The argument is the name of the value's type."""
+
+
+class WriteOnlyList:
+    """Replaces a list that has outgrown the state, such as a history of losses. Only a read is refused."""
+
+    def __init__(self, path: str) -> None:
+        self.path = path
+
+    def append(self, value: object) -> None:
+        pass
+
+    def _refuse_read(self, *arguments: object) -> NoReturn:
+        raise create_growth_error(self.path)
+
+    extend = append
+    __len__ = __iter__ = __getitem__ = __add__ = __iadd__ = pop = clear = copy = _refuse_read
+
+
+def create_growth_error(path: str) -> InvalidInputError:
+    return InvalidInputError(
+        f"{path} has grown beyond {MAX_ATTRIBUTE_CHARACTERS} characters of state; "
+        "bound its length, or keep the values in one tensor"
+    )
 
 
 def encode_attribute(value: Any, graph: ObjectGraph, tensors: list[torch.Tensor]) -> Any:
@@ -35,6 +61,8 @@ def encode_attribute(value: Any, graph: ObjectGraph, tensors: list[torch.Tensor]
         return [kind.__name__, str(value).removeprefix("torch.")]
     if id(value) in graph.paths:
         return ["object", graph.paths[id(value)]]
+    if kind is WriteOnlyList:
+        return ["write_only", value.path]
     if kind is bytes:
         return ["bytes", value.hex()]
     if kind is torch.Tensor and value.layout is torch.strided:
@@ -62,6 +90,8 @@ def decode_attribute(data: Any, graph: ObjectGraph, tensors: Sequence[torch.Tens
             return torch.device(name)
         case ["object", path]:
             return graph.objects[path]
+        case ["write_only", path]:
+            return WriteOnlyList(path)
         case ["bytes", digits]:
             return bytes.fromhex(digits)
         case ["tensor", index, dtype, shape]:

@@ -8,7 +8,7 @@ state. If it is discarded, a later step that reads it first is refused.
 """
 
 import contextlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -16,7 +16,10 @@ import torch
 
 from livestage.compute.attribute_values import (
     DISCARDED,
+    MAX_ATTRIBUTE_CHARACTERS,
     UnsupportedValueError,
+    WriteOnlyList,
+    create_growth_error,
     decode_attribute,
     encode_attribute,
 )
@@ -24,13 +27,12 @@ from livestage.compute.object_graph import (
     MISSING,
     Change,
     NamespaceNode,
+    Node,
     ObjectGraph,
     get_user_package,
 )
+from livestage.compute.tensors import read_tensor_bytes
 from livestage.protocol.errors import InvalidInputError
-
-MAX_ATTRIBUTE_CHARACTERS = 512 << 10
-"""For one attribute, without its arrays' contents. A snapshot's header holds the text of all stages."""
 
 _tracked_objects: dict[int, tuple[NamespaceNode, dict[str, Any]]] = {}
 """While model code runs: by `id`, each object's node and each attribute's value when it was first read."""
@@ -71,8 +73,23 @@ class AttributeState:
         finally:
             _tracked_objects = previous
 
-    def list_read_paths(self) -> list[str]:
-        return [f"{node.path}.{name}" for node, reads in self._tracked.values() for name in reads]
+    def list_reads(self) -> list[tuple[Node, str]]:
+        return [(node, name) for node, reads in self._tracked.values() for name in reads]
+
+    def describe_values(self, nodes: Iterable[Node]) -> dict[str, object]:
+        """Return the changes in `nodes` in a form that compares equal until a value changes again."""
+        descriptions: dict[str, object] = {}
+        for change in self.graph.find_changes(nodes):
+            descriptions[change.path] = object()
+            if not change.holds_graph:
+                with contextlib.suppress(UnsupportedValueError):
+                    tensors: list[torch.Tensor] = []
+                    text = repr(encode_attribute(change.value, self.graph, tensors))
+                    descriptions[change.path] = (
+                        text,
+                        [read_tensor_bytes(tensor).tobytes() for tensor in tensors],
+                    )
+        return descriptions
 
     def capture(self) -> StoredAttributes:
         changes = self.graph.find_changes()
@@ -83,6 +100,7 @@ class AttributeState:
             is_input = change.path in input_paths
             # A cache is written before it is read, but a carried length or flag vouches for it.
             is_kept = is_input or ((input_paths or self._was_read(change)) and not change.holds_graph)
+            tensor_count = len(tensors)
             try:
                 data = encode_attribute(change.value if is_kept else DISCARDED, self.graph, tensors)
             except UnsupportedValueError as error:
@@ -91,13 +109,26 @@ class AttributeState:
                 data = encode_attribute(DISCARDED, self.graph, tensors)
             if change.path.endswith("_hooks") and change.value:  # The keys differ between processes.
                 raise _create_object_error(change, "changed")
-            if len(repr(data)) > MAX_ATTRIBUTE_CHARACTERS:
-                raise InvalidInputError(
-                    f"{change.path} has grown beyond {MAX_ATTRIBUTE_CHARACTERS} characters of state; "
-                    "bound its length, or keep the values in one tensor"
-                )
-            values.append([change.node.path, change.name, data])
+            if len(repr(data)) <= MAX_ATTRIBUTE_CHARACTERS:
+                values.append([change.node.path, change.name, data])
+            else:
+                del tensors[tensor_count:]
+                data = encode_attribute(WriteOnlyList(change.path), self.graph, tensors)
+                values += [[path, name, data] for path, name in self._find_list_references(change)]
         return StoredAttributes(values, tensors, frozenset(input_paths))
+
+    def _find_list_references(self, change: Change) -> list[tuple[str, str]]:
+        """Return the attributes whose value is the changed list. Refuse any other value or reference."""
+        target = change.node.target if change.name is None else change.value
+        references = []
+        for path, node in self.graph.nodes.items():
+            if isinstance(node, NamespaceNode):
+                references += [(path, name) for name, value in node.read_content().items() if value is target]
+            elif any(child is target for _, child in node.list_children()):
+                raise create_growth_error(change.path)
+        if type(target) is not list or not references:
+            raise create_growth_error(change.path)
+        return references
 
     def _was_read(self, change: Change) -> bool:
         return (

@@ -31,23 +31,36 @@ class BackwardCall(NamedTuple):
         return any(bool((tensor.to_dense().abs() > 0).any()) for tensor in tensors)
 
 
-_calls: ContextVar[list[BackwardCall] | None] = ContextVar("backward_calls", default=None)
+class BackwardRecorder(NamedTuple):
+    calls: list[BackwardCall]
+    """Gets each call of an autograd function's `backward`, and of a hook that changes a gradient."""
+    on_exposure: Callable[[torch.Tensor], None]
+    """Called with each gradient before model code receives it."""
+
+
+_recorder: ContextVar[BackwardRecorder | None] = ContextVar("backward_recorder", default=None)
 
 
 @contextlib.contextmanager
-def record_backward_calls(calls: list[BackwardCall]) -> Iterator[None]:
-    """Append each call of an autograd function's `backward`, and of a hook that changes a gradient."""
+def record_backward_calls(recorder: BackwardRecorder) -> Iterator[None]:
     _intercept_backward_code()
-    token = _calls.set(calls)
+    token = _recorder.set(recorder)
     try:
         yield
     finally:
-        _calls.reset(token)
+        _recorder.reset(token)
 
 
 def _record_call(call: BackwardCall) -> None:
-    if (calls := _calls.get()) is not None:
-        calls.append(call)
+    if (recorder := _recorder.get()) is not None:
+        recorder.calls.append(call)
+
+
+def _expose_gradients(*gradients: object) -> None:
+    if (recorder := _recorder.get()) is not None:
+        for gradient in gradients:
+            if isinstance(gradient, torch.Tensor) and gradient.layout is torch.strided:
+                recorder.on_exposure(gradient)
 
 
 @functools.cache
@@ -59,12 +72,14 @@ def _intercept_backward_code() -> None:
     def apply_and_record(context: Any, *gradients: Any) -> Any:
         function = context._forward_cls
         if function.__module__ not in ("livestage.compute.gradients", torch.utils.checkpoint.__name__):
+            _expose_gradients(*gradients)
             name = f"{function.__qualname__}.backward"
             _record_call(BackwardCall(name, functools.partial(apply_backward, context), gradients))
         return apply_backward(context, *gradients)
 
     def register_recorded_hook(tensor: torch.Tensor, hook: Callable[..., Any]) -> Any:
         def call_and_record(gradient: torch.Tensor | None) -> Any:
+            _expose_gradients(gradient)
             version = getattr(gradient, "_version", None)
             result = hook(gradient)
             if (result is not None and result is not gradient) or version != getattr(
@@ -74,7 +89,7 @@ def _intercept_backward_code() -> None:
                 _record_call(BackwardCall(name, hook, [gradient]))
             return result
 
-        return register_hook(tensor, hook if _calls.get() is None else call_and_record)
+        return register_hook(tensor, hook if _recorder.get() is None else call_and_record)
 
     BackwardCFunction.apply = apply_and_record  # type: ignore[method-assign]
     torch.Tensor.register_hook = register_recorded_hook  # type: ignore[method-assign]

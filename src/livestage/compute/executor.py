@@ -130,7 +130,7 @@ class TorchStageExecutor:
         check_invariant(self._has_version, "begin_step was called before initialize or load")
         check_invariant(self._passes is None, f"step {spec.step} began while another step was in progress")
         self.built.state.begin_step(spec)
-        self.built.gradients.honors_freezing = spec.loss_mode is not LossMode.MICROBATCH_MEAN
+        self.built.gradients.is_exact = spec.loss_mode is not LossMode.MICROBATCH_MEAN
         self._passes = StepPasses(self.built, spec, batch)
 
     def forward(self, index: int, activation: Buffer) -> Buffer:

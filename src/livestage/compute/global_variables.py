@@ -55,7 +55,11 @@ class GlobalVariables:
             if isinstance(node, GeneratorNode)
         ]
 
-    def list_objects(self) -> list[Any]:
+    @property
+    def objects(self) -> dict[str, Any]:
+        return self._graph.objects
+
+    def list_mutable_objects(self) -> list[Any]:
         return [node.target for node in self._graph.nodes.values()]
 
     def find_changes(self) -> list[Change]:

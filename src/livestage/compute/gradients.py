@@ -23,8 +23,10 @@ class StageGradients:
     def __init__(self, module: nn.Module) -> None:
         self.is_deferring = False
         """True during the pipeline's backward pass, and false during one that model code starts."""
-        self.honors_freezing = True
-        """False for steps of version 0.1, which trained a layer that the forward pass had frozen."""
+        self.is_exact = True
+        """False for steps of version 0.1, which also deferred frozen layers and `autograd.grad` calls."""
+        self.recent_gradients: list[tuple[list[torch.Tensor], int]] = []
+        """The list and index of each output gradient that the current backward pass has saved."""
         self._parameters = list(module.parameters())
         self._layers: list[_DeferredLinear] = []
         for layer in module.modules():
@@ -60,6 +62,14 @@ class StageGradients:
             yield
         finally:
             self.is_deferring = False
+            self.recent_gradients.clear()
+
+    def copy_saved_gradient(self, exposed: torch.Tensor) -> None:
+        """Model code is about to receive `exposed`, and may write to it."""
+        address = exposed.untyped_storage().data_ptr()
+        for gradients, index in self.recent_gradients:
+            if gradients[index].untyped_storage().data_ptr() == address:
+                gradients[index] = gradients[index].clone()
 
     def clear(self) -> None:
         for parameter in self._parameters:
@@ -136,10 +146,7 @@ class _DeferredLinear:
             not self.is_selected
             or weight is not self.weight
             or bias is not self.bias
-            or (
-                self.owner.honors_freezing
-                and not (weight.requires_grad and (bias is None or bias.requires_grad))
-            )
+            or (self.owner.is_exact and not (weight.requires_grad and (bias is None or bias.requires_grad)))
             or input.dtype is not torch.float32
             or input.layout != torch.strided
             or torch.is_autocast_enabled("cpu")
@@ -181,7 +188,9 @@ class _LinearFunction(torch.autograd.Function):
     def backward(context: Any, *gradients: torch.Tensor) -> tuple[torch.Tensor | None, ...]:
         (input, weight), (gradient,), layer = context.saved_tensors, gradients, context.layer
         input_gradient = gradient.matmul(weight) if context.needs_input_grad[0] else None
-        if layer.owner.is_deferring:
+        # `_is_checkpoint_valid` is false inside `autograd.grad`, whose results must not reach `grad`.
+        if layer.owner.is_deferring and (torch.autograd._is_checkpoint_valid() or not layer.owner.is_exact):  # type: ignore[no-untyped-call]
+            layer.owner.recent_gradients.append((layer.output_gradients, len(layer.output_gradients)))
             layer.inputs.append(input.detach())
             layer.output_gradients.append(gradient)
             return input_gradient, None, None, None

@@ -5,14 +5,22 @@ from collections.abc import Iterable, Iterator
 
 import torch
 
-from livestage.compute.backward_code import BackwardCall, record_backward_calls
+from livestage.compute.backward_code import BackwardCall, BackwardRecorder, record_backward_calls
 from livestage.compute.generators import seed_generators
+from livestage.compute.gradients import StageGradients
 from livestage.compute.losses import Tensors, UnsplittableError
 from livestage.compute.object_graph import Change
 from livestage.compute.parameter_hooks import SuspendedHooks
 from livestage.compute.parameter_writes import ParameterWrites
 from livestage.compute.stage_state import StageState
 from livestage.protocol.errors import InvalidInputError
+
+
+def create_lost_tensor_error(change: Change) -> InvalidInputError:
+    return InvalidInputError(
+        f"the forward pass stores a tensor with a gradient in {change.path}, but compute_loss runs in "
+        "another stage, which cannot see it; return it from the stage, or detach it"
+    )
 
 
 class StepGuard:
@@ -60,7 +68,7 @@ class StepGuard:
 
 
 class ExactStepGuard(StepGuard):
-    def __init__(self, state: StageState, is_split: bool, is_last: bool) -> None:
+    def __init__(self, state: StageState, gradients: StageGradients, is_split: bool, is_last: bool) -> None:
         super().__init__(state)
         self._state = state
         self._is_split = self.retains_graph = is_split
@@ -70,6 +78,10 @@ class ExactStepGuard(StepGuard):
         self._hooks = SuspendedHooks(self._names)
         self._has_gradients = False
         self._new_calls: list[BackwardCall] = []
+        self._recorder = BackwardRecorder(self._new_calls, gradients.copy_saved_gradient)
+        self._model_values = state.attributes.describe_values(
+            state.model_nodes if is_last and is_split else ()
+        )
         state.global_variables.accept_changes()
 
     @contextlib.contextmanager
@@ -80,18 +92,23 @@ class ExactStepGuard(StepGuard):
 
     @contextlib.contextmanager
     def run_pass(self, seed: int) -> Iterator[None]:
-        with self.run_update(seed), self.writes.intercept(), record_backward_calls(self._new_calls):
+        with self.run_update(seed), self.writes.intercept(), record_backward_calls(self._recorder):
             yield
 
     def find_loss_side_channel(self) -> str | None:
-        return next((change.path for change in self._find_shared_changes()), None)
-
-    def _find_shared_changes(self) -> list[Change]:
-        """Whether a global cache is filled depends on the process, so there only graph tensors count."""
-        return [
-            *self._state.attributes.graph.find_changes(self._state.model_nodes),
-            *(change for change in self._state.global_variables.find_changes() if change.holds_graph),
+        values = self._state.attributes.describe_values(self._state.model_nodes)
+        paths = [
+            path for path in self._model_values | values if values.get(path) != self._model_values.get(path)
         ]
+        # Whether a global cache is filled depends on the process, so there only graph tensors count.
+        return min([*paths, *(change.path for change in self._find_shared_graph_tensors())], default=None)
+
+    def _find_shared_graph_tensors(self) -> list[Change]:
+        state = self._state
+        changes = (
+            state.attributes.graph.find_changes(state.model_nodes) + state.global_variables.find_changes()
+        )
+        return [change for change in changes if change.holds_graph]
 
     def check_forward(self, index: int) -> None:
         if not self._is_split:
@@ -142,13 +159,10 @@ class ExactStepGuard(StepGuard):
                         raise UnsplittableError(f"{name} injects a gradient, such as an auxiliary loss's")
 
     def _check_no_lost_tensor(self) -> None:
-        for change in self._find_shared_changes():
+        for change in self._find_shared_graph_tensors():
             # Hooks such as `weight_norm` keep tensors in PyTorch's own modules.
-            if not type(change.node.target).__module__.startswith("torch.") and change.holds_graph:
-                raise InvalidInputError(
-                    f"the forward pass stores a tensor with a gradient in {change.path}, but compute_loss "
-                    "runs in another stage and cannot see it; return it from the stage, or detach it"
-                )
+            if not type(change.node.target).__module__.startswith("torch."):
+                raise create_lost_tensor_error(change)
 
     def run_parameter_hooks(self) -> None:
         with torch.no_grad():

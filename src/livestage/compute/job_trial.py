@@ -1,7 +1,8 @@
 """One step of a new job on its example batch, which yields the facts in its manifest."""
 
 import contextlib
-from collections.abc import Callable
+import io
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -10,8 +11,9 @@ from livestage.compute.global_variables import list_user_classes
 from livestage.compute.losses import UnsplittableError, declares_loss_weight, find_row_mismatch
 from livestage.compute.numerics import find_unportable_operators
 from livestage.compute.registry import TensorRegistry
+from livestage.compute.side_channels import SideChannels
 from livestage.compute.splitting import find_microbatch_effect
-from livestage.compute.stage_state import MODEL_ROOT
+from livestage.compute.stage_state import StageState
 from livestage.compute.trial import (
     ExampleStep,
     create_batch_schema,
@@ -53,8 +55,7 @@ class JobTrial:
         is_joined = microbatch_count > 1 and not declares_loss_weight(self.model)
         self._whole_payloads: list[Buffer] = [b""] if is_joined else []
         self._may_depend_on_split = False
-        self._stages_by_path: dict[str, set[int]] = {}
-        self._changed_paths: dict[str, int] = {}
+        self._side_channels = SideChannels()
 
     def run_stages(self, on_stage: Callable[[int], None]) -> None:
         """Raises `UnsplittableError` if the model needs one microbatch, or `InvalidInputError`."""
@@ -62,7 +63,7 @@ class JobTrial:
             with report_model_errors(f"stage {stage}"):
                 self._run_stage(stage)
             on_stage(stage)
-        self._check_no_shared_attribute()
+        self._side_channels.check_stages()
         if self._config.initial_snapshot is not None:
             self._check_snapshot(Path(self._config.initial_snapshot))
         if self._may_depend_on_split:
@@ -125,28 +126,19 @@ class JobTrial:
 
     def _run_step(self, executor: TorchStageExecutor) -> None:
         self._payloads = run_stage_passes(executor, self._example, self._payloads).outputs
-        state, guard, stage = executor.built.state, executor.passes.guard, executor.built.index
+        state, guard = executor.built.state, executor.passes.guard
         executor.passes.check_passes()
         # A write that changes nothing yet, such as a norm limit, may do so in a later step.
         if self.microbatch_count > 1 and (names := guard.writes.list_written_names()):
             raise UnsplittableError(f"the forward or backward pass writes parameter {names[0]!r}")
         attributes = state.capture_attributes(self._example.spec)
         self._may_depend_on_split |= bool(guard.backward_calls or attributes.get_carried_values())
-        for path in state.attributes.list_read_paths():
-            self._stages_by_path.setdefault(path, set()).add(stage)
-        self._changed_paths |= {change.path: stage for change in state.attributes.graph.find_changes()}
+        _check_objects_storable(state)
+        self._side_channels.add_stage(executor.built)
         if attributes.values or not state.has_fixed_layout:
             # The optimizer's operators or the state's size are not known yet.
             executor.finish_backward()
             executor.apply(Reduction())
-
-    def _check_no_shared_attribute(self) -> None:
-        for path, writer in self._changed_paths.items():
-            if path.startswith(MODEL_ROOT) and (readers := self._stages_by_path.get(path, set()) - {writer}):
-                raise InvalidInputError(
-                    f"stage {writer} changes {path} and stage {min(readers)} reads it, but each stage has "
-                    "its own copy; pass the value as an output of the stage"
-                )
 
     def _check_snapshot(self, path: Path) -> None:
         with SnapshotReader(path) as reader:
@@ -156,4 +148,20 @@ class JobTrial:
             raise InvalidInputError(
                 f"initial_snapshot {str(path)!r} has {len(unused)} tensors that the model lacks: "
                 f"{unused[:_MAX_REPORTED_NAMES]}"
+            )
+
+
+def _check_objects_storable(state: StageState) -> None:
+    """Called after the passes. Hooks such as `spectral_norm` have then replaced their initial views."""
+    replaced_paths = {change.path for change in state.attributes.graph.find_changes()}
+    for path in state.parameter_view_paths:
+        if path not in replaced_paths:
+            raise InvalidInputError(
+                f"{path} is a view of a parameter, and would not follow its updates; "
+                "take the view in the forward pass"
+            )
+    for path, value in (state.attributes.graph.objects | state.global_variables.objects).items():
+        if isinstance(value, Iterator) and not isinstance(value, io.IOBase):
+            raise InvalidInputError(
+                f"{path} is an iterator, whose position another holder could not restore; use an index"
             )

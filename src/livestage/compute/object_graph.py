@@ -4,6 +4,7 @@ Each object is a node with a shallow copy of its initial content. Its path from 
 messages and in stored state, and is the same in every process that builds the same objects.
 """
 
+import functools
 import itertools
 import operator
 import sys
@@ -298,10 +299,15 @@ class ObjectGraph:
                 self._add_node(ArrayNode(path, value))
         elif isinstance(value, types.CellType):
             yield from self._add_node(CellNode(path, value))
+        elif isinstance(value, functools.partial):
+            yield f"{path}.args", (*value.args, *value.keywords.values(), value.func)
         elif isinstance(value, types.MethodType):
             yield f"{path}.__self__", value.__self__
         elif isinstance(value, types.FunctionType):
             if get_user_package(value) in self._packages:
+                yield f"{path}.__defaults__", value.__defaults__
+                if vars(value):
+                    yield from self._enter_attributes(path, value)
                 for name, cell in zip(value.__code__.co_freevars, value.__closure__ or (), strict=True):
                     yield f"{path}.{name} (closure)", cell
         elif self._has_attributes(value):

@@ -113,7 +113,7 @@ class StepPasses:
         self.guard = (
             StepGuard(stage.state)
             if spec.loss_mode is LossMode.MICROBATCH_MEAN
-            else ExactStepGuard(stage.state, spec.microbatch_count > 1, stage.is_last)
+            else ExactStepGuard(stage.state, stage.gradients, spec.microbatch_count > 1, stage.is_last)
         )
 
     @contextlib.contextmanager

@@ -15,7 +15,6 @@ from livestage.protocol.errors import InvalidInputError
 
 _UNLISTED_PACKAGES = frozenset({"torch", "livestage", "__main__", *sys.stdlib_module_names})
 """The fingerprint covers these with probes of its own."""
-_INSTALLATION_DIRECTORIES = frozenset({"site-packages", "dist-packages"})
 
 
 def list_source_modules(model_class: type[PipelineModel]) -> list[str]:
@@ -70,9 +69,13 @@ def _is_listed(name: str) -> bool:
     return name.partition(".")[0] not in _UNLISTED_PACKAGES
 
 
-def _is_installed(name: str) -> bool:
-    origin = _find_origin(name)
-    return origin is not None and not _INSTALLATION_DIRECTORIES.isdisjoint(origin.parts)
+def _find_version(name: str) -> str:
+    """Return the version of the distribution that provides package `name`, or an empty string."""
+    try:
+        return importlib.metadata.version(name)
+    except importlib.metadata.PackageNotFoundError:
+        distributions = sorted(set(importlib.metadata.packages_distributions().get(name, ())))
+        return ", ".join(map(importlib.metadata.version, distributions))
 
 
 def _list_imports(name: str) -> Iterator[str]:
@@ -88,7 +91,7 @@ def _list_imports(name: str) -> Iterator[str]:
 def find_libraries(model_class: type[PipelineModel], used_modules: Iterable[str]) -> list[str]:
     """Return the packages of `used_modules`, and the loaded ones that the model's files import.
 
-    The imports of a library that is not installed, such as a file beside the model, count too.
+    The imports of a library without a version, such as a file beside the model, count too.
     """
     sources = [name for name in list_source_modules(model_class) if _is_listed(name)]
     own_packages = {_find_top_level_package(name) for name in (model_class.__module__, *sources)}
@@ -99,19 +102,16 @@ def find_libraries(model_class: type[PipelineModel], used_modules: Iterable[str]
         is_loaded = getattr(sys.modules.get(name), "__file__", None) is not None
         if is_loaded and _is_listed(name) and name not in libraries | own_packages:
             libraries.add(name)
-            if not _is_installed(name):
+            if not _find_version(name):
                 pending.extend(_list_imports(name))
     return sorted(libraries)
 
 
 @functools.cache
 def describe_library(name: str) -> str:
-    """Return an installed library's version. An editable or copied one also has a digest of its files."""
-    if _find_origin(name) is None:
+    """Return a library's version and a digest of its files. Builds with native code differ in those."""
+    if (origin := _find_origin(name)) is None:
         return "absent"
-    try:
-        version = importlib.metadata.version(name)
-    except importlib.metadata.PackageNotFoundError:
-        distributions = sorted(set(importlib.metadata.packages_distributions().get(name, ())))
-        version = ", ".join(map(importlib.metadata.version, distributions))
-    return version if version and _is_installed(name) else f"{version} (files {_hash_files([name])})".lstrip()
+    version = _find_version(name)
+    is_native = any(origin.parent.rglob("*.so")) if origin.stem == "__init__" else origin.suffix == ".so"
+    return version if version and is_native else f"{version} (files {_hash_files([name])})".lstrip()

@@ -47,12 +47,22 @@ class StageState:
             excluded=[
                 *module.buffers(),
                 *self.optimizer.list_stored_objects(),
-                *self.global_variables.list_objects(),
+                *self.global_variables.list_mutable_objects(),
             ],
         )
         graph.add_namespace("optimizer.state", self.optimizer.state)
         self.attributes = AttributeState(graph)
         self.model_nodes = [node for path, node in graph.nodes.items() if path.startswith(MODEL_ROOT)]
+        storages = {
+            parameter.untyped_storage().data_ptr() for parameter in self._entries if parameter.numel()
+        }
+        self.parameter_view_paths = [
+            path
+            for path, value in graph.objects.items()
+            if type(value) is torch.Tensor
+            and value.layout is torch.strided
+            and value.untyped_storage().data_ptr() in storages
+        ]
         self.foreign_parameters = {
             path: value
             for path, value in graph.objects.items()

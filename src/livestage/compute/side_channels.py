@@ -1,0 +1,43 @@
+"""Finds values that one stage leaves in a Python object for another. Each stage has its own copy of that."""
+
+from torch import nn
+
+from livestage.compute.guards import create_lost_tensor_error
+from livestage.compute.object_graph import Node
+from livestage.compute.passes import BuiltStage
+from livestage.protocol.errors import InvalidInputError
+
+
+def _name_by_class(node: Node, attribute: str | None) -> str:
+    """A module's path differs between its own stage and one that merely refers to it."""
+    return f"{type(node.target).__qualname__}.{attribute}"
+
+
+class SideChannels:
+    def __init__(self) -> None:
+        self._writers: dict[str, int] = {}
+        self._readers: dict[str, set[int]] = {}
+
+    def add_stage(self, stage: BuiltStage) -> None:
+        """Record what the passes of the step in progress have read and written."""
+        model_nodes, modules = set(stage.state.model_nodes), set(stage.module.modules())
+        for change in stage.state.attributes.graph.find_changes():
+            if change.node in model_nodes:
+                self._writers.setdefault(change.path, stage.index)
+            if isinstance(change.node.target, nn.Module):
+                self._writers.setdefault(_name_by_class(change.node, change.name), stage.index)
+            elif change.holds_graph and not stage.is_last:
+                raise create_lost_tensor_error(change)
+        for node, attribute in stage.state.attributes.list_reads():
+            if node in model_nodes:
+                self._readers.setdefault(f"{node.path}.{attribute}", set()).add(stage.index)
+            if isinstance(node.target, nn.Module) and node.target not in modules:
+                self._readers.setdefault(_name_by_class(node, attribute), set()).add(stage.index)
+
+    def check_stages(self) -> None:
+        for name, writer in self._writers.items():
+            if readers := self._readers.get(name, set()) - {writer}:
+                raise InvalidInputError(
+                    f"stage {writer} changes {name} and stage {min(readers)} reads it, but each stage has "
+                    "its own copy; pass the value as an output of the stage"
+                )
