@@ -20,9 +20,10 @@ from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.records import ControlKind
 from livestage.protocol.status import HaltReason
 from tests.simulation.commands import Operator
+from tests.simulation.executor import RAISING_BATCH
 from tests.simulation.mutation import Substitution, mutate
 from tests.simulation.profiles import heal_and_require_progress
-from tests.simulation.scenarios import hold_votes, wait_for_setup
+from tests.simulation.scenarios import hold_votes, resume_feed, stop_feed, wait_for_setup
 from tests.simulation.scheduler import Violation
 from tests.simulation.simulation import Simulation, create_simulation
 
@@ -152,6 +153,18 @@ def test_skip_is_refused_while_the_step_runs_and_while_a_stage_is_lost(simulatio
     cluster.network.remove_fault(fault)
     heal_and_require_progress(simulation, "faults")
     assert not any(record.spec.is_skipped for record in simulation.history.commits.values())
+
+
+def test_refused_skip_stays_refused_when_its_step_halts(simulation: Simulation) -> None:
+    stop_feed(simulation)
+    ticket = send_request(simulation, "ticket")
+    refusal = send_request(simulation, "skip", ticket=ticket)
+    simulation.is_control_pending = True  # The simulation's own operator would skip the step.
+    simulation.producers[0].next_kind = RAISING_BATCH
+    resume_feed(simulation)
+    wait_for_setup(simulation, lambda: simulation.cluster.get_status().halt, "a halt")
+    assert str(send_request(simulation, "skip", ticket=ticket)) == str(refusal)
+    assert send_request(simulation, "skip").kind is ControlKind.SKIP_STEP
 
 
 @pytest.mark.parametrize("seed", range(6))

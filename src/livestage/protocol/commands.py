@@ -52,8 +52,8 @@ class CommandOrder(Struct, frozen=True, kw_only=True):
 class Receipt(Struct, frozen=True, array_like=True):
     ticket: int
     command: Command
-    step: int
-    """The first step that the command affects."""
+    result: int | str
+    """The first step that the command affects, or why it was refused."""
 
 
 class CommandHistory(Struct, frozen=True):

@@ -68,7 +68,9 @@ def _apply_command(
     if (receipt := history.find_receipt(ticket)) is not None:
         if receipt.command != command:
             raise ConflictError(f"ticket = {ticket}: it was used for a different command")
-        return receipt.step
+        if isinstance(receipt.result, str):
+            raise ConflictError(receipt.result)
+        return receipt.result
     sent_after = ticket - 1 if order.ticket or order.sent_after is None else order.sent_after
     if conflict := history.find_conflict(command, sent_after):
         if order.ticket:
@@ -77,6 +79,11 @@ def _apply_command(
             f"{command.kind.value} was not applied: it has no ticket, and if it was delayed on its "
             f"connection, {conflict}. Repeat it"
         )
-    step = add_effect()
+    try:
+        step = add_effect()
+    except (ConflictError, InvalidInputError) as error:
+        # A refusal is final, so a delayed copy must not apply once the state allows it.
+        add_settings(draft, state, commands=history.add_receipt(Receipt(ticket, command, str(error))))
+        raise
     add_settings(draft, state, commands=history.add_receipt(Receipt(ticket, command, step)))
     return step
