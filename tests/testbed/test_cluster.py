@@ -220,6 +220,10 @@ def test_faults_are_injected_and_a_lost_stage_halts_the_job(tmp_path):
     report = json.loads((tmp_path / "report.json").read_text())
     assert [event["event_index"] for event in report["events_not_exercised"]] == [2]
     assert report["halts"][-1]["stages"] == [1]
+    page = next(tmp_path.rglob("report.html")).read_text()
+    assert "no live server had a current copy of stage 1" in page and page.count("<td>Held</td>") == 6
+    stopped_s = float(page.partition("training stopped was ")[2].split()[0])
+    assert stopped_s > report["halts"][-1]["end_s"] - report["halts"][-1]["start_s"]
     assert report["seconds_without_live_copy"] > 4
     assert not any(drain["released"] for drain in report["drains"])
     actions = [event["action"] for event in read_lines(tmp_path / "events.jsonl")]
