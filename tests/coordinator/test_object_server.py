@@ -41,13 +41,17 @@ def is_answered(simulation: Simulation, coordinator: Node, worker: str, request:
     observers[ReadResponse] = lambda sender, peer, message: answers.append(
         message.request_id == 0 and len(message.payload)
     )
-    observers[CommitResponse] = lambda sender, peer, message: answers.append(peer == worker and message.commits)
+    observers[CommitResponse] = lambda sender, peer, message: answers.append(
+        peer == worker and message.commits
+    )
     coordinator.process.machine.handle_message(worker, request)
     simulation.scheduler.run_for(0.1)
     return any(answers)
 
 
-def can_read(simulation: Simulation, coordinator: Node, worker: str, kind: ObjectKind = ObjectKind.BATCH) -> bool:
+def can_read(
+    simulation: Simulation, coordinator: Node, worker: str, kind: ObjectKind = ObjectKind.BATCH
+) -> bool:
     request = ReadRequest(0, 0, kind, 1, 0, 4096, simulation.history.batches[1].batch_digest)
     return is_answered(simulation, coordinator, worker, request)
 
@@ -76,7 +80,9 @@ def test_released_worker_reads_no_batch_even_from_an_isolated_follower(simulatio
 
 
 @pytest.mark.parametrize("kind", ObjectKind)
-@pytest.mark.parametrize(("version", "offset", "length"), [(1, -1, 9), (1, 0, 1 << 40), (1, 1 << 40, 9), (-1, 0, 9)])
+@pytest.mark.parametrize(
+    ("version", "offset", "length"), [(1, -1, 9), (1, 0, 1 << 40), (1, 1 << 40, 9), (-1, 0, 9)]
+)
 def test_read_outside_an_object_is_refused(
     simulation: Simulation, kind: ObjectKind, version: int, offset: int, length: int
 ) -> None:

@@ -132,8 +132,8 @@ def verify_sources(
     for source in sources:
         results.append(result := VerificationResult(source.name))
         try:
-            steps = source.get_steps()
-            steps = range(steps.start, max(steps.stop, source.find_required_step() + 1))
+            required_step, steps = source.find_required_step(), source.get_steps()
+            steps = range(steps.start, max(steps.stop, required_step + 1))
             result.first_step = steps.start
             for entry in _iterate_checked_entries(source, steps):
                 result.last_step = entry.record.step

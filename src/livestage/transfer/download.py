@@ -153,14 +153,17 @@ class ObjectDownload:
             self._reader.send_requests()
 
     def cancel(self) -> None:
+        """Discard what has arrived. A later `add_source` starts again."""
         for read in (self._read, *self._probes.values()):
             read.sources.clear()
             self._reader.remove_read(read)
-        self._data = memoryview(b"")
+        self._read = Read(read.kind, read.version, self._store_range, digest=read.digest)
+        self._probes, self._data = {}, memoryview(b"")
 
     def _store_first_range(self, source: str, offset: int, payload: memoryview, object_size: int) -> None:
         self._probes[source].sources.clear()
-        self._read.add_source(source)
+        if len(self._data) in (0, object_size):
+            self._read.add_source(source)
         if len(payload) == object_size:
             self._finish_download(payload)
         elif not self._data:

@@ -114,9 +114,11 @@ class LocalLog:
     def handle_tick(self, has_caught_up: bool) -> None:
         log, state, head = self.access, self._copy.get_state(), self._copy.confirmed.head
         self.replica.handle_tick(head, state.archived_step)
-        committed = [record.batch for step, record in log.records.items() if step > log.last_step]
-        newest = [record.batch for step, record in state.commits.items() if step > log.head]
-        self._batches.handle_tick([*committed, *newest, *state.batches.values()])
+        is_backfilling = log.last_step < self.pending.discarded_step
+        last_logged_step = state.archived_step if is_backfilling else log.last_step
+        commits = (log.records | state.commits).values()
+        batches = [record.batch for record in commits if record.step > last_logged_step]
+        self._batches.handle_tick([*batches, *state.batches.values()])
         if has_caught_up:
             self._base_snapshot.handle_tick(head, list(self._peers.get_live_peers()))
             self._update_target()
