@@ -68,6 +68,8 @@ def test_upgraded_library_is_named_and_loses_nothing(tmp_path, monkeypatch):
             cluster.wait_for_status(
                 lambda status: [worker.problem for worker in status.workers] == [difference] * 4
             )
+            status = cluster.wait_for_status(lambda status: status.halt)
+            assert status.halt.reason.value == "installation_differs" and difference in status.summary
         install_library(tmp_path, "1.0")
         with LocalCluster(tmp_path / "cluster", job, 4) as cluster:
             assert not any(worker.is_quarantined for worker in train_steps(cluster, [5]).workers)

@@ -6,8 +6,6 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from typing import TYPE_CHECKING
 
-from livestage.protocol.text import format_names as format_names
-
 if TYPE_CHECKING:
     from rich.progress import Progress, ProgressColumn
 

@@ -36,6 +36,9 @@ _HALT_ADVICE = {
         "Restart or uncordon a server that held the stage, with its disk. If every copy is gone, run "
         "`livestage recover`."
     ),
+    HaltReason.INSTALLATION_DIFFERS: (
+        "Restore the job's installation on those servers, and restart them. Their disks are kept."
+    ),
     HaltReason.MODEL_ERROR: "Read the traceback. Run `livestage skip-step` to continue without this batch.",
     HaltReason.VOTES_DISAGREE: (
         "Add a server so that a majority can identify the faulty one, or run `livestage check` to test "
@@ -99,7 +102,9 @@ def _check_store(facts: CoordinatorFacts) -> Iterator[Condition]:
             advice = "Check its disk, and its links to the other members."
             yield Condition(Kind.STORE_MEMBER_LAGGING, WARNING, message, advice)
     if facts.store_problem is not None:
-        yield Condition(Kind.STORE_BEHIND, CRITICAL, f"No coordinator may lead: {facts.store_problem}.", None)
+        yield Condition(
+            Kind.STORE_BEHIND, CRITICAL, f"The coordinator may not lead: {facts.store_problem}.", None
+        )
 
 
 def _check_coordinators(facts: CoordinatorFacts) -> Iterator[Condition]:

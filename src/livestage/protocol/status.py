@@ -20,6 +20,8 @@ class JobState(enum.Enum):
 
 class HaltReason(enum.Enum):
     STAGE_LOST = "stage_lost"
+    INSTALLATION_DIFFERS = "installation_differs"
+    """A stage is lost, but a live server that refuses the job has it on disk."""
     MODEL_ERROR = "model_error"
     VOTES_DISAGREE = "votes_disagree"
     BATCH_UNAVAILABLE = "batch_unavailable"

@@ -24,7 +24,7 @@ async function fetchJson(path) {
   if (response.ok) return body;
   const advice = body.leader_api_address
     ? `Open the leader's page at https://${body.leader_api_address}/.`
-    : "Start the coordinators and etcd members that are down, or restore the network between them.";
+    : "Start the coordinators that do not answer, and follow the advice of those that do.";
   throw new Error(body.code === "forbidden" ? body.message : `${advice}\nCause: ${body.message}`);
 }
 

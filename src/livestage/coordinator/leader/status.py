@@ -16,6 +16,8 @@ from livestage.protocol.status import (
     ClusterFacts,
     CoordinatorFacts,
     DrainStatus,
+    Halt,
+    HaltReason,
     MigrationStatus,
     StageStatus,
     WorkerStatus,
@@ -26,7 +28,7 @@ def collect_facts(
     leader: Leader, common: CoordinatorFacts, step_wait_s: float, longest_commit_interval_s: float
 ) -> ClusterFacts:
     context, state, fleet = leader.context, leader.state, leader.fleet
-    halt = leader.health.find_halt()
+    halt = _find_halt(leader)
     head_record = state.commits.get(state.head)
     loss = None if head_record is None or head_record.spec.is_skipped else head_record.reduction.loss
     workers = tuple(_create_worker_status(fleet.workers[name], state.term) for name in sorted(fleet.workers))
@@ -74,6 +76,25 @@ def collect_facts(
         drains_at_risk=_list_drains_at_risk(leader, workers),
         incidents=tuple(context.incidents),
     )
+
+
+def _find_halt(leader: Leader) -> Halt | None:
+    halt = leader.health.find_halt()
+    if halt is None or halt.reason is not HaltReason.STAGE_LOST:
+        return halt
+    refusals = {
+        name: heartbeat.refusal
+        for name, worker in leader.fleet.workers.items()
+        if worker.is_live
+        and (heartbeat := worker.heartbeat)
+        and heartbeat.refusal
+        and heartbeat.disk_stage in halt.stages
+    }
+    if not refusals:
+        return halt
+    names = tuple(sorted(refusals))
+    detail = f"the servers with the state refuse the job ({names[0]}: {refusals[names[0]]})"
+    return replace(halt, reason=HaltReason.INSTALLATION_DIFFERS, last_holders=names, detail=detail)
 
 
 def _create_worker_status(worker: WorkerState, term: int) -> WorkerStatus:

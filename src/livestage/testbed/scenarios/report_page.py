@@ -37,6 +37,7 @@ _OUTCOMES = {
 }
 _HALT_CAUSES = {
     "stage_lost": "no live server had a current copy of {stages}",
+    "installation_differs": "the servers of {stages} had another installation than the job",
     "model_error": "model code failed in {stages}",
     "votes_disagree": "the results of {stages} differed between servers",
     "batch_unavailable": "no reachable coordinator had the next batch",
