@@ -509,8 +509,7 @@ def test_successor_receives_the_rows_that_its_predecessor_did_not_acknowledge(
 
 
 def test_successor_that_has_not_inherited_the_producer_yet_is_refused(tmp_path, fed_file):
-    path, cluster = fed_file
-    run_feed(tmp_path, FileSource(path.parent), cluster)
+    path, _ = fed_file
     log_paths = [tmp_path / "successor" / "log.jsonl", tmp_path / "state" / "log.jsonl"]
     with pytest.raises(InvalidInputError, match="log resubmit` finish first"):
         feed_source(FileSource(path.parent), FakeCluster(), log_paths)

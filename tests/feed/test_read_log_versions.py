@@ -11,6 +11,7 @@ from livestage.feed.read_log import ReadLog
 from livestage.feed.sources import FileSource, SourceChangedError
 from livestage.feed.submission import Submitter, feed_steps
 from livestage.forecasting.dataset import SeriesStore
+from livestage.protocol.errors import InvalidInputError
 from tests.feed.receivers import FakeCluster, create_test_batcher, feed_source
 from tests.feed.write_read_log import FED_BATCH_COUNT, FED_ROW_COUNT, JOB, ROW_FORMATS, append_rows
 
@@ -76,6 +77,13 @@ def test_file_without_its_first_row_is_refused_and_the_log_is_kept(tmp_path, spo
     with pytest.raises(SourceChangedError, match=f"{name}: .* differ from those fed earlier"):
         feed_source(FileSource(spool), create_cluster(version), [log_path], job=JOB)
     assert log_path.read_bytes() == (READ_LOGS / log_path.name).read_bytes()
+
+
+@pytest.mark.parametrize("version", [1, 2])
+def test_successor_without_the_logged_batches_is_not_fed_from_the_start(tmp_path, spool, version):
+    log_paths = [tmp_path / "successor.jsonl", Path(shutil.copy(READ_LOGS / f"v{version}.jsonl", tmp_path))]
+    with pytest.raises(InvalidInputError, match="the job has only 0"):
+        feed_source(FileSource(spool), FakeCluster(), log_paths, job=JOB)
 
 
 def test_fixed_step_count_of_release_0_1_continues_although_its_last_batch_differs(tmp_path, spool):

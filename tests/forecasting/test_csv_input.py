@@ -187,6 +187,12 @@ def test_options_resolve_ambiguity(tmp_path):
     assert load_text(tmp_path, preamble + CLEAN, header_line=5)[0].values.tolist() == VALUES
 
 
+def test_whole_spreadsheet_days_are_dates_only_in_a_date_column(tmp_path):
+    for name, interval_s in (("date", 86_400), ("step", None)):
+        text = pd.DataFrame({name: range(45_300, 45_372), "bytes": VALUES}).to_csv(index=False)
+        assert load_text(tmp_path, text)[0].interval_s == interval_s
+
+
 def test_long_and_wide_tables_give_the_same_series(tmp_path):
     wide = pd.DataFrame({"time": TIMES, "7": VALUES, "8": VALUES[::-1]})
     long = wide.melt("time", var_name="cell_id").sample(frac=1, random_state=0)

@@ -8,12 +8,13 @@ import subprocess
 import sys
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import pandas as pd
 import pytest
 
 from livestage.forecasting.jobs import create_forecaster_job
-from livestage.protocol.batches import encode_batch
+from livestage.protocol.batches import decode_batch, encode_batch
 from livestage.protocol.config_files import load_config
 from livestage.protocol.digests import compute_secure_digest
 from livestage.protocol.job import JobConfig
@@ -30,10 +31,15 @@ def isolate_state_directory(tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
 
 
-def test_killed_feed_of_an_own_model_resumes_with_every_row_once(tmp_path, monkeypatch):
+@pytest.fixture
+def job(monkeypatch):
+    """The example of an own model."""
     monkeypatch.syspath_prepend(ALARM_EXAMPLE)
     monkeypatch.setenv("PYTHONPATH", str(ALARM_EXAMPLE), prepend=os.pathsep)
-    job = load_config(ALARM_EXAMPLE / "job.toml", JobConfig)
+    return load_config(ALARM_EXAMPLE / "job.toml", JobConfig)
+
+
+def test_killed_feed_of_an_own_model_resumes_with_every_row_once(tmp_path, job):
     counters = np.random.default_rng(0).normal(size=(320, 3)).round(4)
     alarms = (counters[:, 0] > 0).astype(np.int64)
     table = pd.DataFrame(counters, columns=["Load", "Drop rate", "Temperature"]).assign(Alarm=alarms)
@@ -62,6 +68,38 @@ def test_killed_feed_of_an_own_model_resumes_with_every_row_once(tmp_path, monke
         for rows in np.split(np.arange(320), 10)
     ]
     assert digests == [compute_secure_digest(batch).hex() for batch in batches]
+
+
+def test_successor_trains_on_exactly_the_rows_after_its_snapshot(tmp_path, job):
+    spool, snapshot = tmp_path / "spool", tmp_path / "full.safetensors"
+    spool.mkdir()
+
+    def write_rows(name, indices):
+        rows = "".join(f"{index},0,0,{index % 2}\n" for index in indices)
+        (spool / name).write_text("load,drop_rate,temperature,alarm\n" + rows)
+
+    with LocalCluster(tmp_path / "old", job, 2 * job.stage_count) as cluster:
+        write_rows("a.csv", range(70))
+        run_command("feed", spool, "--wait", cluster=cluster)
+        assert cluster.client.export_snapshot(snapshot, full_state=True) == 2
+        cluster.client.pause_training()
+        write_rows("b.csv", range(70, 140))
+        assert read_json("feed", spool, cluster=cluster)["last_sequence"] == 4
+        directories = [cluster.get_data_directory(name) for name in cluster.coordinator_names]
+
+    (spool / "b.csv").unlink()
+    write_rows("c.csv", range(140, 192))
+    successor = msgspec.structs.replace(job, initial_snapshot=str(snapshot))
+    with LocalCluster(tmp_path / "new", successor, 2 * job.stage_count) as cluster:
+        run_command("recover", cluster=cluster)
+        run_command("log", "resubmit", *directories, "--after-snapshot", snapshot, cluster=cluster)
+        for resumed_sequence in (4, 6):
+            assert read_json("feed", spool, "--wait", cluster=cluster)["resumed_sequence"] == resumed_sequence
+        entries = cluster.client.get_log_entries(1, cluster.client.get_status().tail)
+        loads = [
+            load for _, batch in entries for load in decode_batch(bytes(batch))["counters"][:, 0].tolist()
+        ]
+    assert loads == list(range(64, 192))
 
 
 def test_forecaster_trains_from_standard_input_and_its_export_is_evaluated(tmp_path):

@@ -149,7 +149,7 @@ def feed_batches(
             job = manifest.config
             # The lock precedes the query, so that no earlier feed still advances the sequence number.
             root = state_directory or get_default_state_directory()
-            for job_id in (manifest.job_id,):
+            for job_id in (manifest.job_id, *client.get_predecessor_job_ids()):
                 log_path = root / job_id / f"{producer}.jsonl"
                 if job_id == manifest.job_id or log_path.exists():
                     logs.append(resources.enter_context(ReadLog(log_path)))

@@ -23,6 +23,7 @@ from livestage.feed.csv_reader.times import has_common_date, split_date
 from livestage.feed.read_log import ReadLog
 from livestage.feed.source_reader import Entry, SourceReader
 from livestage.feed.sources import SourceChangedError
+from livestage.protocol.errors import InvalidInputError
 
 _DIGEST_BYTES = 12
 _MISSING_CELLS = frozenset({"", "-", "na", "n/a", "#n/a", "nan", "null", "none", "\\n"})
@@ -65,6 +66,7 @@ class Version1Replay:
         """Yield the rows of each logged batch up to `last_sequence`, without those of deleted files."""
         self._reader.select_columns = self._select_columns
         self._reader.scan_files()
+        self._check_sequence(log, last_sequence)
         self._find_files(log, last_sequence)
         for ranges in _iterate_ranges(log, last_sequence):
             yield [_drop_v1_columns(rows) for logged in ranges for rows in self._take_rows(logged)]
@@ -82,6 +84,18 @@ class Version1Replay:
             for role in [f"{_ROLE_PREFIX}{index}"]
             for column in layout
         ]
+
+    def _check_sequence(self, log: ReadLog, last_sequence: int) -> None:
+        """Refuse to feed rows again to a successor that has not inherited their batches."""
+        names = set(self._reader.list_names())
+        for sequence, ranges in log.iterate_lines(tuple[int, list[_RowRange]]):
+            # A batch was logged only after the previous one had been acknowledged.
+            if sequence > last_sequence + 1 and any(logged.name in names for logged in ranges):
+                raise InvalidInputError(
+                    f"{log.path} records that batch {sequence - 1} was acknowledged, but the job has only "
+                    f"{last_sequence} of this producer. In a successor job, let `livestage log resubmit` "
+                    "finish first. To train on this source from its start, pass another --producer"
+                )
 
     def _find_files(self, log: ReadLog, last_sequence: int) -> None:
         first_ranges: dict[str, _RowRange] = {}

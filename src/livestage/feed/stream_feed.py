@@ -107,7 +107,8 @@ class StreamFeed:
         log, batcher, sequence = self._read_log, self.batcher, self._progress.last_sequence
         if log is None or sequence < self._progress.resumed_sequence:
             return
-        if not self._is_logging or log.is_checkpoint_due():
+        # The checkpoint at batch 1 lets a restart notice a job that lacks this producer's batches.
+        if not self._is_logging or sequence == 1 or log.is_checkpoint_due():
             self._reader.pop_updated_positions()
             state = batcher.encode_state()
             log.write_checkpoint(
