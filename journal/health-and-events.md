@@ -51,3 +51,6 @@ shorter than the interval is absent: a drain of 0.1 s shows as its release only.
 
 The dashboard reads at most 256 points of 16 steps from the log, at strides that are powers of two, so that cached points stay valid while the head
 advances. For 1,300 steps the first request took 112 ms and the next 2 ms. Beyond 4,096 steps the curve is a sample, and can miss a single spike.
+
+On 240 real workers and 24 stages, across drains, crashes and a failover, redrawing the stages took 3 ms. That run also showed the advice to
+start servers beside 156 idle spares, during the time that a stage waits for a crashed holder's return. The advice now counts the spares.

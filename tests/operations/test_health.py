@@ -45,6 +45,11 @@ def test_normal_operation_gives_no_condition(fields):
     assert (status.conditions, status.severity, status.advice) == ((), Severity.OK, None)
 
 
+def test_operator_is_asked_for_servers_only_if_no_spare_is_live():
+    assert "Start" not in assess_cluster(create_facts({"w0": OFFLINE})).advice
+    assert "Start" in assess_cluster(create_facts({"w0": OFFLINE, "w6": OFFLINE})).advice
+
+
 def test_alarm_is_not_reported_as_a_lost_majority():
     facts = create_facts(
         coordinators={"c1": OFFLINE, "c2": OFFLINE}, members={"c1": {"alarms": ("NOSPACE",)}}
@@ -113,6 +118,9 @@ def test_each_lasting_condition_fires_an_alert_of_its_severity(tmp_path):
     tests = [create_alert_test(create_facts(), None)]
     for facts, kind, severity, _ in CASES:
         tests.append(create_alert_test(facts, None if (kind, severity) in silent_cases else severity))
+    for series in ("livestage_is_leader", 'up{job="livestage"}'):
+        without_leader = {"input_series": [{"series": series, "values": "0+0x25"}]}
+        tests.append(create_alert_test(create_facts(), "critical") | without_leader)
     path = tmp_path / "tests.yml"
     path.write_text(json.dumps({"rule_files": [str(ROOT / "deploy" / "alerts.yml")], "tests": tests}))
     for arguments in (

@@ -7,6 +7,7 @@ from msgspec.structs import asdict
 
 from livestage.protocol.health import Condition, Severity
 from livestage.protocol.health import ConditionKind as Kind
+from livestage.protocol.messages import Role
 from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.protocol.status import (
     ClusterFacts,
@@ -15,6 +16,7 @@ from livestage.protocol.status import (
     Halt,
     HaltReason,
     JobState,
+    StageStatus,
     StoreMemberState,
 )
 from livestage.protocol.text import format_duration, format_names, format_stages
@@ -155,10 +157,7 @@ def _check_progress(facts: ClusterFacts) -> Iterator[Condition]:
         yield Condition(Kind.STARTING, WARNING, message, _get_starting_advice(facts))
     elif facts.state is JobState.DEGRADED:
         message = f"Degraded: commits wait for a second holder of {short_names}."
-        is_copying = all(stage.learners for stage in short_stages)
-        yield Condition(
-            Kind.DEGRADED, CRITICAL, message, None if is_copying else "Start or uncordon a server."
-        )
+        yield Condition(Kind.DEGRADED, CRITICAL, message, _get_replacement_advice(facts, short_stages))
     elif facts.state is JobState.PAUSED:
         message = f"Paused after step {facts.head}."
         yield Condition(Kind.PAUSED, NOTICE, message, "Run `livestage resume` to continue.")
@@ -183,6 +182,15 @@ def _describe_halt(halt: Halt) -> str:
     if halt.reason is HaltReason.MODEL_ERROR:
         return f"{prefix} model code failed in {format_stages(halt.stages)}."
     return f"{prefix} {halt.detail}."
+
+
+def _get_replacement_advice(facts: ClusterFacts, stages: list[StageStatus]) -> str:
+    spare_count = sum(
+        w.role is Role.SPARE and w.is_live and not (w.is_draining or w.problem) for w in facts.workers
+    )
+    if spare_count >= sum(not stage.learners for stage in stages):
+        return "Other servers take over by themselves. Do not stop the remaining holders."
+    return "Start or uncordon servers."
 
 
 def _get_starting_advice(facts: ClusterFacts) -> str | None:
@@ -229,9 +237,7 @@ def _check_workers(facts: ClusterFacts) -> Iterator[Condition]:
     if reduced:
         names = format_stages([stage.stage for stage in reduced])
         message = f"Fewer than the configured {configured_count} holders are live in {names}."
-        is_copying = all(stage.learners for stage in reduced)
-        advice = "Wait for the migrations to end." if is_copying else "Start or uncordon servers."
-        yield Condition(Kind.LOW_REDUNDANCY, WARNING, message, advice)
+        yield Condition(Kind.LOW_REDUNDANCY, WARNING, message, _get_replacement_advice(facts, reduced))
     if faulty := [worker for worker in facts.workers if worker.is_live and worker.problem]:
         others = f" {len(faulty) - 1} more have a problem." if len(faulty) > 1 else ""
         message = f"{faulty[0].name} has a problem: {faulty[0].problem}.{others}"

@@ -19,7 +19,7 @@ from livestage.protocol.timeouts import TIMEOUTS
 
 EVENTS_PER_PAGE = 50
 MAX_PAGE_COUNT = 400
-MAX_APPENDED_EVENTS = 500
+MAX_APPENDED_EVENTS = 100
 """Keeps a transaction within the store's size limit."""
 
 _HEAD_PREFIX = "events/head/"

@@ -1,0 +1,22 @@
+"""The probe of etcd's members, on real ones."""
+
+import asyncio
+
+from livestage.coordinator.stores.etcd_members import EtcdMemberProber
+from livestage.testbed.etcd import LocalEtcd
+
+
+def test_probe_names_dead_members_and_one_without_a_majority(tmp_path):
+    async def probe_states(config):
+        prober = EtcdMemberProber(config)
+        members = await prober.probe_members()
+        await prober.close()
+        assert [member.name for member in members] == ["etcd-0", "etcd-1", "etcd-2"]
+        return [member.state.value for member in members]
+
+    with LocalEtcd(tmp_path) as etcd:
+        assert asyncio.run(probe_states(etcd.store_config)) == ["healthy"] * 3
+        etcd.kill_member(0)
+        assert asyncio.run(probe_states(etcd.store_config)) == ["down", "healthy", "healthy"]
+        etcd.kill_member(1)
+        assert asyncio.run(probe_states(etcd.store_config)) == ["down", "down", "lagging"]
