@@ -14,7 +14,7 @@ from pathlib import Path
 
 import uvloop
 
-from livestage.protocol.messages import BatchRequest, ReadResponse, Vote
+from livestage.protocol.messages import PROTOCOL_VERSION, BatchRequest, ReadResponse, Vote
 from livestage.protocol.records import Reduction, StageResult
 from livestage.transport.certificates import CertificateAuthority
 from livestage.transport.environment import AsyncioEnvironment
@@ -38,7 +38,7 @@ class StreamProtocol(asyncio.BufferedProtocol):
 
     def connection_made(self, transport):
         self.transport = transport
-        transport.write(encode_frame(Hello(protocol_version=1, job_id="job")).head)
+        transport.write(encode_frame(Hello(protocol_version=PROTOCOL_VERSION, job_id="job")).head)
 
     def get_buffer(self, size_hint):
         unfilled = self.parser.get_unfilled_buffer()

@@ -200,7 +200,7 @@ def test_systemd_unit_passes_valid_arguments(name):
     typer.main.get_command(importlib.import_module(f"livestage.cli.{name}").app).make_context(name, arguments)
 
 
-@pytest.mark.parametrize("name", ["coordinator"])
+@pytest.mark.parametrize("name", ["coordinator", "worker"])
 def test_node_unit_loads_bbr_as_root_and_starts_without_it(name):
     assert read_service(name)["ExecStartPre"] == "-+/sbin/modprobe tcp_bbr"
 

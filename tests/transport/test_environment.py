@@ -1,6 +1,7 @@
 """The asyncio environment over real TLS connections on loopback."""
 
 import asyncio
+import contextlib
 import math
 import os
 import random
@@ -63,6 +64,34 @@ async def test_messages_of_any_size_arrive_in_order_and_are_answered(fleet, _):
     assert 0 <= worker.get_time() - worker.get_receive_time("c") < 20
     worker.send("c", BatchRequest(1, b""))
     await wait_until(lambda: coordinator.received == [("w", BatchRequest(1, b""))])
+
+
+@run_with_fleet
+async def test_records_that_arrive_in_pieces_wake_the_receiver_only_when_complete(fleet, monkeypatch):
+    sender, receiver = fleet.add_node("a"), fleet.add_node("b")
+    piece_size, read_turn, wakeups = 3, connection.Connection._read_turn, []
+
+    async def forward_pieces(reader, writer):
+        with contextlib.closing(writer), contextlib.suppress(OSError):
+            while piece := await reader.read(piece_size):
+                writer.write(piece)
+                await asyncio.sleep(0.001 if piece_size > 3 else 0)
+
+    async def forward_connection(reader, writer):
+        upstream_reader, upstream_writer = await asyncio.open_connection("127.0.0.1", receiver.port)
+        await asyncio.gather(forward_pieces(reader, upstream_writer), forward_pieces(upstream_reader, writer))
+
+    with contextlib.closing(await asyncio.start_server(forward_connection, "127.0.0.1", 0)) as proxy:
+        sender.set_address("b", f"127.0.0.1:{proxy.sockets[0].getsockname()[1]}")
+        sender.send("b", PinRelease())
+        await wait_until(lambda: receiver.received)
+        monkeypatch.setattr(
+            connection.Connection, "_read_turn", lambda *values: wakeups.append(read_turn(*values))
+        )
+        piece_size, message = 500, ReadResponse(0, 0, memoryview(random.Random(1).randbytes(40_000)))
+        sender.send("b", message)
+        await wait_until(lambda: receiver.received[-1] == ("a", message))
+    assert len(wakeups) < 10
 
 
 @run_with_fleet

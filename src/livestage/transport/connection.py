@@ -1,11 +1,7 @@
-"""One non-blocking TLS connection that carries frames.
-
-It uses `ssl.SSLSocket` with the loop's readiness callbacks. The loop's own TLS transport keeps about 700 kB
-for each connection that has carried a tensor, and this class 67 kB (journal/transport.md).
-"""
+"""One non-blocking TLS connection that carries frames."""
 
 import asyncio
-import ssl
+import contextlib
 import time
 from collections import deque
 from collections.abc import Callable
@@ -16,15 +12,15 @@ from livestage.transport import sockets
 from livestage.transport.bulk_gate import MIN_TENSOR_BYTES, BulkGate
 from livestage.transport.frames import TLS_RECORD_BYTES, Channel, EncodedFrame, Frame, FrameParser
 from livestage.transport.rate_limiter import RateLimiter
+from livestage.transport.tls_stream import TlsStream
 
 MAX_QUEUED_BYTES = 256 << 20
 MAX_QUEUED_FRAMES = 8192
 TURN_BYTES = 512 << 10
 """The most that one connection reads or writes before the loop serves the others."""
+SYSTEM_CALL_BYTES = 128 << 10
 UNTHROTTLED_FRAME_BYTES = 2048
 """Live frames up to this size count toward the bandwidth cap, but do not wait for a turn."""
-
-_WOULD_BLOCK = (ssl.SSLWantReadError, ssl.SSLWantWriteError)
 
 
 class ConnectionOwner(Protocol):
@@ -33,8 +29,9 @@ class ConnectionOwner(Protocol):
     bulk_gate: BulkGate
     send_limiter: RateLimiter | None
     receive_limiter: RateLimiter | None
-    receive_buffer: memoryview
-    """One TLS record of scratch space, shared by the owner's connections."""
+    ciphertext_buffer: memoryview
+    plaintext_buffer: memoryview
+    """Scratch space that the owner's connections share: `SYSTEM_CALL_BYTES`, and one TLS record."""
 
     def handle_handshake(self, connection: "Connection") -> None:
         """May raise `InvalidInputError`, which closes the connection."""
@@ -49,8 +46,9 @@ class ConnectionOwner(Protocol):
 
 
 class Connection:
-    def __init__(self, owner: ConnectionOwner, tls_socket: ssl.SSLSocket, channel: Channel) -> None:
-        self.socket = tls_socket
+    def __init__(self, owner: ConnectionOwner, stream: TlsStream, channel: Channel) -> None:
+        self.stream = stream
+        self.socket = stream.socket
         self.channel = channel
         self.gate_key = object()
         """Identifies the reader to the `BulkGate`. Stripes share their primary's."""
@@ -60,15 +58,18 @@ class Connection:
         self._owner = owner
         self._run_callback = owner.run_callback
         self._loop = asyncio.get_running_loop()
-        self._descriptor = tls_socket.fileno()
+        self._descriptor = stream.socket.fileno()
         self._parser = FrameParser()
         self._queue: deque[EncodedFrame] = deque()
         self._queued_bytes = 0
         self._unsent_parts: deque[memoryview] = deque()
-        self._retry_size = 0
-        """After a write that would block, OpenSSL requires the same bytes again."""
+        self._is_authenticated = False
         self.is_write_pending = False
-        self._loop.call_soon(self._run_callback, self._continue_handshake)
+        self._loop.add_reader(self._descriptor, self._run_callback, self._handle_readable)
+
+    def start_handshake(self) -> None:
+        """The dialing side sends the first message."""
+        self._continue_handshake()
 
     def send_frame(self, frame: EncodedFrame) -> bool:
         """Write or queue `frame`, after the handshake. Return false if the queue is full."""
@@ -105,20 +106,15 @@ class Connection:
             sockets.restart_bbr(self.socket)
 
     def _continue_handshake(self) -> None:
-        if self.is_closed:
-            return
-        self._loop.remove_reader(self._descriptor)
-        self._loop.remove_writer(self._descriptor)
         try:
-            self.socket.do_handshake()
-            self._loop.add_reader(self._descriptor, self._run_callback, self._handle_readable)
+            self._is_authenticated = self.stream.continue_handshake()
+        except OSError:
+            with contextlib.suppress(OSError):
+                self.stream.send_ciphertext()  # The alert tells the peer why.
+            raise
+        self._write_turn()
+        if self._is_authenticated and not self.is_closed:
             self._owner.handle_handshake(self)
-        except ssl.SSLWantReadError:
-            self._loop.add_reader(self._descriptor, self._run_callback, self._continue_handshake)
-        except ssl.SSLWantWriteError:
-            self._loop.add_writer(self._descriptor, self._run_callback, self._continue_handshake)
-        except (OSError, InvalidInputError) as error:
-            self.close(error)
 
     def _handle_readable(self) -> None:
         limiter = self._owner.receive_limiter
@@ -135,41 +131,41 @@ class Connection:
         limiter.request_turn(self.channel, read_throttled)
 
     def _read_turn(self, max_bytes: int) -> None:
-        """Read whole TLS records, so that OpenSSL never holds bytes of which the loop is unaware.
-
-        A short record does not end the turn: after a reset, uvloop reports the socket only once.
-        """
-        owner, parser = self._owner, self._parser
-        total_size = 0
+        """A short read does not end the turn: after a reset, uvloop reports the socket only once."""
+        owner, total_size = self._owner, 0
         try:
             while total_size < max_bytes and not self.is_closed:
-                buffer = parser.get_unfilled_buffer()
-                is_direct = len(buffer) >= TLS_RECORD_BYTES
-                buffer = buffer if is_direct else owner.receive_buffer
-                size = self.socket.recv_into(buffer, TLS_RECORD_BYTES)
+                size, ciphertext = self.stream.receive_ciphertext(
+                    owner.ciphertext_buffer, max_bytes - total_size
+                )
                 if size == 0:
-                    self._close_after_end_of_stream()
+                    self.close()
                     break
                 total_size += size
-                self.receive_time = time.monotonic()
-                for frame in parser.advance(size) if is_direct else parser.feed(buffer[:size]):
-                    if not self.is_closed:
-                        owner.handle_frame(self, frame)
-        except _WOULD_BLOCK:
+                for _ in self.stream.load_records(ciphertext):
+                    self._handle_record()
+                    if self.is_closed:
+                        break
+        except BlockingIOError:
             pass
         except (OSError, InvalidInputError) as error:
             self.close(error)
         if owner.receive_limiter is not None:
             owner.receive_limiter.charge(total_size)
 
-    def _close_after_end_of_stream(self) -> None:
-        # The `ssl` module reports a socket error as an end of stream. Only an error disconnects the socket.
-        try:
-            self.socket.getpeername()
-        except OSError:
-            self.close(ConnectionError("the connection was reset or timed out"))
-        else:
-            self.close()
+    def _handle_record(self) -> None:
+        if not self._is_authenticated:
+            self._continue_handshake()
+            return
+        parser = self._parser
+        buffer = parser.get_unfilled_buffer()
+        is_direct = len(buffer) >= TLS_RECORD_BYTES
+        buffer = buffer if is_direct else self._owner.plaintext_buffer
+        size = self.stream.decrypt_into(buffer)
+        self.receive_time = time.monotonic()
+        for frame in parser.advance(size) if is_direct else parser.feed(buffer[:size]):
+            if not self.is_closed:
+                self._owner.handle_frame(self, frame)
 
     def _request_write_turn(self) -> None:
         if self.channel is Channel.BULK and (self._unsent_parts or self._queued_bytes >= MIN_TENSOR_BYTES):
@@ -195,21 +191,13 @@ class Connection:
             return
         limiter = self._owner.send_limiter
         max_bytes = TURN_BYTES if limiter is None else min(TURN_BYTES, limiter.turn_bytes)
-        parts, total_size = self._unsent_parts, 0
+        stream, total_size = self.stream, 0
         try:
-            while total_size < max_bytes and (parts or self._queue):
-                if not parts:
-                    self._dequeue_frames()
-                self._retry_size = self._retry_size or min(len(parts[0]), max_bytes)
-                size = self.socket.send(parts[0][: self._retry_size])
-                self._retry_size = 0
-                total_size += size
-                if size == len(parts[0]):
-                    parts.popleft()
-                else:
-                    parts[0] = parts[0][size:]
-        except _WOULD_BLOCK:
-            pass
+            while total_size < max_bytes and (stream.unsent_size or self._unsent_parts or self._queue):
+                self._encrypt_frames(min(SYSTEM_CALL_BYTES, max_bytes - total_size))
+                total_size += stream.send_ciphertext()
+                if stream.unsent_size:
+                    break
         except OSError as error:
             self.close(error)
             return
@@ -218,11 +206,23 @@ class Connection:
             self._owner.bulk_gate.record_tensor(self.socket)
         if limiter is not None:
             limiter.charge(total_size)
-        was_pending, self.is_write_pending = self.is_write_pending, bool(parts or self._queue)
+        was_pending = self.is_write_pending
+        self.is_write_pending = bool(stream.unsent_size or self._unsent_parts or self._queue)
         if self.is_write_pending:
             self._loop.add_writer(self._descriptor, self._run_callback, self._handle_writable)
         elif was_pending:
             self._owner.handle_drained(self)
+
+    def _encrypt_frames(self, min_size: int) -> None:
+        """Encrypt whole records until `min_size` bytes are ready to send, or the queue is empty."""
+        parts = self._unsent_parts
+        while (parts or self._queue) and self.stream.unsent_size < min_size:
+            if not parts:
+                self._dequeue_frames()
+            part = parts.popleft()
+            if len(part) > TLS_RECORD_BYTES:
+                parts.appendleft(part[TLS_RECORD_BYTES:])
+            self.stream.encrypt_record(part[:TLS_RECORD_BYTES])
 
     def _dequeue_frames(self) -> None:
         """Move the next frame to `_unsent_parts`, with the following ones that fit the same TLS record."""

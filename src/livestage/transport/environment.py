@@ -126,7 +126,7 @@ class AsyncioEnvironment:
         if delay_s <= 0:
             self._loop.call_soon(self.run_callback, callback)
         else:
-            self._loop.call_later(delay_s, self._fire_timer, time.monotonic() + delay_s, callback)
+            self._start_timer(delay_s, time.monotonic() + delay_s, callback)
 
     def set_address(self, peer: str, address: str) -> None:
         self._network.set_address(peer, address)
@@ -163,11 +163,13 @@ class AsyncioEnvironment:
     def _deliver_message(self, sender: str, message: Message) -> None:
         self.run_callback(self._handle_message, sender, message)
 
+    def _start_timer(self, delay_s: float, deadline: float, callback: Callable[[], None]) -> None:
+        # libuv rounds to milliseconds, so without the margin many timers fire early and need a second wakeup.
+        self._loop.call_later(delay_s + _TIMER_RESOLUTION_S, self._fire_timer, deadline, callback)
+
     def _fire_timer(self, deadline: float, callback: Callable[[], None]) -> None:
-        # libuv rounds to milliseconds and counts from the start of the iteration, so it can fire early.
-        remaining_s = deadline - time.monotonic()
-        if remaining_s > 0:
-            self._loop.call_later(max(remaining_s, _TIMER_RESOLUTION_S), self._fire_timer, deadline, callback)
+        if (remaining_s := deadline - time.monotonic()) > 0:
+            self._start_timer(remaining_s, deadline, callback)
         else:
             self.run_callback(callback)
 

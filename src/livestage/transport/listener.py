@@ -1,25 +1,25 @@
 """Accepts a node's incoming connections."""
 
 import asyncio
-import ssl
 from collections.abc import Callable
 
 from livestage.protocol.nodes import TlsConfig
 from livestage.transport import sockets
 from livestage.transport.identity import create_server_context
+from livestage.transport.tls_stream import TlsStream
 
 MAX_ACCEPTS_PER_TURN = 16
 
 
 class Listener:
-    """Passes each socket, before its TLS handshake, and the peer's host to `on_accepted`."""
+    """Passes each connection, before its TLS handshake, and the peer's host to `on_accepted`."""
 
     def __init__(
         self,
         address: str,
         listen_host: str | None,
         tls: TlsConfig,
-        on_accepted: Callable[[ssl.SSLSocket, str], None],
+        on_accepted: Callable[[TlsStream, str], None],
         on_error: Callable[[OSError], None],
         run_callback: Callable[..., None],
     ) -> None:
@@ -53,12 +53,5 @@ class Listener:
                 self._loop.remove_reader(self._socket.fileno())
                 self._loop.call_later(sockets.DIAL_INTERVAL_S, self._run_callback, self._resume_accepting)
                 return
-            with tcp_socket:
-                try:
-                    sockets.configure_socket(tcp_socket)
-                    tls_socket = self._context.wrap_socket(
-                        tcp_socket, server_side=True, do_handshake_on_connect=False
-                    )
-                except OSError:
-                    continue  # The peer reset the connection while it was in the backlog.
-            self._on_accepted(tls_socket, host.removeprefix("::ffff:"))
+            sockets.configure_socket(tcp_socket)
+            self._on_accepted(TlsStream(tcp_socket, self._context), host.removeprefix("::ffff:"))

@@ -9,7 +9,6 @@ import asyncio
 import math
 import secrets
 import socket
-import ssl
 import time
 from collections import deque
 from collections.abc import Callable, Coroutine, Sequence
@@ -22,7 +21,7 @@ from livestage.protocol.messages import PROTOCOL_VERSION, BulkMessage, Message
 from livestage.protocol.nodes import TlsConfig
 from livestage.transport import sockets, stripes
 from livestage.transport.bulk_gate import BulkGate
-from livestage.transport.connection import MAX_QUEUED_BYTES, MAX_QUEUED_FRAMES, Connection
+from livestage.transport.connection import MAX_QUEUED_BYTES, MAX_QUEUED_FRAMES, SYSTEM_CALL_BYTES, Connection
 from livestage.transport.frames import (
     TLS_RECORD_BYTES,
     Channel,
@@ -43,6 +42,7 @@ from livestage.transport.identity import (
 from livestage.transport.listener import Listener
 from livestage.transport.permissions import PERMITTED_TYPES
 from livestage.transport.rate_limiter import RateLimiter
+from livestage.transport.tls_stream import TlsStream
 
 MAX_WAITING_AGE_S = 1.0
 """A message that waits longer for a TCP connection is dropped, since its sender has a newer one."""
@@ -112,7 +112,8 @@ class Network:
         self.bulk_gate = BulkGate(run_callback)
         self.send_limiter = RateLimiter(max_bandwidth_mbps, run_callback) if max_bandwidth_mbps else None
         self.receive_limiter = RateLimiter(max_bandwidth_mbps, run_callback) if max_bandwidth_mbps else None
-        self.receive_buffer = memoryview(bytearray(TLS_RECORD_BYTES))
+        self.ciphertext_buffer = memoryview(bytearray(SYSTEM_CALL_BYTES))
+        self.plaintext_buffer = memoryview(bytearray(TLS_RECORD_BYTES))
         self._loop = asyncio.get_running_loop()
         self._tls = tls
         self._client_context = create_client_context(tls)
@@ -140,7 +141,7 @@ class Network:
         """Accept connections, and return the port."""
         on_error = partial(self._log_problem, "accept_failed", "")
         self._listener = Listener(
-            address, listen_host, self._tls, self._accept_socket, on_error, self.run_callback
+            address, listen_host, self._tls, self._accept_stream, on_error, self.run_callback
         )
         return self._listener.port
 
@@ -196,7 +197,7 @@ class Network:
 
     def handle_handshake(self, connection: Connection) -> None:
         state = self._states[connection]
-        certificate = connection.socket.getpeercert() or {}
+        certificate = connection.stream.session.getpeercert() or {}
         identity = parse_identity(certificate)
         if identity.name in self._revoked_names:
             raise InvalidInputError(f"certificate name = {identity.name!r}: revoked")
@@ -363,14 +364,16 @@ class Network:
             self.run_callback(task.result)
 
     async def _dial_once(self, link: _Link) -> None:
-        with await sockets.connect_socket(self._addresses[link.peer]) as tcp_socket:
-            if not link.connections:
-                await self._start_handshake(tcp_socket, link, secrets.randbits(63), is_stripe=False).wait()
+        tcp_socket = await sockets.connect_socket(self._addresses[link.peer])
+        if link.connections:
+            tcp_socket.close()
+        else:
+            await self._start_handshake(tcp_socket, link, secrets.randbits(63), is_stripe=False).wait()
 
     async def _dial_stripe(self, link: _Link, connection_id: int) -> None:
         try:
-            with await sockets.connect_socket(self._addresses[link.peer]) as tcp_socket:
-                self._start_handshake(tcp_socket, link, connection_id, is_stripe=True)
+            tcp_socket = await sockets.connect_socket(self._addresses[link.peer])
+            self._start_handshake(tcp_socket, link, connection_id, is_stripe=True)
         except _DIAL_ERRORS as error:  # The set works with fewer connections.
             self._log_problem("dial_failed", link.peer, f"{self._addresses[link.peer]}: {error}")
 
@@ -378,24 +381,24 @@ class Network:
         self, tcp_socket: socket.socket, link: _Link, connection_id: int, *, is_stripe: bool
     ) -> asyncio.Event:
         sockets.tune_socket(tcp_socket, link.channel)
-        tls_socket = self._client_context.wrap_socket(tcp_socket, do_handshake_on_connect=False)
         handshake_ended = asyncio.Event()
         state = _ConnectionState(link.peer, link, time.monotonic(), handshake_ended)
         state.connection_id, state.is_stripe = connection_id, is_stripe
-        self._open_connection(tls_socket, state)
+        self._open_connection(TlsStream(tcp_socket, self._client_context), state).start_handshake()
         return handshake_ended
 
-    def _accept_socket(self, tls_socket: ssl.SSLSocket, host: str) -> None:
+    def _accept_stream(self, stream: TlsStream, host: str) -> None:
         if len(self._unestablished) < MAX_UNESTABLISHED_CONNECTIONS:
-            self._open_connection(tls_socket, _ConnectionState(host, None, time.monotonic()))
+            self._open_connection(stream, _ConnectionState(host, None, time.monotonic()))
         else:
-            tls_socket.close()
+            stream.socket.close()
             self._log_problem("accept_failed", "", f"{len(self._unestablished)} pending handshakes")
 
-    def _open_connection(self, tls_socket: ssl.SSLSocket, state: _ConnectionState) -> None:
-        connection = Connection(self, tls_socket, Channel.LIVE if state.link is None else state.link.channel)
+    def _open_connection(self, stream: TlsStream, state: _ConnectionState) -> Connection:
+        connection = Connection(self, stream, Channel.LIVE if state.link is None else state.link.channel)
         self._states[connection] = state
         self._unestablished.add(connection)
+        return connection
 
     def _sweep_connections(self) -> None:
         self._sweep_timer = self._loop.call_later(
