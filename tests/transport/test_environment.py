@@ -67,15 +67,14 @@ async def test_messages_of_any_size_arrive_in_order_and_are_answered(fleet, _):
 
 
 @run_with_fleet
-async def test_records_that_arrive_in_pieces_wake_the_receiver_only_when_complete(fleet, monkeypatch):
-    sender, receiver = fleet.add_node("a"), fleet.add_node("b")
-    piece_size, read_turn, wakeups = 3, connection.Connection._read_turn, []
+async def test_handshake_and_records_may_arrive_in_any_pieces(fleet, _):
+    sender, receiver, generator = fleet.add_node("a"), fleet.add_node("b"), random.Random(1)
 
     async def forward_pieces(reader, writer):
         with contextlib.closing(writer), contextlib.suppress(OSError):
-            while piece := await reader.read(piece_size):
+            while piece := await reader.read(generator.randint(1, 7)):
                 writer.write(piece)
-                await asyncio.sleep(0.001 if piece_size > 3 else 0)
+                await asyncio.sleep(0)
 
     async def forward_connection(reader, writer):
         upstream_reader, upstream_writer = await asyncio.open_connection("127.0.0.1", receiver.port)
@@ -83,15 +82,9 @@ async def test_records_that_arrive_in_pieces_wake_the_receiver_only_when_complet
 
     with contextlib.closing(await asyncio.start_server(forward_connection, "127.0.0.1", 0)) as proxy:
         sender.set_address("b", f"127.0.0.1:{proxy.sockets[0].getsockname()[1]}")
-        sender.send("b", PinRelease())
-        await wait_until(lambda: receiver.received)
-        monkeypatch.setattr(
-            connection.Connection, "_read_turn", lambda *values: wakeups.append(read_turn(*values))
-        )
-        piece_size, message = 500, ReadResponse(0, 0, memoryview(random.Random(1).randbytes(40_000)))
+        message = ReadResponse(0, 0, memoryview(generator.randbytes(40_000)))
         sender.send("b", message)
-        await wait_until(lambda: receiver.received[-1] == ("a", message))
-    assert len(wakeups) < 10
+        await wait_until(lambda: receiver.received == [("a", message)])
 
 
 @run_with_fleet

@@ -1,8 +1,7 @@
-"""TLS over a non-blocking socket, with one system call for many records and no wakeup for part of one.
+"""TLS over a non-blocking socket, with one system call for many records.
 
-`ssl.SSLSocket` makes one to three system calls for each record, and does not tell how much of a record is
-missing. The loop's own TLS transport keeps 700 kB for each connection. journal/transport-cpu.md has the
-measurements.
+`ssl.SSLSocket` makes three system calls for each record, and the loop's own TLS transport keeps 700 kB for
+each connection. journal/transport-cpu.md has the measurements.
 """
 
 import socket
@@ -25,7 +24,6 @@ class TlsStream:
         is_server = context.protocol == ssl.PROTOCOL_TLS_SERVER
         self.session = context.wrap_bio(self._incoming, self._outgoing, server_side=is_server)
         self._partial_record = b""
-        self._low_watermark = 1
         self._unsent = bytearray()
 
     @property
@@ -64,19 +62,14 @@ class TlsStream:
 
     def load_records(self, ciphertext: memoryview) -> Iterator[None]:
         """Yield after each complete record, for one call of `continue_handshake` or `decrypt_into`."""
-        missing_size = 1
         while len(ciphertext) >= _RECORD_HEADER.size:
             size = _RECORD_HEADER.size + _RECORD_HEADER.unpack_from(ciphertext)[0]
             if size > len(ciphertext):
-                missing_size = size - len(ciphertext)
                 break
             self._incoming.write(ciphertext[:size])
             ciphertext = ciphertext[size:]
             yield
         self._partial_record = bytes(ciphertext)
-        if missing_size != self._low_watermark:
-            self._low_watermark = missing_size
-            self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, missing_size)
 
     def decrypt_into(self, buffer: memoryview) -> int:
         """Return the size of the loaded record's plaintext. `buffer` has at least `TLS_RECORD_BYTES`."""
