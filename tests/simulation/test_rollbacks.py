@@ -84,6 +84,20 @@ def test_majority_that_forgot_refuses_until_the_other_host_returns(worker_delay_
         heal_and_require_progress(simulation, "old_image")
 
 
+def test_only_witness_of_the_last_transaction_may_return_after_the_other_workers() -> None:
+    with start_job() as (simulation, store):
+        cluster = simulation.cluster
+        *others, last = cluster.workers
+        drop_messages(simulation, StoreWitness).receivers = frozenset(node.name for node in others)
+        newest = rollbacks.restore_old_host_image(simulation, store, absence_s=3)
+        cluster.network.remove_all_faults()
+        cluster.kill_node(last)
+        rollbacks.start_all_but(simulation, newest, None)
+        simulation.scheduler.call_later(2, cluster.start_node, last)
+        simulation.scheduler.run_for(10)
+        heal_and_require_progress(simulation, "old_image")
+
+
 def test_coordinators_remember_a_missing_transaction_without_the_workers() -> None:
     with start_job() as (simulation, store):
         cluster = simulation.cluster
@@ -234,7 +248,7 @@ RULES: dict[str, tuple[Callable[[Simulation, ForgetfulStore], None], str, Substi
     "wait_for_most_workers": (
         run_old_image_with_a_stale_worker,
         "forgotten",
-        Substitution(Witnesses.has_heard_enough, "return ", "return True or "),
+        Substitution(Witnesses.has_heard_enough, "if has_all_workers ", "if heard_names "),
     ),
     "copy_that_only_advances": (
         run_old_backup,

@@ -16,7 +16,7 @@ _KEY_SIZE = 32
 
 
 class Lineage(Struct, frozen=True, array_like=True):
-    """Stored with each write of a leader. Version 0.1 wrote only the first two fields."""
+    """Stored with each write of a leader."""
 
     term: int = 0
     index: int = 0

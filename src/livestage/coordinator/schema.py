@@ -14,7 +14,8 @@ from livestage.protocol.records import BatchRecord, CommitRecord, ControlRecord
 
 T = TypeVar("T")
 
-STORE_FORMAT_VERSION = 1
+STORE_FORMAT_VERSION = 2
+"""Version 1 had no copies on the coordinators, and no more of the lineage than its term and index."""
 
 GUARD_PREFIX = "guard/"
 TERM_KEY = "guard/term"
@@ -91,10 +92,10 @@ def encode_counter(value: int) -> bytes | None:
 
 def decode_leadership(values: dict[str, bytes]) -> Leadership:
     leadership = decode_value(values, TERM_KEY, Leadership, Leadership())
-    if leadership.format_version != STORE_FORMAT_VERSION:
+    if not 1 <= leadership.format_version <= STORE_FORMAT_VERSION:
         raise InvalidInputError(
             f"the metadata store has format_version {leadership.format_version}, "
-            f"expected {STORE_FORMAT_VERSION}"
+            f"expected 1 to {STORE_FORMAT_VERSION}"
         )
     return leadership
 

@@ -60,17 +60,21 @@ class Witnesses:
     def has_heard_enough(self) -> bool:
         """Return whether this process would know by now of a witness that its copy lacks.
 
-        That is so once it has heard most of the stages' members. They may never return, so it is also assumed
-        some time after hearing every coordinator, and a longer time after hearing one worker.
+        It does once it has heard every worker, or every coordinator and most of the stages' members. Some may
+        never return, so less evidence suffices after a timeout.
         """
+        members, heard_names = self._copy.get_state().members, self._send_deadlines.keys()
+        names = {member.name for member in members if member.stage is not None}
+        has_all_peers = len(self._peers.heartbeats) == len(self._context.peer_names)
+        has_most_members = 2 * len(names & heard_names) > len(names)
+        has_all_workers = bool(members) and all(member.name in heard_names for member in members)
+        if has_all_workers or (has_all_peers and (has_most_members or not names)):
+            return True
         now_time = self._context.get_time()
-        names = {member.name for member in self._copy.get_state().members if member.stage is not None}
-        if len(self._peers.heartbeats) == len(self._context.peer_names):
-            timeout_s = WORKER_TIMEOUT_S if names else 0.0
-        else:
-            timeout_s = TIMEOUTS.trend_s if self._send_deadlines else math.inf
-        self._hearing_deadline = min(self._hearing_deadline, now_time + timeout_s)
-        return 2 * len(names & self._send_deadlines.keys()) > len(names) or now_time >= self._hearing_deadline
+        if has_all_peers or heard_names:
+            timeout_s = WORKER_TIMEOUT_S if has_all_peers or has_most_members else TIMEOUTS.trend_s
+            self._hearing_deadline = min(self._hearing_deadline, now_time + timeout_s)
+        return now_time >= self._hearing_deadline
 
     def wait_for_witness(self, witness: Witness, callback: Callable[[], None]) -> None:
         """Call `callback` when the transaction of `witness`, which a majority has, takes effect."""

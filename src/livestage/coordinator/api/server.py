@@ -84,11 +84,11 @@ class _RequestGuard:
             connection.sent_after = self._coordinator.get_last_ticket()
 
     def _check_revocations_known(self) -> None:
-        """A new process learns the revoked names by leading, or from the leader's first heartbeat."""
+        """A new process learns the revoked names when its copy of the store catches up."""
         if self._has_revocations:
             return
         node, leader = self._coordinator.node, self._coordinator.get_leader()
-        if not (self._coordinator.is_leader or (node is not None and leader in node.peers.get_live_peers())):
+        if not (self._coordinator.is_leader or (node is not None and node.has_caught_up and leader in node.peers.get_live_peers())):
             raise UnavailableError(f"{self._config.name} has not heard from a leader since it started")
         self._has_revocations = True
 
