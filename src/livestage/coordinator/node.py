@@ -140,12 +140,11 @@ class Node:
         if self.election.leader is not None or not self.election.has_read_store:
             return None
         if (gap := self._describe_gap()) is not None:
-            remedy = (
-                f"Start {absent_peers} with the newest disk" if absent_peers else "Restore the newest disks"
-            )
+            remedy = f"Start {absent_peers} with its disk" if absent_peers else "Restore the newest disks"
             return (
-                f"acknowledged data is missing: {gap}. The metadata store is unreachable, or was lost or "
-                f"rolled back. {remedy}, and the job continues. Otherwise start a successor job"
+                f"acknowledged data is missing: {gap}. If the network is cut, restore it. Otherwise the "
+                f"metadata store was lost or rolled back. {remedy}, and the job continues. If that data is "
+                "gone for good, start a successor job"
             )
         if not self.has_caught_up:
             return (

@@ -63,7 +63,8 @@ class Witnesses:
         It does once it has heard every worker, or every coordinator and most of the stages' members. Some may
         never return, so less evidence suffices after a timeout.
         """
-        members, heard_names = self._copy.get_state().members, self._send_deadlines.keys()
+        state, heard_names = self._copy.get_state(), self._send_deadlines.keys()
+        members = [member for member in state.members if member.name not in state.settings.revoked]
         names = {member.name for member in members if member.stage is not None}
         has_all_peers = len(self._peers.heartbeats) == len(self._context.peer_names)
         has_most_members = 2 * len(names & heard_names) > len(names)

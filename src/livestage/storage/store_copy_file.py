@@ -15,6 +15,7 @@ from livestage.protocol.errors import CorruptDataError
 from livestage.protocol.witness import Witness
 from livestage.storage.headers import HEADER_PREFIX_SIZE, HeaderFormat
 
+STORE_COPY_FORMAT_VERSION = 1
 STORE_COPY_FILES = ("store-0.copy", "store-1.copy")
 MAX_APPENDED_BYTES = 4 << 20
 _MIN_FILE_BYTES = 16 << 10
@@ -36,7 +37,7 @@ class _Record(Struct, frozen=True):
     deletes: tuple[str, ...] = ()
 
 
-_FORMAT = HeaderFormat(b"LSSTORE\0", 1, _Record)
+_FORMAT = HeaderFormat(b"LSSTORE\0", STORE_COPY_FORMAT_VERSION, _Record)
 
 
 def read_store_copy(file_system: FileSystem) -> tuple[CopyContents, list[str]]:

@@ -6,8 +6,9 @@ from livestage.protocol.witness import Witness
 from livestage.storage.files import write_file_atomically
 from livestage.storage.headers import HeaderFormat
 
+WITNESS_FORMAT_VERSION = 1
 WITNESS_FILE = "witness"
-_FORMAT = HeaderFormat(b"LSWITNS\0", 1, Witness)
+_FORMAT = HeaderFormat(b"LSWITNS\0", WITNESS_FORMAT_VERSION, Witness)
 
 
 def read_witness(file_system: FileSystem) -> Witness:

@@ -88,7 +88,10 @@ class _RequestGuard:
         if self._has_revocations:
             return
         node, leader = self._coordinator.node, self._coordinator.get_leader()
-        if not (self._coordinator.is_leader or (node is not None and node.has_caught_up and leader in node.peers.get_live_peers())):
+        if not (
+            self._coordinator.is_leader
+            or (node is not None and node.has_caught_up and leader in node.peers.get_live_peers())
+        ):
             raise UnavailableError(f"{self._config.name} has not heard from a leader since it started")
         self._has_revocations = True
 

@@ -1,0 +1,60 @@
+# Coordinators that forget
+
+## Problem
+
+Host 2 was down while hosts 1 and 3 acknowledged 20 batches and a revocation. Host 3 then returned from an old
+image, with its etcd member, while host 1 was down. Hosts 2 and 3 were a majority that had never heard of
+those batches, and gave their steps to others. `log verify` passed.
+
+Two other faults had the same root, which is that only the store knew what had been accepted. A lost store ended
+the job. And `log resubmit` guessed from the files in `pending/`, where a deposed leader's batch looks like an
+accepted one.
+
+## Options
+
+All but the last two were compared on paper.
+
+| Option | Why not |
+|---|---|
+| Name pending files by producer and sequence, and keep settings in a file | One mechanism for each kind of data, and a file written before the transaction cannot say whether it applied |
+| Copy the store to the coordinators in the background | A lost store then loses the last acknowledgements |
+| Write the copies in parallel with the store | Saves a round trip, but a copy that is one transaction ahead no longer proves that the store is behind |
+| A restarted coordinator waits for all others, as in Viewstamped Replication's recovery | One dead host and a power loss stop the job |
+| Compare term, head and tail only | A rolled-back job takes the next term, and then looks newer than the history that it lost |
+| A majority of copies for each transaction, and a worker's witness for replies only | Built first. See below |
+| A transaction needs all copies, or a majority and one worker (chosen) | |
+
+The first version let a transaction take effect at a majority, and held only the client's reply for a witness. With
+all workers and one coordinator down, a transaction could then take effect with no witness. After a rollback the
+other two went on without it, and the third, on its return, stopped the job for good over something that no client
+had been told. Commits had no witness either. Moving the wait into the transaction removed both, and the API's
+special case.
+
+With copies, a takeover and a rebuild are the same operation: write the candidate's copy with a new term. The store
+can now grant a term twice, so the copies vote as in Raft. The store's incarnation keys became redundant, and are gone.
+
+A witness comes from a server in a street cabinet, and stops the job, so it carries a keyed tag.
+
+## What failed
+
+- The copy was one appended file. With all coordinators' disks full, which happens to all at once since their logs are
+  equal, no transaction took effect, and so no command worked. A simulator scenario found it. Two files are now
+  overwritten in turn, and never shrink.
+- Reads that confirm the term queued behind writes. A write can now wait for a majority indefinitely, so they no longer do.
+- A starting coordinator that missed a peer counted as soon as it had heard most workers. In 1 of 3,000 seeds (1145), a power
+  loss left the last witness on one worker, which returned 0.4 s after most others. It now waits 2.5 s for the rest.
+- After the old image had led etcd, the member with the newer log did not rejoin. The job continues on the other two.
+
+## Cost
+
+Median milliseconds from a submission to its acknowledgement, and to its commit: 150 small batches, three coordinators on
+etcd, one host with a load average of 40 to 60 from other work. Runs alternated.
+
+| Run | 0.1, all up | Now, all up | 0.1, one down | Now, one down |
+|---|---|---|---|---|
+| 1 | 21.7, 74.9 | 23.9, 80.3 | 25.6, 81.0 | 24.9, 74.9 |
+| 2 | 13.4, 39.9 | 14.1, 44.8 | 12.6, 39.4 | 17.6, 49.5 |
+| 3 | 11.9, 36.5 | 20.5, 73.5 | 15.1, 50.1 | 25.3, 82.2 |
+
+The load varies more than the versions differ. By construction a transaction gains one round trip and one sync, and
+two of each while a coordinator is down. Holders compute the next step meanwhile.
