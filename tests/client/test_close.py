@@ -11,7 +11,7 @@ pytestmark = pytest.mark.cluster
 
 
 def test_close_ends_the_threads_that_watch_the_coordinators(tmp_path):
-    stopped_nodes = ["coordinator-2", "server-0", "server-1"]
+    stopped_nodes = ["coordinator-2", "server-1"]
     with LocalCluster(tmp_path, create_job(), 2, coordinator_count=3, stopped_nodes=stopped_nodes) as cluster:
         earlier_threads = set(threading.enumerate())
         with cluster.create_client() as client:
