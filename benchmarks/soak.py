@@ -162,7 +162,8 @@ class Sampler:
         for name in filter(cluster.is_running, cluster.node_names):
             directory = cluster.get_data_directory(name)
             with suppress(OSError, KeyError):  # The process exited meanwhile.
-                values = read_process(cluster.get_pid(name))
+                processes = [read_process(pid) for pid in {cluster.get_pid(name), *cluster.list_pids(name)}]
+                values = {key: sum(process[key] for process in processes) for key in processes[0]}
                 if name in cluster.worker_names:
                     yield f"{name} {roles[name]}", values | read_disk(directory)
                     continue

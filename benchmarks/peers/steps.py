@@ -77,7 +77,8 @@ def measure_livestage(case, directory, duration_s):
         cluster.wait_for_holders(START_TIMEOUT_S)
         node_cpus, other_cpus = assign_cpus(len(cluster.worker_names), case.core_count)
         for name, cpus in zip(cluster.worker_names, node_cpus, strict=True):
-            launch.pin_process(cluster.get_pid(name), cpus)
+            for pid in cluster.list_pids(name):
+                launch.pin_process(pid, cpus)
         for name in cluster.coordinator_names:
             for process in cluster.get_host_processes(name):
                 launch.pin_process(process.pid, other_cpus)

@@ -234,9 +234,16 @@ def test_close_frees_everything_but_referenced_images(template):
     assert (len(os.listdir("/proc/self/fd")), list_image_files("self")) == (descriptor_count, files)
 
 
-def test_downloaded_image_is_not_copied_and_is_reused_only_after_its_last_slice(template, stages):
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_downloaded_image_is_not_copied_and_is_reused_only_after_its_last_slice(
+    template, stages, is_replaced
+):
     executor = stages[0]
     executor.load(image := download_image(executor.capture()))
+    if is_replaced:
+        executor.interrupt()
+        executor.load(image)
+        wait_until(lambda: len(list_children(template.pid)) == 1)
     inode, pinned, contents = get_inode(image), image.data[:600], bytes(image.data[:600])
     del image
     assert inode in list_image_files(*list_children(template.pid))
@@ -282,9 +289,12 @@ def test_second_executor_shares_an_image_and_does_not_reuse_it(template, stages)
     expected, second = create_local_stages(create_job()), create_local_stages(create_job())
     second[0] = ProcessExecutor(template, 0)
     second[0].load(stages[0].capture())
+    shared_inode = get_inode(stages[0].capture())
+    assert get_inode(second[0].capture()) == shared_inode
     results = [run_step(expected, step) for step in range(1, 6)]
     for pipeline in (stages, second):
         assert [run_step(pipeline, step) for step in range(1, 5)] == results[:4]
-    run_step(second, 99)
-    run_step(second, 100)
+    for step in range(5, 8):
+        run_step(second, step)
+        assert get_inode(second[0].capture()) != shared_inode
     assert run_step(stages, 5) == results[4]

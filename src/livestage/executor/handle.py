@@ -21,9 +21,11 @@ from livestage.storage.memory import create_memory_file, get_address
 from livestage.storage.shared_memory import SharedMemory
 
 _EXIT_TIMEOUT_MS = 2000
+_MAX_STACK_LENGTH = 6000
+"""The worker shortens a longer report from its start, which has the cause and the innermost frame."""
 _USUAL_CAUSES = {
     -signal.SIGKILL: ", as when the server is out of memory",
-    -signal.SIGSEGV: ", as when the model writes a parameter in place, which only the optimizer may",
+    -signal.SIGSEGV: ", as when the model writes a parameter other than through its methods or `.data`",
 }
 
 
@@ -192,4 +194,5 @@ class _ExecutorProcess:
         poller.register(self._stack_reader, select.POLLIN)
         while poller.poll(_EXIT_TIMEOUT_MS) and (data := os.read(self._stack_reader, select.PIPE_BUF)):
             stack += data
-        return stack.decode(errors="replace").partition("\nExtension modules:")[0]
+        threads = stack.decode(errors="replace").partition("\nExtension modules:")[0].strip().split("\n\n")
+        return "\n\n".join(reversed(threads))[:_MAX_STACK_LENGTH]  # The dump ends with the main thread.
