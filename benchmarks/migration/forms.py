@@ -6,10 +6,10 @@ import time
 from collections.abc import Callable
 from functools import partial
 
+from livestage.protocol.messages import View
 from livestage.transfer import reader, window
 from livestage.transport import sockets
 from livestage.worker import state_copy
-from livestage.worker.context import StageContext
 
 PATCHES_VARIABLE = "LIVESTAGE_BENCHMARK_PATCHES"
 FIXED_RATE_BYTES_PER_S = 5e6 / 8
@@ -78,13 +78,8 @@ def use_step_records_only() -> None:
 
 
 def use_one_source() -> None:
-    get_other_members = StageContext.get_other_members
-
-    def get_last_holder(self: StageContext):
-        members = get_other_members(self)
-        return members if self.is_holder else [peer for peer in members if peer.is_holder][-1:] or members
-
-    StageContext.get_other_members = get_last_holder
+    get_copy_sources = View.get_copy_sources
+    View.get_copy_sources = lambda view: get_copy_sources(view)[-1:]
 
 
 def use_all_sources() -> None:

@@ -251,7 +251,7 @@ def test_revoked_worker_is_replaced_under_the_next_leader_too(simulation: Simula
     assert call_method(simulation, "revoke_names", [revoked.name]) is None
     cluster.kill_node(cluster.get_leader())
     wait_until(simulation, lambda: revoked not in cluster.get_holders(0), 10)
-    assert other.process.machine.view.revoked == (revoked.name,)
+    assert other.process.machine.machine.view.revoked == (revoked.name,)
 
 
 def test_restarted_coordinator_refuses_a_revoked_worker_before_it_hears_a_peer(

@@ -3,13 +3,31 @@ from typing import Any
 import pytest
 
 from livestage.coordinator.members import DrainKind
-from livestage.coordinator.placement.promotion import VersionLimits, demote_holders, promote_learners
-from livestage.coordinator.placement.retirement import release_servers, trim_surplus
-from livestage.coordinator.placement.roster import Server
+from livestage.coordinator.placement.promotion import (
+    VersionLimits,
+    confirm_exits,
+    demote_holders,
+    promote_learners,
+)
+from livestage.coordinator.placement.retirement import finish_retirements, retire_leavers, trim_surplus
+from livestage.coordinator.placement.roster import Roster, Server
 from livestage.protocol.messages import Role
-from tests.coordinator.rosters import HEAD, create_holder, create_holders, create_roster, create_server
+from tests.coordinator.rosters import FLOOR, HEAD, create_holder, create_holders, create_roster, create_server
 
-LIMITS = VersionLimits(retention_floor=92, promotion_version=95, demotion_version=93, blocking_version=97)
+LIMITS = VersionLimits(promotion_version=95, demotion_version=93, blocking_version=0)
+
+
+def confirm_roster(roster: Roster, servers: list[Server]) -> None:
+    """Let `servers` report the roster's changes, and run the rules that wait for that."""
+    for server in servers:
+        server.membership_version = roster.version
+    confirm_exits(roster)
+    finish_retirements(roster)
+
+
+def release_servers(roster: Roster, is_step_running: bool = False) -> None:
+    retire_leavers(roster, is_step_running)
+    confirm_roster(roster, list(roster.servers.values()))
 
 
 def create_learner(stage: int = 0, **fields: Any) -> Server:
@@ -18,33 +36,25 @@ def create_learner(stage: int = 0, **fields: Any) -> Server:
 
 
 @pytest.mark.parametrize(
-    ("learner_fields", "neighbor_fields", "expected"),
+    ("learner_fields", "retention_floor", "expected"),
     [
-        ({}, {}, Role.HOLDER),
-        ({"is_verified": False}, {}, Role.LEARNER),
-        ({"is_live": False}, {}, Role.LEARNER),
-        ({"version": 94}, {}, Role.LEARNER),
-        ({"version": 99}, {}, Role.HOLDER),
-        ({"version": 99, "is_copying": True}, {}, Role.LEARNER),
-        ({"is_copying": True}, {}, Role.HOLDER),
-        ({"version": 99, "base_version": HEAD}, {}, Role.LEARNER),
-        ({"version": 96}, {"promotion_base": 97}, Role.LEARNER),
-        ({"base_version": 99}, {"version": 98}, Role.LEARNER),
+        ({}, FLOOR, Role.HOLDER),
+        ({"is_verified": False}, FLOOR, Role.LEARNER),
+        ({"is_live": False}, FLOOR, Role.LEARNER),
+        ({"version": 94}, FLOOR, Role.LEARNER),
+        ({"version": 99}, FLOOR, Role.HOLDER),
+        ({"version": 96}, 96, Role.HOLDER),
+        ({"version": 96}, 97, Role.LEARNER),
+        ({"base_version": 99}, 98, Role.LEARNER),
+        ({"base_version": 99}, 99, Role.HOLDER),
+        ({"version": 99, "base_version": HEAD}, 99, Role.LEARNER),
+        ({"version": 99, "base_version": HEAD}, HEAD, Role.LEARNER),
     ],
 )
-def test_promotion_rules(
-    learner_fields: dict[str, Any], neighbor_fields: dict[str, Any], expected: Role
-) -> None:
+def test_promotion_rules(learner_fields: dict[str, Any], retention_floor: int, expected: Role) -> None:
     learner = create_learner(**learner_fields)
-    neighbors = [*create_holders(1, 2), create_holder("neighbor", 1, **neighbor_fields)]
-    promote_learners(create_roster([*create_holders(0, 2), learner, *neighbors], 2), LIMITS)
+    promote_learners(create_roster([*create_holders(0, 2), learner], retention_floor=retention_floor), LIMITS)
     assert learner.member.role is expected
-
-
-def test_learner_below_the_retention_floor_is_not_promoted() -> None:
-    learner = create_learner(version=96)
-    promote_learners(create_roster([*create_holders(0, 2), learner]), VersionLimits(97, 95, 93, 97))
-    assert learner.member.role is Role.LEARNER
 
 
 @pytest.mark.parametrize(("version", "expected"), [(HEAD - 1, Role.LEARNER), (HEAD, Role.HOLDER)])
@@ -54,11 +64,30 @@ def test_lost_stage_needs_the_head(version: int, expected: Role) -> None:
     assert learner.member.role is expected
 
 
-def test_dead_holders_of_adjacent_stages_do_not_block_each_other() -> None:
-    learners = [create_learner(stage, base_version=HEAD) for stage in (0, 1)]
-    dead = [create_holder(f"dead{stage}", stage, is_live=False, version=92) for stage in (0, 1)]
-    promote_learners(create_roster(learners + dead, 2), LIMITS)
-    assert [server.member.role for server in learners + dead] == [Role.HOLDER] * 2 + [Role.LEARNER] * 2
+@pytest.mark.parametrize(("learner_version", "expected"), [(HEAD, Role.LEARNER), (HEAD - 1, Role.HOLDER)])
+def test_dead_holders_of_lost_stages_stop_blocking_learners_that_have_the_head(
+    learner_version: int, expected: Role
+) -> None:
+    learners = [
+        create_learner(stage, version=learner_version, base_version=learner_version) for stage in (0, 1)
+    ]
+    dead = [create_holder(f"dead{stage}", stage, is_live=False, version=FLOOR) for stage in (0, 1)]
+    roster = create_roster(learners + dead, 2)
+    demote_holders(roster, VersionLimits(95, 93, blocking_version=97))
+    confirm_roster(roster, learners)
+    assert [(server.member.role, server.member.has_unconfirmed_exit) for server in dead] == [
+        (expected, False)
+    ] * 2
+
+
+def test_exit_is_confirmed_only_by_a_report_that_follows_it() -> None:
+    holders = create_holders(0, 3)
+    roster = create_roster(holders)
+    roster.demote_holder(holders[0], None)
+    confirm_roster(roster, [])
+    assert holders[0].member.has_unconfirmed_exit
+    confirm_roster(roster, holders[1:2])
+    assert not holders[0].member.has_unconfirmed_exit
 
 
 @pytest.mark.parametrize(
@@ -104,22 +133,66 @@ def test_leaver_stays_as_third_holder_while_its_deadline_allows(
     assert leaver.member.role is expected
 
 
+@pytest.mark.parametrize(("report_count", "expected"), [(0, Role.SPARE), (1, Role.SPARE), (2, Role.RELEASED)])
+def test_release_needs_two_reports_that_follow_the_retirement(report_count: int, expected: Role) -> None:
+    leaver, others = create_holder("leaver", 0, drain=DrainKind.OPERATOR), create_holders(0, 3)
+    roster = create_roster([leaver, *others])
+    retire_leavers(roster)
+    confirm_roster(roster, others[:report_count])
+    assert leaver.member.role is expected
+
+
 @pytest.mark.parametrize(
-    ("holder_count", "restart_head", "expected"),
+    ("leaver_fields", "is_successor_late", "expected"),
     [
-        (0, HEAD - 2, Role.HOLDER),
-        (1, HEAD, Role.HOLDER),
-        (1, HEAD - 1, Role.HOLDER),
-        (1, HEAD - 2, Role.RELEASED),
+        ({}, False, Role.HOLDER),
+        ({}, True, Role.HOLDER),
+        ({"drain_deadline_unix_s": 1.0}, False, Role.HOLDER),
+        ({"drain_deadline_unix_s": 4.0}, True, Role.RELEASED),
+        ({"drain_deadline_unix_s": 0.2}, False, Role.RELEASED),
+        ({"drain": DrainKind.QUARANTINE}, False, Role.RELEASED),
+        ({"is_live": False}, False, Role.RELEASED),
     ],
 )
-def test_leaver_stays_while_a_restarted_neighbor_may_need_its_outputs(
-    holder_count: int, restart_head: int, expected: Role
+def test_leaver_waits_for_the_end_of_a_step_if_it_can(
+    leaver_fields: dict[str, Any], is_successor_late: bool, expected: Role
 ) -> None:
-    leaver = create_holder("leaver", 0, drain=DrainKind.QUARANTINE)
-    neighbors = [*create_holders(1, holder_count), create_learner(1, version=96, restart_head=restart_head)]
-    release_servers(create_roster([*create_holders(0, 3), leaver, *neighbors], 2))
+    leaver = create_holder("leaver", 0, **{"drain": DrainKind.OPERATOR, **leaver_fields})
+    roster = create_roster(
+        [leaver, *create_holders(0, 1), create_holder("successor", 0, is_late=is_successor_late)]
+    )
+    release_servers(roster, is_step_running=True)
     assert leaver.member.role is expected
+    release_servers(roster, is_step_running=False)
+    assert leaver.member.role is Role.RELEASED
+
+
+@pytest.mark.parametrize(
+    ("copy_sources", "deadline_unix_s", "expected"),
+    [
+        (("leaver",), 30.0, Role.HOLDER),
+        (("leaver",), 4.0, Role.RELEASED),
+        (("leaver", "h0-0"), 30.0, Role.RELEASED),
+    ],
+)
+def test_leaver_stays_as_the_last_source_of_a_copy(
+    copy_sources: tuple[str, ...], deadline_unix_s: float, expected: Role
+) -> None:
+    leaver = create_holder("leaver", 0, drain=DrainKind.OPERATOR, drain_deadline_unix_s=deadline_unix_s)
+    release_servers(create_roster([*create_holders(0, 3), leaver, create_learner(copy_sources=copy_sources)]))
+    assert leaver.member.role is expected
+
+
+@pytest.mark.parametrize(("leaver_index", "expected"), [(0, [2, 1, 3]), (1, [0, 2, 3]), (2, [0, 1, 3])])
+def test_release_leaves_the_other_leading_holders_in_their_replicas(
+    leaver_index: int, expected: list[int]
+) -> None:
+    holders = create_holders(0, 4)
+    roster = create_roster(holders)
+    roster.update_member(holders[leaver_index], None, drain=DrainKind.OPERATOR)
+    release_servers(roster)
+    ordered = sorted(roster.stages[0].holders, key=lambda server: server.member.replica_index)
+    assert [holders.index(server) for server in ordered] == expected
 
 
 def test_surplus_is_trimmed_except_during_a_halt() -> None:

@@ -63,7 +63,7 @@ def test_testbed_freezes_kills_and_accounts_for_the_executor(tmp_path):
         assert cluster.read_usage()[name].cpu_s >= 1
 
 
-@pytest.mark.parametrize(("fault", "text"), [(Fault.KILL, "SIGKILL")])
+@pytest.mark.parametrize(("fault", "text"), [(Fault.KILL, "SIGKILL"), (Fault.SLEEP, "inject_fault")])
 def test_batch_that_ends_the_executor_halts_until_skip_step(tmp_path, fault, text):
     """The cluster raises if a worker exits."""
     with LocalCluster(tmp_path, create_job(), 4) as cluster:

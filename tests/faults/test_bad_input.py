@@ -107,8 +107,9 @@ def create_invalid_messages(head):
             for direction in Direction:
                 invalid += [
                     messages.Subscribe(1, direction, 0, step, value, True, True),
-                    messages.Announce(0, direction, 0, value, step, value, value),
-                    messages.StreamPayload(0, direction, 0, step, value, payload),
+                    messages.Announce(0, direction, 0, value, step, value, True),
+                    messages.AnnounceRequest(direction),
+                    messages.StreamPayload(0, direction, 0, step, value, float(value), payload),
                 ]
     return invalid
 

@@ -98,7 +98,7 @@ class Producer:
             return
         payload = self.next_kind + self._random.randbytes(self._random.randrange(16, 200))
         self.next_kind = NORMAL_BATCH
-        self._batches.append((payload, self._random.choice((1, 2, 8, 8))))
+        self._batches.append((payload, self._random.choice(self._cluster.settings.row_counts)))
         self._on_submit(self.name, len(self._batches), payload)
         scheduler = self._cluster.scheduler
         due_s = scheduler.now + self._period_s

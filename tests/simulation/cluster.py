@@ -22,7 +22,7 @@ from livestage.protocol.nodes import (
 from livestage.protocol.state import StateImage
 from livestage.protocol.status import ClusterStatus
 from livestage.storage.snapshot_check import SnapshotSummary
-from livestage.worker.machine import Worker
+from livestage.worker.driver import Worker
 from tests.simulation.disk import VirtualDisk
 from tests.simulation.executor import HashExecutor, ReferenceExecution
 from tests.simulation.history import History
@@ -31,6 +31,7 @@ from tests.simulation.node import Node, Process
 from tests.simulation.scheduler import Scheduler
 from tests.simulation.settings import Settings
 from tests.simulation.store import StoreClient, VirtualStore
+from tests.simulation.supervision import SimulatedExecutor
 
 COORDINATOR_BYTES_PER_S = 1e9
 EXIT_POLL_S = 1.0
@@ -107,12 +108,14 @@ class Cluster:
             process.machine = Coordinator(
                 process, node.disk, store, self.manifest, config, partial(self._verify_snapshot, node.disk)
             )
+            process.check_invariants = partial(_check_leader_invariants, process.machine)
         else:
             zone = f"zone{int(node.name[1:]) % self.settings.zone_count}"
             config = WorkerConfig(**common, address=f"{node.name}:1", zone=zone)
             process.machine = Worker(
                 process, node.disk, self.manifest, config, lambda stage: self._create_executor(process, stage)
             )
+            process.check_invariants = process.machine.machine.check_invariants
             self.history.start_times[process.machine.incarnation] = self.scheduler.now
             process.call_later(EXIT_POLL_S, self._poll_exit, process)
         try:
@@ -156,7 +159,9 @@ class Cluster:
             if process.node.has_faulty_processor:
                 executor.output_fault = process.random.randbytes(8)
 
-        executor = self.executors[process.node.name] = HashExecutor(self.settings.shape, stage, add_time)
+        executor = self.executors[process.node.name] = SimulatedExecutor(
+            self.settings.shape, stage, process, add_time
+        )
         executor.on_capture = lambda image: self.on_capture(process.node, image)
         return executor
 
@@ -180,6 +185,11 @@ class Cluster:
             process.node.kill()
         else:
             process.call_later(EXIT_POLL_S, self._poll_exit, process)
+
+
+def _check_leader_invariants(coordinator: Coordinator) -> None:
+    if coordinator.node is not None and coordinator.node.leader is not None:
+        coordinator.node.leader.check_invariants()
 
 
 def _build_manifest(settings: Settings, reference: ReferenceExecution) -> JobManifest:

@@ -40,7 +40,7 @@ class SnapshotChecker:
 class ExportClient:
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
-        self.node = cluster.add_node(f"export{len(cluster.network.nodes)}")
+        self.node = cluster.add_node(f"operator/export{len(cluster.network.nodes)}")
         self._process = self.node.create_process()
         self.exporter = self._process.machine = Exporter(
             self._process, len(cluster.manifest.stages), SnapshotChecker(cluster), self._fetch_digests

@@ -75,9 +75,20 @@ class FaultInjector:
                 lambda: self._set_temporarily(node, "compute_slowdown", 1000, 1.0),
                 lambda: self._set_temporarily(node, "has_faulty_processor", True, False),
             )
-        self._default_duration_s = math.inf
-        self._random.choice(faults)()
-        self._default_duration_s = None
+        self._start_until_heal(self._random.choice(faults))
+
+    def start_migration_fault(self, node: Node) -> None:
+        """Keep `node` from copying a state until `heal`, while the coordinators hear it."""
+        names = frozenset([node.name])
+        others = frozenset(other.name for other in self._cluster.workers) - names
+        corruption = LinkFault(others, names, lambda m: isinstance(m, ReadResponse) and len(m.payload) > 0)
+        corruption.transform = lambda message: flip_payload_bit(message, self._random)
+        faults = (
+            lambda: self._cut_links(names, others),
+            lambda: self._add_link_faults("corrupt_chunks", corruption),
+            lambda: self._set_temporarily(node.disk, "is_full", True, False),
+        )
+        self._start_until_heal(self._random.choice(faults))
 
     # Processes.
 
@@ -144,6 +155,19 @@ class FaultInjector:
         self._set_temporarily(
             self._choose_worker(), "compute_slowdown", self._random.choice((3, 10, 40)), 1.0
         )
+
+    def inject_executor_exit(self) -> None:
+        node = self._choose_worker()
+        if executor := self._cluster.executors.get(node.name):
+            self._log("executor_exit", node=node.name)
+            executor.interrupt()
+
+    def inject_executor_hang(self) -> None:
+        node = self._choose_worker()
+        if executor := self._cluster.executors.get(node.name):
+            self._log("executor_hang", node=node.name)
+            executor.should_hang = True
+            self._undo_later(lambda: setattr(executor, "should_hang", False))
 
     def inject_clock_jump(self) -> None:
         node = self._choose_node()
@@ -299,6 +323,11 @@ class FaultInjector:
         self._cluster.on_capture = flip_once
 
     # Helpers.
+
+    def _start_until_heal(self, start_fault: Callable[[], None]) -> None:
+        self._default_duration_s = math.inf
+        start_fault()
+        self._default_duration_s = None
 
     def _choose_stage(self) -> int:
         return self._random.randrange(self._cluster.settings.shape.stage_count)

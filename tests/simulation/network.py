@@ -118,9 +118,7 @@ class Network:
         sent_s = sender.egress.enqueue(now, size, is_bulk)
         received_s = receiver.ingress.enqueue(now, size, is_bulk)
         arrival_s = (sent_s if sent_s > received_s else received_s) + sender.latency_s + receiver.latency_s
-        self._scheduler.call_at(
-            arrival_s + delay_s, receiver.receive, sender.name, self._decode(frame), is_bulk
-        )
+        self._scheduler.call_at(arrival_s + delay_s, receiver.receive, sender.name, self._decode(frame))
 
 
 class LinkQueue:

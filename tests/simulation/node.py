@@ -3,6 +3,7 @@
 import random
 from collections import deque
 from collections.abc import Callable, Sequence
+from functools import partial
 from typing import Any
 
 from livestage.protocol.environment import Lane
@@ -15,6 +16,13 @@ THREAD_SWITCH_S = 0.0001
 DISK_BYTES_PER_S = 20e6
 SLOWDOWN_POLL_S = 1.0
 """No function takes longer than this without a slowdown."""
+
+
+class CallHangs(BaseException):
+    """A lane's function does not return. `set_ending` gets the callback that makes it raise an error."""
+
+    def __init__(self, set_ending: Callable[[Callable[[Exception], None]], None]) -> None:
+        self.set_ending = set_ending
 
 
 class Node:
@@ -58,19 +66,17 @@ class Node:
         if is_power_loss:
             self.disk.lose_power(self.random)
 
-    def receive(self, sender: str, message: Message, is_bulk: bool) -> None:
+    def receive(self, sender: str, message: Message) -> None:
         process = self.process
         if process is None or sender in process.revoked:
             return
         if not process.is_running:
-            process.deferred.append((self.receive, (sender, message, is_bulk)))
+            process.deferred.append((self.receive, (sender, message)))
             return
         process.reachable_peers.add(sender)
         if isinstance(message, PinRequest):
             self.last_pin_request_s = self.scheduler.now
-        if not is_bulk:
-            process.receive_times[sender] = self.scheduler.now + process.clock_offset_s
-        process.machine.handle_message(sender, message)
+        process.run(process.machine.handle_message, (sender, message))
 
 
 class Process:
@@ -79,6 +85,8 @@ class Process:
     def __init__(self, node: Node) -> None:
         self.node = node
         self.machine: Any = None
+        self.check_invariants: Callable[[], None] = lambda: None
+        """Called after every event."""
         self.random = random.Random(node.random.getrandbits(64))
         self.is_running = True
         # The origin of a monotonic clock is arbitrary, and is near zero just after a boot.
@@ -88,7 +96,6 @@ class Process:
         self.deferred: list[tuple[Callable[..., None], tuple[Any, ...]]] = []
         self.reachable_peers: set[str] = set()
         self.revoked: frozenset[str] = frozenset()
-        self.receive_times: dict[str, float] = {}
         self.lanes: dict[Lane, deque[tuple[Callable[..., Any], ...]]] = {lane: deque() for lane in Lane}
         self._scheduler = node.scheduler
 
@@ -110,9 +117,6 @@ class Process:
     def send(self, peer: str, message: Message) -> None:
         if self.is_running and peer in self.reachable_peers and peer not in self.revoked:
             self.node.network.send(self.node, peer, message)
-
-    def get_receive_time(self, peer: str) -> float:
-        return self.receive_times.get(peer, float("-inf"))
 
     def submit(
         self,
@@ -143,6 +147,7 @@ class Process:
     def run(self, callback: Callable[..., None], arguments: tuple[Any, ...] = ()) -> None:
         if self.is_running:
             callback(*arguments)
+            self.check_invariants()
         elif self.node.process is self:
             self.deferred.append((self.run, (callback, arguments)))
 
@@ -173,6 +178,9 @@ class Process:
             result = function()
         except Exception as error:
             callback, result = on_error, error
+        except CallHangs as hang:
+            hang.set_ending(partial(self._finish_function, lane, queue, on_error))
+            return
         except ProcessKilled:
             return
         disk_s = disk.transferred_bytes / DISK_BYTES_PER_S + disk.sync_count * node.sync_s / 2
@@ -192,4 +200,4 @@ class Process:
         queue.popleft()
         if queue:
             self._schedule_function(lane, queue)
-        callback(result)
+        self.run(callback, (result,))

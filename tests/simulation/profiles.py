@@ -15,6 +15,7 @@ from tests.simulation.resources import check_resources
 from tests.simulation.scheduler import Violation
 from tests.simulation.settings import draw_settings
 from tests.simulation.simulation import (
+    CONVERGENCE_LIMIT_S,
     RESUME_LIMIT_S,
     STALL_LIMIT_S,
     Simulation,
@@ -119,7 +120,7 @@ def run_one_survivor(simulation: Simulation) -> None:
 
 
 def _get_version(node: Node) -> int:
-    session = node.process and node.process.machine.session
+    session = node.process and node.process.machine.machine.session
     return session.stepper.version if session else -1
 
 
@@ -237,13 +238,33 @@ def run_stage_loss(simulation: Simulation) -> None:
     heal_and_require_progress(simulation, "stage_loss")
 
 
+def run_failed_migration(simulation: Simulation) -> None:
+    """F1: a migration that cannot succeed is reported and ended, and its server can be used again."""
+    cluster, generator, coverage = simulation.cluster, simulation.random, simulation.scheduler.coverage
+    simulation.warm_up()
+    node = generator.choice(cluster.get_holders(generator.randrange(simulation.settings.shape.stage_count)))
+    cluster.replace_disk(node)
+    cluster.start_node(node)
+    simulation.faults.start_migration_fault(node)
+
+    def has_failed() -> bool:
+        is_removed = simulation.history.members[node.name].stage is None
+        return bool(coverage["migration_failed"] or (is_removed and coverage["disk_error"]))
+
+    simulation.wait_until(has_failed, CONVERGENCE_LIMIT_S, "F1", "a reported failure")
+    if generator.random() < 0.5:
+        disturb_cluster(simulation, generator.uniform(1, 8))
+    heal_and_require_progress(simulation, "failed_migration")
+
+
 PROFILES: dict[str, tuple[int, Callable[[Simulation], None]]] = {
-    "chaos": (47, run_chaos),
+    "chaos": (45, run_chaos),
     "one_survivor": (25, run_one_survivor),
     "single_fault": (9, run_single_fault),
     "mass_crash": (5, run_mass_crash),
     "planned": (8, run_planned_changes),
     "stage_loss": (6, run_stage_loss),
+    "failed_migration": (2, run_failed_migration),
 }
 """Name to percentage of seeds, and function."""
 

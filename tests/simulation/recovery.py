@@ -9,7 +9,7 @@ class RecoverySource:
         self._simulation = simulation
         self._stage = stage
         self._version = simulation.history.head
-        self._process = simulation.cluster.add_node("recovery").create_process()
+        self._process = simulation.cluster.add_node("operator/recovery").create_process()
         image = simulation.cluster.reference.executors[stage].capture()
         self._server = self._process.machine = OfferServer(self._process, self._version, {stage: image})
 

@@ -6,7 +6,7 @@ import types
 from collections import deque
 from collections.abc import Iterator
 
-from livestage.protocol.records import Reduction, StageCommit, StageResult, StepSpec
+from livestage.protocol.records import Reduction, StageCommit, StageResult, StepPlan, StepSpec
 from livestage.protocol.state import StateImage
 from livestage.transfer.pins import PIN_LEASE_S, PinServer
 from tests.simulation.cluster import Cluster
@@ -48,7 +48,7 @@ def check_resources(cluster: Cluster) -> None:
 
 def count_objects(node: Node) -> int:
     """Count what the node's protocol logic keeps alive, apart from its bounded cache of commits."""
-    cached_types = (StageCommit, StageResult, StepSpec, Reduction)
+    cached_types = (StageCommit, StageResult, StepPlan, StepSpec, Reduction)
     return sum(not isinstance(item, cached_types) for item in _iterate_objects(node.process.machine))
 
 

@@ -5,7 +5,7 @@ from collections.abc import Callable
 import msgspec
 
 from livestage.coordinator import schema
-from livestage.protocol.messages import PinRequest, StreamPayload, Vote
+from livestage.protocol.messages import PinRequest, Role, StreamPayload, Vote
 from livestage.protocol.metadata import Transaction
 from livestage.protocol.records import ControlKind
 from livestage.protocol.replication import StoreBatch
@@ -14,6 +14,7 @@ from livestage.storage.checkpoints import CheckpointHeader, write_checkpoint_chu
 from livestage.storage.files import publish_file
 from livestage.storage.worker_disk import get_checkpoint_path, open_worker_disk
 from tests.simulation.network import LinkFault
+from tests.simulation.operations import Operations
 from tests.simulation.profiles import destroy_all_but, heal_and_require_progress
 from tests.simulation.simulation import Simulation
 
@@ -251,3 +252,54 @@ def run_export_with_late_pins(simulation: Simulation) -> None:
     cluster.network.remove_fault(fault)
     wait_for_setup(simulation, lambda: client.is_ended, "the end of the export")
     assert client.exporter.error is None
+
+
+def run_drain_after_undetected_crashes(simulation: Simulation) -> None:
+    """All other holders of a stage are destroyed just before the drain."""
+    cluster, history = simulation.cluster, simulation.history
+    simulation.warm_up()
+    stop_feed(simulation)
+    leaver, *others = cluster.get_holders(0)
+    for node in others:
+        cluster.replace_disk(node)
+    Operations(simulation).drain_worker(leaver, 60, is_signal=False)
+    wait_for_setup(simulation, lambda: history.members[leaver.name].role is Role.RELEASED, "a release")
+    cluster.replace_disk(leaver)
+    resume_feed(simulation)
+    heal_and_require_progress(simulation, "drain")
+
+
+def run_survivors_after_a_fresh_copy(simulation: Simulation) -> None:
+    """Stage 1 gets a copy of the head while a holder of stage 0 is behind. Only those two servers survive."""
+    cluster, history = simulation.cluster, simulation.history
+    simulation.warm_up()
+    lagging, fresh, head = cluster.get_holders(0)[-1], cluster.get_holders(1)[-1], history.head
+    cluster.kill_node(lagging)
+    wait_for_setup(simulation, lambda: history.head >= head + 2, "a lag")
+    cluster.replace_disk(fresh)
+    cluster.start_node(fresh)
+    wait_for_setup(simulation, lambda: simulation.scheduler.coverage["copy_finished"], "a copy")
+    simulation.scheduler.run_for(0.3)
+    assert lagging in cluster.get_holders(0)
+    survivor = fresh if fresh in cluster.get_holders(1) else cluster.get_holders(1)[0]
+    destroy_all_but(simulation, [lagging, survivor], has_power_loss=False)
+    heal_and_require_progress(simulation, "one_survivor")
+
+
+def run_demotion_after_undetected_crashes(simulation: Simulation) -> None:
+    """The only survivor of stage 0 lags, and restarts while its destroyed peers still count as holders."""
+    cluster, history = simulation.cluster, simulation.history
+    simulation.warm_up()
+    survivor, fresh, head = cluster.get_holders(0)[-1], cluster.get_holders(1)[-1], history.head
+    cluster.kill_node(survivor)
+    wait_for_setup(simulation, lambda: history.head >= head + 2, "a lag")
+    destroy_all_but(simulation, [survivor, *cluster.get_holders(1)[:-1]], has_power_loss=False)
+    no_inputs = LinkFault(None, frozenset([survivor.name]), lambda m: isinstance(m, StreamPayload), 1.0)
+    cluster.network.add_fault(no_inputs)
+    cluster.start_node(survivor)
+    cluster.start_node(fresh)
+    simulation.scheduler.run_for(2)
+    other_survivor = fresh if fresh in cluster.get_holders(1) else cluster.get_holders(1)[0]
+    destroy_all_but(simulation, [survivor, other_survivor], has_power_loss=False)
+    cluster.network.remove_fault(no_inputs)
+    heal_and_require_progress(simulation, "one_survivor")

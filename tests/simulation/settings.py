@@ -9,7 +9,7 @@ import pytest
 
 from livestage.protocol.state import MIN_CHUNK_SIZE
 from livestage.storage import log_format
-from livestage.worker import checkpointer, record_store
+from livestage.worker import catch_up, checkpoint_schedule, record_store
 from tests.simulation.executor import ModelShape
 
 LARGE_FLEET_STAGE_COUNTS = {240: 24, 1000: 96}
@@ -25,6 +25,7 @@ class Settings:
     holders_per_stage: int = 3
     max_lag_steps: int = 4
     microbatch_count: int = 2
+    row_counts: tuple[int, ...] = (1, 2, 8, 8)
     zone_count: int = 1
     step_period_s: float = 0.5
     producer_count: int = 1
@@ -59,11 +60,12 @@ SLOW_COPIES = Settings(
 def scale_down_limits(settings: Settings) -> Iterator[None]:
     """Shrink the product's size limits, so that a run of 50 small steps checkpoints and prunes."""
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(checkpointer, "MAX_REPLAY_STEPS", settings.checkpoint_interval_steps)
+        patch.setattr(checkpoint_schedule, "MAX_REPLAY_STEPS", settings.checkpoint_interval_steps)
         patch.setattr(log_format, "STEPS_PER_SEGMENT", settings.steps_per_segment)
         patch.setattr(log_format, "TRIM_MARGIN_STEPS", settings.trim_margin_steps)
         retained_bytes = settings.retained_record_bytes
-        patch.setattr(record_store.RecordStore, "catch_up_limit_bytes", retained_bytes)
+        for module in (record_store, catch_up):
+            patch.setattr(module, "get_retained_bytes", lambda state_bytes: retained_bytes)
         # Records for a learner keep their ratio to the state.
         factor = record_store.LEARNER_RETENTION_FACTOR * max(1, settings.shape.state_bytes / retained_bytes)
         patch.setattr(record_store, "LEARNER_RETENTION_FACTOR", factor)

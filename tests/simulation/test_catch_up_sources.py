@@ -22,7 +22,7 @@ def test_recovery_keeps_its_two_learners_until_they_stop_reading() -> None:
     with create_simulation() as simulation:
         cluster = simulation.cluster
         simulation.warm_up()
-        process, status = cluster.add_node("recovery").create_process(), cluster.get_status()
+        process, status = cluster.add_node("operator/recovery").create_process(), cluster.get_status()
         server = OfferServer(process, status.head, {0: cluster.reference.executors[0].capture()})
         sent = []
         process.send = lambda peer, message: sent.append((peer, message))

@@ -5,7 +5,7 @@ from dataclasses import replace
 import pytest
 
 from livestage.worker import record_store
-from livestage.worker.state_supplier import MAX_OUTDATED_COPY_COUNT
+from livestage.worker.catch_up import MAX_COPY_COUNT
 from tests.simulation.network import LinkFault
 from tests.simulation.operations import Operations
 from tests.simulation.resources import check_resources, count_objects
@@ -93,5 +93,5 @@ def test_copy_that_outlasts_the_record_retention_fails_clearly() -> None:
         problem = next(worker.problem for worker in status.workers if worker.name == node.name)
         assert "the migration of stage 0 made no progress" in problem
         assert "longer than the holders keep step records" in problem
-        assert simulation.scheduler.coverage["copy_round_started"] <= MAX_OUTDATED_COPY_COUNT
+        assert simulation.scheduler.coverage["copy_round_started"] <= MAX_COPY_COUNT
         assert max(simulation.service_times_s[3:]) < 1

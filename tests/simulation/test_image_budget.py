@@ -4,9 +4,9 @@ from dataclasses import replace
 
 import pytest
 
-from livestage.worker import image_budget
+from livestage.worker import pin_source
 from livestage.worker.session import StageSession
-from livestage.worker.step_run import StepRun
+from livestage.worker.step_run import RunPhase
 from tests.simulation import node as node_module
 from tests.simulation.profiles import run_seed
 from tests.simulation.settings import SLOW_COPIES
@@ -16,27 +16,23 @@ SEEDS = range(500, 560)
 
 
 def test_pins_beyond_the_memory_budget_are_served_from_disk(monkeypatch):
-    monkeypatch.setattr(image_budget, "MIN_EXTRA_IMAGE_BYTES", 0)
-    advance, apply, read_range = StageSession.advance, StepRun.apply, image_budget.ImageBudget._read_range
-    sessions, image_counts, spilled_reads = [], [], []
+    monkeypatch.setattr(pin_source, "MIN_EXTRA_IMAGE_BYTES", 0)
+    check_invariants, read_spill = StageSession.check_invariants, pin_source._ReadSpill.run
+    image_counts, spilled_reads = set(), []
 
-    def advance_session(session):
-        sessions[:] = [session]
-        advance(session)
+    def count_images(session):
+        check_invariants(session)
+        stepper, keeper = session.stepper, session._keeper
+        if stepper.run is not None and stepper.run.phase is RunPhase.APPLYING:
+            held = {stepper.version, keeper.checkpointer.writing_version, *keeper.pins._server._images}
+            image_counts.add(len(held - {None}) + 1)
 
-    def apply_step(run):
-        session = sessions[0]
-        held = {session.stepper.version, session.checkpointer.writing_version, *session._pins._images}
-        image_counts.append(len(held - {None}) + 1)
-        apply(run)
+    def read_spilled_range(task, file_system):
+        spilled_reads.append(task.request.version)
+        return read_spill(task, file_system)
 
-    def read_spilled_range(*arguments):
-        spilled_reads.append(arguments[2].version)
-        read_range(*arguments)
-
-    monkeypatch.setattr(StageSession, "advance", advance_session)
-    monkeypatch.setattr(StepRun, "apply", apply_step)
-    monkeypatch.setattr(image_budget.ImageBudget, "_read_range", read_spilled_range)
+    monkeypatch.setattr(StageSession, "check_invariants", count_images)
+    monkeypatch.setattr(pin_source._ReadSpill, "run", read_spilled_range)
     results = [run_seed(seed) for seed in SEEDS]
     assert {result.seed: result.violation for result in results if result.violation} == {}
     assert max(image_counts) == 3
@@ -48,15 +44,15 @@ def test_pins_beyond_the_memory_budget_are_served_from_disk(monkeypatch):
 def test_no_update_waits_for_a_slow_checkpoint_during_a_copy(monkeypatch, start_step, copy_s):
     settings = replace(SLOW_COPIES, server_count=6, holders_per_stage=3, checkpoint_interval_steps=8)
     checkpoint_s, slowdown = 7, 2
-    monkeypatch.setattr(image_budget, "MIN_EXTRA_IMAGE_BYTES", 0)
+    monkeypatch.setattr(pin_source, "MIN_EXTRA_IMAGE_BYTES", 0)
     monkeypatch.setattr(node_module, "DISK_BYTES_PER_S", slowdown * settings.shape.state_bytes / checkpoint_s)
-    can_apply, results = image_budget.ImageBudget.can_apply, set()
+    can_apply, results = pin_source.PinSource.can_apply, set()
 
     def record_result(*arguments):
         results.add(result := can_apply(*arguments))
         return result
 
-    monkeypatch.setattr(image_budget.ImageBudget, "can_apply", record_result)
+    monkeypatch.setattr(pin_source.PinSource, "can_apply", record_result)
     with create_simulation(settings=settings) as simulation:
         simulation.warm_up()
         for holder in simulation.cluster.get_holders(0)[:-1]:

@@ -5,7 +5,7 @@ from dataclasses import replace
 
 from livestage.protocol.state import MIN_CHUNK_SIZE
 from livestage.worker import record_store
-from livestage.worker.state_supplier import MAX_OUTDATED_COPY_COUNT
+from livestage.worker.catch_up import MAX_COPY_COUNT
 from tests.simulation.executor import ModelShape
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import create_simulation
@@ -73,7 +73,7 @@ def test_copy_that_outlasts_the_step_records_fails_and_is_reported(monkeypatch) 
         node = start_slow_learner(simulation, 6e4)
         simulation.wait_until(lambda: "learner_removed" in "".join(trace), 90, "test", "the leader's verdict")
         incidents = simulation.cluster.get_status().incidents
-    assert list_round_sizes(trace, node) == [24] * MAX_OUTDATED_COPY_COUNT
+    assert list_round_sizes(trace, node) == [24] * MAX_COPY_COUNT
     assert sum("copy_abandoned" in line for line in trace) == 1
     assert any(node.name in item.message and "migration" in item.message for item in incidents)
 

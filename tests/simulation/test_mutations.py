@@ -6,15 +6,16 @@ from dataclasses import dataclass, field
 import pytest
 
 from livestage.coordinator import votes
-from livestage.coordinator.leader.committer import Committer
+from livestage.coordinator.leader.committer import Committer, _Ballot
 from livestage.coordinator.leader.fleet import Fleet
 from livestage.coordinator.leader.sequencer import Sequencer
-from livestage.coordinator.placement import promotion
+from livestage.coordinator.leader.term import Leader
+from livestage.coordinator.placement import promotion, retirement
 from livestage.coordinator.transactions import TransactionWriter
 from livestage.storage import files
 from livestage.transfer.export import Exporter
 from livestage.worker.record_store import RecordStore
-from livestage.worker.stepper import Stepper
+from livestage.worker.session import StageSession
 from tests.simulation import scenarios
 from tests.simulation.mutation import Substitution, mutate
 from tests.simulation.scheduler import Violation
@@ -79,14 +80,14 @@ RULES = {
         scenarios.run_undisturbed,
         "P1: .* has the voters",
         (
-            Substitution(votes.find_quorums, "REQUIRED_VOTE_COUNT", "1"),
-            Substitution(Committer.handle_vote, "votes.REQUIRED_VOTE_COUNT", "1"),
+            Substitution(votes.find_quorums, "QUORUM_SIZE", "1"),
+            Substitution(_Ballot.add_vote, "QUORUM_SIZE", "1"),
         ),
     ),
     "wait_for_the_record_before_a_vote": Rule(
         scenarios.run_with_slow_disks,
         "P1: .* is not on two disks",
-        (Substitution(Stepper._send_vote, " or not run.is_durable", ""),),
+        (Substitution(StageSession._settle_step, "if is_durable and ", "if "),),
     ),
     "file_sync_before_a_vote": Rule(
         scenarios.run_undisturbed,
@@ -118,7 +119,7 @@ RULES = {
     "record_retention": Rule(
         scenarios.run_undisturbed,
         "P1: .* is not on two disks",
-        (Substitution(RecordStore.prune, "step <= base_version and ", ""),),
+        (Substitution(RecordStore.prune_records, "step <= base_version and ", ""),),
         Settings(checkpoint_interval_steps=1000),
     ),
     "retention_floor": Rule(
@@ -126,12 +127,28 @@ RULES = {
         "P4: a commit after one_survivor",
         (
             Substitution(
-                Committer._compute_retention_floor,
-                "min(lowest_durable_version, lag_limit, recent_head)",
-                "self._state.head",
+                Leader._compute_retention_floor,
+                "trailing_floor = min(",
+                "trailing_floor = max(self.state.head, ",
             ),
         ),
         Settings(checkpoint_interval_steps=1),
+    ),
+    "base_version_at_promotion": Rule(
+        scenarios.run_survivors_after_a_fresh_copy,
+        "P4: a commit after one_survivor",
+        (Substitution(promotion.is_ready, "learner.base_version <= ", ""),),
+    ),
+    "floor_of_an_unconfirmed_exit": Rule(
+        scenarios.run_demotion_after_undetected_crashes,
+        "P4: a commit after one_survivor",
+        (Substitution(Fleet.compute_floor_limit, "member.has_unconfirmed_exit", "False"),),
+    ),
+    "confirmation_before_a_release": Rule(
+        scenarios.run_drain_after_undetected_crashes,
+        "P4: a commit after drain",
+        (Substitution(retirement.count_confirmations, "member.migration_version", "0"),),
+        Settings(server_count=8),
     ),
     "single_step_pin_of_an_export": Rule(
         scenarios.run_export_with_late_pins,

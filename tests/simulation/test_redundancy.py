@@ -85,9 +85,7 @@ def test_payloads_from_outside_the_adjacent_stage_are_ignored() -> None:
 
         def send_wrong_payload(sender, peer, message):
             payload = memoryview(bytes(len(message.payload)))
-            cluster.get_node(peer).receive(
-                spare.name, msgspec.structs.replace(message, payload=payload), False
-            )
+            cluster.get_node(peer).receive(spare.name, msgspec.structs.replace(message, payload=payload))
 
         cluster.network.observers[StreamPayload] = send_wrong_payload
         simulation.require_progress("wrong_payloads")

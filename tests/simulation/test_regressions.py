@@ -11,7 +11,7 @@ from livestage.protocol.messages import Direction, Message, ReadResponse, Stream
 from livestage.protocol.records import Reduction
 from livestage.storage import log_format
 from livestage.transfer.pins import MAX_PINNED_VERSIONS
-from livestage.worker import checkpointer
+from livestage.worker import checkpoint_schedule
 from tests.simulation.executor import NON_FINITE_BATCH, ModelShape
 from tests.simulation.network import LinkFault
 from tests.simulation.node import Node
@@ -119,7 +119,7 @@ def test_exports_yield_to_the_copy_that_commits_wait_for() -> None:
 
 
 def test_fleet_restarts_after_the_log_is_trimmed() -> None:
-    assert log_format.TRIM_MARGIN_STEPS > 2 * checkpointer.MAX_REPLAY_STEPS
+    assert log_format.TRIM_MARGIN_STEPS > 2 * checkpoint_schedule.MAX_REPLAY_STEPS
     with create_simulation(
         settings=Settings(checkpoint_interval_steps=20, steps_per_segment=4)
     ) as simulation:

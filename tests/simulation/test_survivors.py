@@ -32,7 +32,7 @@ def hold_votes(simulation: Simulation) -> LinkFault:
 
 
 def get_version(node: Node) -> int:
-    return node.process.machine.session.stepper.version
+    return node.process.machine.machine.session.stepper.version
 
 
 def test_commit_by_crashed_holders_keeps_the_inputs_of_a_restarted_survivor() -> None:
@@ -139,14 +139,14 @@ def test_copy_does_not_replace_the_base_version_of_a_promotion_in_flight(delayed
         commit_one_step(simulation)
         head = simulation.history.head
         cluster.start_node(learner)
-        worker = learner.process.machine
+        worker = learner.process.machine.machine
 
         def is_delayed(message: Message) -> bool:
             if not isinstance(message, delayed_type) or message.incarnation != worker.incarnation:
                 return False
             if isinstance(message, View):
                 return message.role is Role.HOLDER
-            return message.durable_version == head - 1 and not worker.session._supplier.copy
+            return message.durable_version == head - 1
 
         def is_report_of_head(message: Message) -> bool:
             return isinstance(message, Heartbeat) and message.durable_version == head
@@ -155,7 +155,7 @@ def test_copy_does_not_replace_the_base_version_of_a_promotion_in_flight(delayed
         network.add_fault(LinkFault(frozenset([learner.name]), None, is_report_of_head, 1.0))
         wait_for_setup(simulation, lambda: worker.session and get_version(learner) == head - 1, "a replay")
         simulation.scheduler.run_for(0.05)
-        source = cluster.add_node("recovery").create_process()
+        source = cluster.add_node("operator/recovery").create_process()
         source.machine = PinServer(source, 1, lambda version, index: None)
         source.machine.set_current(head, cluster.reference.executors[1].capture())
         source.set_address(learner.name, "")

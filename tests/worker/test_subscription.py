@@ -1,87 +1,120 @@
-"""Which source a subscriber takes after its source falls silent or leaves."""
+"""Which source a subscriber takes after its source is marked, leaves, falls silent or is slow."""
 
+import random
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
-from livestage.protocol.messages import Announce, Direction, Peer
-from livestage.worker.subscription import PROBE_DELAY_S, Subscription
+from livestage.protocol.messages import Announce, AnnounceRequest, Direction, Peer
+from livestage.protocol.timeouts import TIMEOUTS
+from livestage.worker.actions import Outbox, Send
+from livestage.worker.report import Report
+from livestage.worker.subscription import StreamPosition, Subscription
 
 STEP = 10
+STEP_TIME_S = 0.5
 
 
 def create_holders(prefix: str, count: int) -> tuple[Peer, ...]:
-    return tuple(Peer(f"{prefix}{index}", "", True, True) for index in range(count))
+    return tuple(Peer(f"{prefix}{index}", "", True, True, True) for index in range(count))
 
 
 class Subscriber:
     """A holder of stage 1 that waits for the first payload of `STEP`, and receives no byte."""
 
     def __init__(self, replica_index: int, holder_count: int, source_count: int) -> None:
-        self.time_s = 0.0
-        self._timers = []
-        environment = SimpleNamespace(
-            get_time=lambda: self.time_s,
-            get_receive_time=lambda _: 0.0,
-            call_later=lambda _, callback: self._timers.append(callback),
-            send=lambda *_: None,
-            log_event=lambda *_, **__: None,
-        )
+        self._outbox = Outbox(random.Random(0))
         self.view = SimpleNamespace(
+            recipient=f"holder{replica_index}",
             upstream=create_holders("source", source_count),
             members=create_holders("holder", holder_count),
             generation=0,
+            is_holder=True,
             head=STEP - 1,
+            step_time_s=STEP_TIME_S,
         )
-        context = SimpleNamespace(
-            stage=1,
-            environment=environment,
-            view=self.view,
-            config=SimpleNamespace(name=f"holder{replica_index}"),
-            report=SimpleNamespace(source_switch_count=0),
-        )
+        context = SimpleNamespace(stage=1, outbox=self._outbox, report=Report(self._outbox, None))
         self.subscription = Subscription(context, Direction.FORWARD)
-        self.subscription.set_position(STEP, 0, False, 0)
+        self.subscription.handle_view(self.view)
+        self.start_step(STEP)
 
-    def receive_announcement(self, sender: str, step: int) -> None:
-        self.subscription.handle_announce(sender, Announce(0, Direction.FORWARD, 0, 1, step, 1, 1))
+    def start_step(self, step: int) -> None:
+        self.subscription.set_position(self.view, StreamPosition(step, is_awaited=True))
 
-    def measure_switch_time(self) -> float:
-        source = self.subscription.source
-        for peer in self.view.upstream:
-            if peer.name != source:
-                self.receive_announcement(peer.name, STEP)
-        while self.subscription.source == source and self.time_s < 10:
-            self.time_s += PROBE_DELAY_S
-            self._timers.pop()()
-        return self.time_s
+    def set_sources(self, *peers: Peer) -> None:
+        self.view.upstream = peers
+        self.subscription.handle_view(self.view)
+
+    def measure_switch_time(self, answers: dict[str, Announce], timeout_s: float = 5.0) -> float:
+        source, start_time = self.subscription.source, self._outbox.now
+        while self.subscription.source == source and self._outbox.now - start_time < timeout_s:
+            self._outbox.start_event(self._outbox.now + TIMEOUTS.tick_s)
+            self.subscription.handle_tick(self.view)
+            for action in self._outbox.take_actions():
+                is_poll = isinstance(action, Send) and isinstance(action.message, AnnounceRequest)
+                if is_poll and action.peer in answers:
+                    self.subscription.handle_announcement(action.peer, answers[action.peer])
+        return self._outbox.now - start_time
+
+
+def announce(count: int, is_waiting_for_input: bool = False) -> Announce:
+    return Announce(0, Direction.FORWARD, 0, 1, STEP, count, is_waiting_for_input)
 
 
 @pytest.mark.parametrize(
-    ("replica_index", "holder_count", "source_count", "expected_s"),
+    ("replica_index", "holder_count", "source_count", "expected"),
     [
-        pytest.param(0, 5, 5, 0.16, id="leading replica"),
-        pytest.param(0, 3, 3, 0.16, id="leading replica of three"),
-        pytest.param(4, 5, 5, 0.16, id="trailing replica with a trailing replacement"),
-        pytest.param(3, 5, 3, 0.40, id="trailing replica with a leading replacement"),
-        pytest.param(0, 2, 2, 0.40, id="the commit needs the source's vote"),
+        (0, 5, 5, "source1"),
+        (0, 3, 3, "source1"),
+        (4, 5, 5, "source3"),
+        (3, 5, 3, "source0"),
+        (0, 2, 2, "source1"),
     ],
 )
-def test_silent_source_is_replaced_later_if_that_only_loads_a_leading_replica(
-    replica_index: int, holder_count: int, source_count: int, expected_s: float
+def test_source_that_the_leader_does_not_hear_is_replaced_at_once(
+    replica_index: int, holder_count: int, source_count: int, expected: str
 ) -> None:
-    switch_s = Subscriber(replica_index, holder_count, source_count).measure_switch_time()
-    assert switch_s == pytest.approx(expected_s, abs=1.1 * PROBE_DELAY_S)
+    subscriber = Subscriber(replica_index, holder_count, source_count)
+    source = subscriber.subscription.source
+    subscriber.set_sources(
+        *(replace(peer, is_responsive=peer.name != source) for peer in subscriber.view.upstream)
+    )
+    assert subscriber.subscription.source == expected != source
 
 
-@pytest.mark.parametrize(("successor_step", "expected"), [(STEP - 1, "source2"), (STEP - 2, "source1")])
-def test_released_source_is_replaced_by_its_successor_unless_that_lags(
-    successor_step: int, expected: str
-) -> None:
+def test_released_source_is_replaced_by_its_successor() -> None:
     subscriber = Subscriber(0, 2, 3)
     _, other, successor = subscriber.view.upstream
-    subscriber.receive_announcement(other.name, STEP)
-    subscriber.receive_announcement(successor.name, successor_step)
-    subscriber.view.upstream = (successor, other)
-    subscriber.subscription.handle_view()
+    subscriber.set_sources(successor, other)
+    assert subscriber.subscription.source == successor.name
+
+
+def test_source_behind_a_broken_link_is_replaced_by_the_last_replica_once_the_step_is_overdue() -> None:
+    subscriber = Subscriber(0, 3, 3)
+    switch_s = subscriber.measure_switch_time({"source1": announce(1), "source2": announce(1)})
+    assert switch_s == pytest.approx(STEP_TIME_S + 2 * TIMEOUTS.lag_s, abs=2 * TIMEOUTS.tick_s)
+    assert subscriber.subscription.source == "source2"
+
+
+def test_source_stays_while_no_member_has_the_payload() -> None:
+    subscriber = Subscriber(0, 3, 3)
+    subscriber.measure_switch_time({"source1": announce(0), "source2": announce(0)})
+    assert subscriber.subscription.source == "source0"
+    assert not subscriber.subscription.is_cut_off
+    subscriber.measure_switch_time({})
+    assert subscriber.subscription.is_cut_off
+
+
+@pytest.mark.parametrize(("is_waiting_for_input", "expected"), [(True, "source0"), (False, "source2")])
+def test_next_step_avoids_only_a_source_that_caused_the_delay(
+    is_waiting_for_input: bool, expected: str
+) -> None:
+    subscriber = Subscriber(0, 3, 3)
+    answers = {"source0": announce(0, is_waiting_for_input), "source2": announce(1)}
+    subscriber.measure_switch_time(answers)
+    subscriber.start_step(STEP + 1)
     assert subscriber.subscription.source == expected
+    subscriber.measure_switch_time(answers, TIMEOUTS.trend_s + 1)
+    subscriber.start_step(STEP + 2)
+    assert subscriber.subscription.source == "source0"

@@ -24,7 +24,7 @@ class FleetEstimate(Struct, frozen=True):
 def estimate_fleet(
     profile: "JobProfile", link_mbps: float, step_period_s: float, max_lag_steps: int
 ) -> FleetEstimate:
-    from livestage.worker.checkpointer import MAX_REPLAY_STEPS, RECORD_BYTES_FACTOR, compute_interval_s
+    from livestage.worker.checkpoint_schedule import MAX_REPLAY_STEPS, RECORD_BYTES_FACTOR, compute_interval_s
     from livestage.worker.record_store import MIN_RETAINED_BYTES
 
     stages, count = profile.stages, profile.microbatch_count

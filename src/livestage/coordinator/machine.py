@@ -256,11 +256,7 @@ class Coordinator:
             if is_dry_run:
                 roster = leader.membership.create_roster()
                 start_drains(roster)
-                done(
-                    drains.DrainForecast(roster, leader.migrations.running, self.manifest).get_statuses(
-                        workers
-                    )
-                )
+                done(leader.membership.create_forecast(roster).get_statuses(workers))
             else:
                 command = Command(CommandKind.DRAIN, tuple(workers), timeout_s)
                 respond = _map_result(done, lambda _: leader.membership.get_forecast().get_statuses(workers))

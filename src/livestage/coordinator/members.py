@@ -24,11 +24,11 @@ class Member(Struct, frozen=True, kw_only=True, array_like=True):
     incarnation: int = 0
     role: Role = Role.SPARE
     stage: int | None = None
-    """For a released worker, the stage that it returns to after a restart."""
+    """A spare has one while it is retiring, and a released worker if it is expected back from a restart."""
     epoch: int = 0
     replica_index: int = 0
-    base_version: int = 0
-    """A holder's base version at its promotion."""
+    promotion_version: int = 0
+    """A lower bound of a holder's durable version at its promotion."""
     last_version: int = NO_VERSION
     """The durable version with which the worker stopped being a holder of `stage`."""
     drain: DrainKind | None = None
@@ -37,7 +37,16 @@ class Member(Struct, frozen=True, kw_only=True, array_like=True):
     """Crashes, silences, reclaims and failed migrations."""
     link_mbps: float | None = None
     migration_version: int = 0
-    """The membership version at which the worker last became a learner."""
+    """The membership version at which the worker last became a learner, or began to retire."""
     migration_unix_s: float = 0.0
-    restart_head: int = NO_VERSION
-    """The head when a restart or a demotion last made this worker a learner instead of a holder."""
+    exit_head: int = NO_VERSION
+    """The head when the worker stopped being a holder, until another member has confirmed that it has it."""
+
+    @property
+    def is_retiring(self) -> bool:
+        return self.role is Role.SPARE and self.stage is not None
+
+    @property
+    def has_unconfirmed_exit(self) -> bool:
+        """Whether the other holders may have crashed before this one stopped being a holder."""
+        return self.exit_head != NO_VERSION and (self.role is Role.LEARNER or self.is_retiring)

@@ -279,7 +279,7 @@ class Node:
         is_blocked = (
             peer_count > own_count
             and now_time - self._yield_time > YIELD_INTERVAL_S
-            and leader.health.get_short_stages()
+            and leader.fleet.get_short_stages()
         )
         is_count_incomplete = leader.fleet.registrations or leader.fleet.get_rollback_evidence()
         if is_count_incomplete or not (2 * own_count < peer_count or is_blocked):

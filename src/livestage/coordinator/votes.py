@@ -5,9 +5,8 @@ from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from livestage.protocol.messages import Vote
+from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.protocol.records import Reduction, StageResult
-
-REQUIRED_VOTE_COUNT = 2
 
 StageVotes = Mapping[str, Vote]
 """One stage's votes that count, by worker name."""
@@ -35,7 +34,7 @@ def group_votes(votes: StageVotes, parent_digest: bytes) -> list[Quorum]:
 
 
 def find_quorums(votes: StageVotes, parent_digest: bytes) -> list[Quorum]:
-    return [group for group in group_votes(votes, parent_digest) if len(group.voters) >= REQUIRED_VOTE_COUNT]
+    return [group for group in group_votes(votes, parent_digest) if len(group.voters) >= QUORUM_SIZE]
 
 
 def is_boundary_consistent(upstream: Quorum, downstream: Quorum) -> bool:

@@ -59,9 +59,6 @@ class Environment(Messenger, Protocol):
     def set_revoked(self, names: Sequence[str]) -> None:
         """Close and refuse the connections of these certificate names."""
 
-    def get_receive_time(self, peer: str) -> float:
-        """Return the `get_time()` of the last live-channel bytes from `peer`, partial frames included."""
-
     def submit(
         self,
         lane: Lane,

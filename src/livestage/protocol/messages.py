@@ -8,6 +8,7 @@ import enum
 
 from msgspec import Struct
 
+from livestage.protocol.catch_up import CatchUpEstimate
 from livestage.protocol.records import Reduction, StageCommit, StageResult, StepSpec
 from livestage.protocol.state import StateDescriptor
 from livestage.protocol.witness import Witness
@@ -17,6 +18,7 @@ NO_VERSION = -1
 VERIFIED_GENERATION = -1
 """The generation of a tensor that matches a commit record, and so is valid in every generation."""
 MAX_COMMITS_PER_MESSAGE = 256
+MAX_TRACEBACK_LENGTH = 8000
 
 
 class Message(Struct, frozen=True, array_like=True, tag=True):
@@ -42,12 +44,14 @@ class CopyProgress(Struct, frozen=True, array_like=True):
     needed_version: int
     """The learner needs the step records after this version, or `NO_VERSION`."""
     sources: tuple[str, ...]
+    """The peers that have the version being copied, or that supply step records."""
+    estimate: CatchUpEstimate
     is_abandoned: bool = False
     """The learner has stopped copying, since its copies did not get it to the head."""
 
 
 class StepFailure(Struct, frozen=True, array_like=True):
-    """Model code raised an exception."""
+    """Model code keeps raising an exception or ending its process, or one call of it does not return."""
 
     step: int
     generation: int
@@ -81,15 +85,19 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     term: int
     view_sequence: int
     """With `term`, identifies the last view received."""
+    membership_version: int
+    """That of the last view. It proves that the worker was running after this version was stored."""
     epoch: int
     """The epoch of the last view. The version fields count only if it is the current one."""
     disk_stage: int | None
     """The stage of which this disk has a checkpoint."""
     base_version: int
-    """The oldest checkpoint, or the copy that will replace it. All later outputs can be recomputed."""
+    """The oldest checkpoint, or the complete copy that waits to replace it. Later outputs can be rebuilt."""
     durable_version: int
     """The newest verified version that the worker holds and can rebuild from disk, or `NO_VERSION`."""
     durable_digest: bytes
+    step_busy_s: float
+    """The time that the worker's executor and its incoming streams took in the step of `durable_version`."""
     progress: CopyProgress | None
     failure: StepFailure | None
     disk_error: str | None
@@ -97,7 +105,8 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     last_corruption: str | None
     """What the newest of `counters.corruption_count` detections found."""
     is_waiting_for_input: bool
-    """The worker has been unable to get a step's inputs from an adjacent stage for over a second."""
+    """No member of an adjacent stage answers this worker, or none delivers what it announces."""
+    is_computing: bool
     link_mbps: float | None
     """The highest receive rate measured in a copy."""
     counters: WorkerCounters
@@ -144,7 +153,9 @@ class Peer(Struct, frozen=True, array_like=True):
     name: str
     address: str
     is_holder: bool
-    is_live: bool
+    is_responsive: bool
+    has_outputs: bool
+    """Its version is at least the retention floor, so it has or will have the outputs of all later steps."""
 
 
 class View(Message, frozen=True, kw_only=True):
@@ -153,6 +164,9 @@ class View(Message, frozen=True, kw_only=True):
     term: int
     sequence: int
     """Increases within a term."""
+    leader: str
+    recipient: str
+    membership_version: int
     incarnation: int
     """The incarnation that the membership has for the recipient."""
     role: Role
@@ -175,12 +189,28 @@ class View(Message, frozen=True, kw_only=True):
     members: tuple[Peer, ...]
     downstream: tuple[Peer, ...]
     """Each stage's members: its holders in pipeline replica order, then its learners."""
+    step_time_s: float
+    """The usual time from a step's start to its commit, or 0 before this leader has measured one."""
+    step_period_s: float
+    """The usual time between two commits, or infinity."""
     revoked: tuple[str, ...] = ()
     """Names whose certificates are no longer accepted."""
     is_copy_deferred: bool = False
     """Commits wait for another learner, which gets the whole link of the stage's only holder."""
-    acknowledged_base_version: int = NO_VERSION
-    """No promotion relies on an older `base_version`, so a copy up to this one may replace the state."""
+
+    @property
+    def is_holder(self) -> bool:
+        return self.role is Role.HOLDER
+
+    def get_other_members(self) -> list[Peer]:
+        return [peer for peer in self.members if peer.is_responsive and peer.name != self.recipient]
+
+    def get_other_holders(self) -> list[str]:
+        return [peer.name for peer in self.get_other_members() if peer.is_holder]
+
+    def get_copy_sources(self) -> list[str]:
+        """Return the peers to ask for state and step records."""
+        return self.get_other_holders() or [peer.name for peer in self.get_other_members()]
 
 
 class CommitResponse(Message, frozen=True):
@@ -218,11 +248,15 @@ class Subscribe(Message, frozen=True):
     """Payloads of `step` that the subscriber has."""
     is_restart: bool
     """Resend from `count`, whatever was sent before."""
-    is_probe: bool
-    """Answer with an `Announce` at once."""
+    is_overdue: bool
+    """The step takes longer than usual, so the source must not defer this subscriber."""
 
 
 class Unsubscribe(Message, frozen=True):
+    direction: Direction
+
+
+class AnnounceRequest(Message, frozen=True):
     direction: Direction
 
 
@@ -235,7 +269,8 @@ class Announce(Message, frozen=True):
     first_step: int
     step: int
     count: int
-    subscriber_count: int
+    is_waiting_for_input: bool
+    """The sender has computed all that it can, so a delay is not its own."""
 
 
 class StreamPayload(Message, frozen=True):
@@ -244,6 +279,8 @@ class StreamPayload(Message, frozen=True):
     generation: int
     step: int
     index: int
+    elapsed_s: float
+    """From the start of the sender's step until it sent this. The receiver compares it with its own."""
     payload: memoryview
 
 

@@ -30,6 +30,8 @@ class Timeouts:
 
 
 TIMEOUTS = Timeouts()
+OVERDUE_STEP_FACTOR = 3
+"""Work that takes this many times as long as a usual step is overdue, however slow the job is."""
 
 
 def compute_backoff(initial_s: float, failure_count: int, limit_s: float = TIMEOUTS.max_backoff_s) -> float:

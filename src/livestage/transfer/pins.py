@@ -1,24 +1,34 @@
 """The source side of a copy: leases on immutable images of verified versions."""
 
-import math
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 from dataclasses import dataclass
+from typing import NamedTuple
 
-from livestage.protocol.environment import Environment
+from livestage.protocol.environment import Messenger
 from livestage.protocol.messages import PinRelease, PinRequest, PinResponse, ReadRequest, ReadResponse
 from livestage.protocol.state import StateDescriptor, StateImage
 from livestage.transfer.window import MAX_REQUEST_SIZE
 
 PIN_LEASE_S = 30.0
+PIN_RENEWAL_INTERVAL_S = PIN_LEASE_S / 3
 MAX_PINNED_VERSIONS = 2
 MAX_LEASE_COUNT = 64
-MEMBER_PRIORITY_S = 1.0
+
+
+class ReplayCost(NamedTuple):
+    """What a learner needs to know of a source's step records to compare them with chunks."""
+
+    first_record_step: int = 0
+    record_bytes: int = 0
+    step_compute_s: float = 0.0
 
 
 @dataclass
 class _Lease:
     min_version: int
-    expiry_s: float
+    max_pinned_count: int
+    """The lease shares an existing pin while this many versions are pinned."""
+    expiry_time: float
     version: int | None = None
     """`None` until an image at or after `min_version` exists."""
 
@@ -27,31 +37,22 @@ class PinServer:
     """Each peer has at most one lease. The owner calls `expire_leases` periodically."""
 
     def __init__(
-        self, environment: Environment, stage: int, on_corrupt_image: Callable[[int, int], None]
+        self, messenger: Messenger, stage: int, on_corrupt_image: Callable[[int, int], None]
     ) -> None:
         """`on_corrupt_image(version, chunk_index)` is called once for an image that fails its digests."""
-        self.first_record_step = 0
-        self.record_bytes = 0
-        self.step_compute_s = 0.0
-        self.members: Collection[str] = ()
-        """The stage's members. They can pin one more version, so that exports never keep them waiting."""
-        self.is_only_holder = False
-        """Commits wait for a member's copy, so it gets yet another version, and the whole link."""
-        self.read_spilled_range: Callable[[str, ReadRequest, StateDescriptor], None] = lambda *_: None
-        """Answers a read of a version for which the owner called `mark_spilled`."""
-        self._member_read_s = -math.inf
-        self._environment = environment
+        self._messenger = messenger
         self._stage = stage
         self._on_corrupt_image = on_corrupt_image
         self._current_version: int | None = None
+        self._replay_cost = ReplayCost()
         self._descriptors: dict[int, StateDescriptor] = {}
         self._images: dict[int, StateImage] = {}
         """The versions in `_descriptors` that are in memory."""
         self._leases: dict[str, _Lease] = {}
 
-    def set_current(self, version: int, image: StateImage) -> None:
+    def set_current(self, version: int, image: StateImage, replay_cost: ReplayCost | None = None) -> None:
         """Make `image` available to new leases."""
-        self._current_version = version
+        self._current_version, self._replay_cost = version, replay_cost or ReplayCost()
         self._images[version], self._descriptors[version] = image, image.descriptor
         self._grant_leases()
 
@@ -72,8 +73,13 @@ class PinServer:
         if version != self._current_version:
             self._images.pop(version, None)
 
-    def is_spilled(self, version: int) -> bool:
-        return version in self._descriptors and version not in self._images
+    def get_spilled_descriptor(self, version: int) -> StateDescriptor | None:
+        """Return the descriptor of a pinned version that is not in memory. Its owner answers the reads."""
+        return None if version in self._images else self._descriptors.get(version)
+
+    def renew_lease(self, peer: str, version: int) -> None:
+        if (lease := self._leases.get(peer)) is not None and lease.version == version:
+            lease.expiry_time = self._messenger.get_time() + PIN_LEASE_S
 
     def drop_version(self, version: int) -> None:
         """End the leases on a version that cannot be served."""
@@ -85,43 +91,40 @@ class PinServer:
     def has_leases(self) -> bool:
         return bool(self._leases)
 
-    def handle_message(self, sender: str, message: PinRequest | PinRelease | ReadRequest) -> None:
+    def handle_message(
+        self,
+        sender: str,
+        message: PinRequest | PinRelease | ReadRequest,
+        max_pinned_count: int = MAX_PINNED_VERSIONS,
+    ) -> None:
         if isinstance(message, ReadRequest):
-            now_s = self._environment.get_time()
-            if sender in self.members:
-                self._member_read_s = now_s
-            elif self.is_only_holder and now_s - self._member_read_s < MEMBER_PRIORITY_S:
-                return  # The client's read times out, and it asks again later.
             self._serve_range(sender, message)
         elif isinstance(message, PinRelease):
             self._leases.pop(sender, None)
             self._grant_leases()
         elif message.stage == self._stage and (sender in self._leases or len(self._leases) < MAX_LEASE_COUNT):
-            self._leases[sender] = _Lease(message.min_version, self._environment.get_time() + PIN_LEASE_S)
+            expiry_time = self._messenger.get_time() + PIN_LEASE_S
+            self._leases[sender] = _Lease(message.min_version, max_pinned_count, expiry_time)
             self._grant_leases()
 
     def expire_leases(self) -> None:
-        now_s = self._environment.get_time()
-        for peer in [peer for peer, lease in self._leases.items() if lease.expiry_s <= now_s]:
-            self._environment.log_event("pin_expired", peer=peer)
+        now = self._messenger.get_time()
+        for peer in [peer for peer, lease in self._leases.items() if lease.expiry_time <= now]:
+            self._messenger.log_event("pin_expired", peer=peer)
             del self._leases[peer]
             self._grant_leases()
 
     def send_offer(self, peer: str, version: int) -> None:
         """Tell `peer` that it can read `version`, which must be current or pinned."""
-        descriptor = self._descriptors[version]
-        offer = PinResponse(
-            self._stage, version, descriptor, self.first_record_step, self.record_bytes, self.step_compute_s
-        )
-        self._environment.send(peer, offer)
+        offer = PinResponse(self._stage, version, self._descriptors[version], *self._replay_cost)
+        self._messenger.send(peer, offer)
 
     def _grant_leases(self) -> None:
         for peer, lease in self._leases.items():
             if lease.version is not None:
                 continue
             pinned = self.get_pinned_versions()
-            extra_count = 1 + self.is_only_holder if peer in self.members else 0
-            candidates = pinned if len(pinned) >= MAX_PINNED_VERSIONS + extra_count else self._descriptors
+            candidates = pinned if len(pinned) >= lease.max_pinned_count else self._descriptors
             lease.version = min(
                 (version for version in candidates if version >= lease.min_version), default=None
             )
@@ -135,19 +138,27 @@ class PinServer:
         self._descriptors = {version: item for version, item in self._descriptors.items() if version in used}
 
     def _serve_range(self, sender: str, request: ReadRequest) -> None:
-        descriptor = self._descriptors.get(request.version) if request.stage == self._stage else None
-        size, payload = None, memoryview(b"")
-        if descriptor and 0 <= request.offset < descriptor.size and 0 < request.length <= MAX_REQUEST_SIZE:
-            if (lease := self._leases.get(sender)) is not None and lease.version == request.version:
-                lease.expiry_s = self._environment.get_time() + PIN_LEASE_S
-            image = self._images.get(request.version)
-            index, start = divmod(request.offset, descriptor.chunk_size)
-            if image is None:
-                self.read_spilled_range(sender, request, descriptor)
-                return
+        image = self._images.get(request.version)
+        response = create_refusal(request)
+        if image is not None and is_range_valid(request, self._stage, image.descriptor.size):
+            self.renew_lease(sender, request.version)
+            index, start = divmod(request.offset, image.descriptor.chunk_size)
             if start == 0 and not image.is_chunk_intact(index):
                 self.drop_version(request.version)
                 self._on_corrupt_image(request.version, index)
             else:
-                size, payload = descriptor.size, image.data[request.offset : request.offset + request.length]
-        self._environment.send(sender, ReadResponse(request.request_id, size, payload))
+                payload = image.data[request.offset : request.offset + request.length]
+                response = ReadResponse(request.request_id, image.descriptor.size, payload)
+        self._messenger.send(sender, response)
+
+
+def is_range_valid(request: ReadRequest, stage: int, object_size: int) -> bool:
+    return (
+        request.stage == stage
+        and 0 <= request.offset < object_size
+        and 0 < request.length <= MAX_REQUEST_SIZE
+    )
+
+
+def create_refusal(request: ReadRequest) -> ReadResponse:
+    return ReadResponse(request.request_id, None, memoryview(b""))

@@ -2,21 +2,23 @@
 
 import math
 
-from livestage.protocol.messages import MAX_COMMITS_PER_MESSAGE, CommitRequest, CommitResponse
-from livestage.protocol.records import StageCommit
+from livestage.protocol.messages import MAX_COMMITS_PER_MESSAGE, CommitRequest, CommitResponse, View
+from livestage.protocol.records import StageCommit, StepSpec
+from livestage.protocol.timeouts import TIMEOUTS
 from livestage.worker.context import StageContext
 
-_RETRY_INTERVAL_S = 0.4
 _MAX_CACHED_COMMITS = 4 * MAX_COMMITS_PER_MESSAGE
 
 
 class CommitCache:
+    """A `fetch_` method that lacks a commit record requests it, and returns `None`."""
+
     def __init__(self, context: StageContext) -> None:
         self.first_available_step = 1
         self._context = context
         self._commits: dict[int, StageCommit] = {}
-        self._requests: dict[int, float] = {}
-        """First step of a request to the time at which it may be repeated."""
+        self._retry_times: dict[int, float] = {}
+        """By the first step of a request."""
 
     def add_commit(self, commit: StageCommit) -> None:
         self._commits[commit.spec.step] = commit
@@ -29,26 +31,30 @@ class CommitCache:
             for commit in response.commits:
                 self.add_commit(commit)
 
-    def get_commit(self, step: int) -> StageCommit | None:
-        """Return the commit of `step`. If it exists but is not cached, request it and return `None`."""
-        context = self._context
-        commit = self._commits.get(step)
-        if commit is None and step <= context.view.head:
-            now_s = context.environment.get_time()
-            if now_s >= self._requests.get(step, -math.inf):
-                oldest_s = now_s - _RETRY_INTERVAL_S
-                self._requests = {first: at_s for first, at_s in self._requests.items() if at_s > oldest_s}
+    def fetch_commit(self, view: View, step: int) -> StageCommit | None:
+        commit, now = self._commits.get(step), self._context.outbox.now
+        if commit is None and step <= view.head and now >= self._retry_times.get(step, -math.inf):
+            oldest_time = now - TIMEOUTS.retry_s
+            self._retry_times = {key: time for key, time in self._retry_times.items() if time > oldest_time}
+            last_step = min(view.head, step + MAX_COMMITS_PER_MESSAGE - 1)
+            request = CommitRequest(self._context.stage, step, last_step)
+            for coordinator in self._context.config.coordinators:
                 # A repeat goes to all coordinators, since the leader may still be copying its log.
-                is_repeat = step in self._requests
-                self._requests[step] = now_s + _RETRY_INTERVAL_S
-                last_step = min(context.view.head, step + MAX_COMMITS_PER_MESSAGE - 1)
-                for name in (coordinator.name for coordinator in context.config.coordinators):
-                    if is_repeat or name == context.leader:
-                        context.environment.send(name, CommitRequest(context.stage, step, last_step))
+                if step in self._retry_times or coordinator.name == view.leader:
+                    self._context.outbox.send(coordinator.name, request)
+            self._retry_times[step] = now + TIMEOUTS.retry_s
         return commit
 
-    def get_state_digest(self, version: int) -> bytes | None:
+    def fetch_state_digest(self, view: View, version: int) -> bytes | None:
         if version == 0:
             return self._context.manifest.stages[self._context.stage].initial_digest
-        commit = self.get_commit(version)
+        commit = self.fetch_commit(view, version)
         return None if commit is None else commit.result.state_digest
+
+    def fetch_runnable_spec(self, view: View, step: int) -> StepSpec | None:
+        """Only a holder runs a step that is not committed."""
+        if step <= view.head:
+            commit = self.fetch_commit(view, step)
+            return None if commit is None else commit.spec
+        offset = step - view.head - 1
+        return view.pending[offset] if view.is_holder and offset < len(view.pending) else None

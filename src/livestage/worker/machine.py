@@ -1,141 +1,123 @@
 """A worker's dealings with the coordinators: views in, heartbeats out, and one session per stage.
 
+    idle -> claiming (its data directory, for a stage) -> member -> idle | claiming
+
 A worker acts only on views that name its own incarnation, so a restarted process changes nothing on its
 disk until the membership has voided the votes of the previous one.
 """
 
+import enum
 import math
-from collections.abc import Callable
-from functools import partial
+import random
+from dataclasses import dataclass
 
-from livestage.protocol.environment import Environment, FileSystem, Lane
+from livestage.protocol.environment import FileSystem, Lane
+from livestage.protocol.errors import check_invariant
 from livestage.protocol.job import JobManifest
-from livestage.protocol.messages import (
-    NO_VERSION,
-    Announce,
-    Heartbeat,
-    Message,
-    ReadRequest,
-    ReadResponse,
-    Role,
-    StreamPayload,
-    Subscribe,
-    Unsubscribe,
-    View,
-)
+from livestage.protocol.messages import NO_VERSION, Heartbeat, ReadRequest, Role, View
 from livestage.protocol.nodes import WorkerConfig
 from livestage.protocol.replication import StoreWitness
-from livestage.protocol.state import StageExecutor
+from livestage.protocol.timeouts import TIMEOUTS
 from livestage.protocol.witness import Witness
-from livestage.storage.witness_file import read_witness, write_witness
-from livestage.storage.worker_disk import (
-    StageFiles,
-    claim_stage_files,
-    delete_incomplete_files,
-    open_worker_disk,
-)
-from livestage.worker.context import StageContext, WorkerReport
-from livestage.worker.scope import Scope, ignore_result
+from livestage.storage.worker_disk import StageFiles, claim_stage_files, delete_incomplete_files
+from livestage.transfer.pins import create_refusal
+from livestage.worker import actions
+from livestage.worker.actions import Action, DiskTask, Event, MessageReceived, Outbox, Task, TaskFinished
+from livestage.worker.context import StageContext
+from livestage.worker.report import FileKind, Report
 from livestage.worker.session import StageSession
-
-MEMBER_HEARTBEAT_INTERVAL_S = 0.2
-SPARE_HEARTBEAT_INTERVAL_S = 1.0
-_CLAIM_RETRY_DELAY_S = 1.0
-_NEAR_HEAD_STEPS = 2
+from livestage.worker.witness_keeper import WitnessKeeper, WriteWitness
 
 
-class Worker:
+class WorkerPhase(enum.Enum):
+    IDLE = "idle"
+    CLAIMING = "claiming"
+    MEMBER = "member"
+
+
+@dataclass(eq=False)
+class _ClaimFiles(DiskTask):
+    stage: int
+
+    def run(self, file_system: FileSystem) -> StageFiles:
+        return claim_stage_files(file_system, self.stage)
+
+
+class _DeleteIncompleteFiles(DiskTask):
+    def run(self, file_system: FileSystem) -> None:
+        delete_incomplete_files(file_system)
+
+
+class WorkerMachine:
     def __init__(
-        self,
-        environment: Environment,
-        file_system: FileSystem,
-        manifest: JobManifest,
-        config: WorkerConfig,
-        create_executor: Callable[[int], StageExecutor],
-        refusal: str | None = None,
+        self, generator: random.Random, manifest: JobManifest, config: WorkerConfig, refusal: str | None
     ) -> None:
-        """`create_executor(stage)` must be quick. `refusal` says why this server cannot run the job."""
-        self.incarnation = environment.random.getrandbits(62)
+        self.incarnation = generator.getrandbits(62)
+        self.phase = WorkerPhase.IDLE
         self.view: View | None = None
         self.session: StageSession | None = None
-        self.closed_session_count = 0
-        self._environment = environment
-        self._file_system = file_system
+        self.drain_deadline: float | None = None
         self._manifest = manifest
         self._config = config
-        self._create_executor = create_executor
-        self._report = WorkerReport(refusal)
+        self._outbox = Outbox(generator)
+        self._report = Report(self._outbox, refusal)
+        self._witnesses = WitnessKeeper(self._outbox)
         self._leader: str | None = None
-        self._scope: Scope | None = None
         self._disk_stage: int | None = None
-        self._drain_deadline_s: float | None = None
-        self._broadcast_s = -math.inf
+        self._claim_time = self._broadcast_time = -math.inf
+        """When the next claim, and the next heartbeat to all coordinators, are due."""
         self._reported_state: object = None
-        self._witness = self._received_witness = Witness()
 
     @property
     def is_released(self) -> bool:
         return self.view is not None and self.view.role is Role.RELEASED
 
-    @property
-    def should_exit(self) -> bool:
-        """Whether a drain has ended. Its deadline wins even if no coordinator is reachable."""
-        if self._drain_deadline_s is None:
-            return False
-        return self.is_released or self._environment.get_time() >= self._drain_deadline_s
-
-    def start(self) -> None:
-        """Raises `InvalidInputError` if the data directory belongs to another job or format version."""
-        self._disk_stage, damage = open_worker_disk(self._file_system, self._manifest.job_id)
-        self._witness = self._received_witness = read_witness(self._file_system)
+    def start(self, disk_stage: int | None, damage: str | None, witness: Witness) -> list[Action]:
+        self._witnesses.set_durable_witness(witness)
+        self._disk_stage = disk_stage
         if damage is not None:
-            self._report.record_corruption(self._environment, damage)
+            self._report.record_corruption(damage)
         for coordinator in self._config.coordinators:
-            self._environment.set_address(coordinator.name, coordinator.address)
-        self._handle_tick()
+            self._outbox.add_action(actions.SetAddress(coordinator.name, coordinator.address))
+        return self._outbox.take_actions()
 
-    def start_drain(self, timeout_s: float) -> None:
-        deadline_s = self._environment.get_time() + timeout_s
-        if self._drain_deadline_s is None or deadline_s < self._drain_deadline_s:
-            self._drain_deadline_s = deadline_s
-            self._environment.log_event("drain_started", timeout_s=timeout_s)
-            self._send_heartbeat(is_broadcast=True)
+    def handle_event(self, event: Event, now: float) -> list[Action]:
+        self._outbox.start_event(now)
+        match event:
+            case MessageReceived(sender, message):
+                if isinstance(message, View):
+                    self._handle_view(sender, message)
+                elif isinstance(message, StoreWitness):
+                    self._witnesses.store_witness(message.witness, sender)
+                elif self.session is not None:
+                    self.session.handle_message(sender, message)
+                elif isinstance(message, ReadRequest):
+                    self._outbox.send(sender, create_refusal(message))
+            case TaskFinished(task):
+                self._outbox.finish_task(task)
+                if not task.is_cancelled:
+                    self._handle_task(event)
+            case actions.Ticked():
+                self._handle_tick()
+            case actions.TimerFired(callback):
+                callback()
+            case actions.DrainRequested(timeout_s):
+                self._start_drain(timeout_s)
+        if self.phase is WorkerPhase.CLAIMING:
+            self._claim_files()
+        self._report_changes()
+        return self._outbox.take_actions()
 
-    def handle_message(self, sender: str, message: Message) -> None:
-        if isinstance(message, View):
-            self._handle_view(sender, message)
-        elif isinstance(message, StoreWitness):
-            is_writing = self._received_witness > self._witness
-            self._received_witness = max(self._received_witness, message.witness)
-            if not is_writing:
-                self._store_witness(sender)
-        elif self.session is not None:
-            self.session.handle_message(sender, message)
-            if isinstance(message, Announce | Subscribe | Unsubscribe):
-                return
-            if isinstance(message, StreamPayload) and self.session.advance_running_step():
-                return
-        elif isinstance(message, ReadRequest):
-            self._environment.send(sender, ReadResponse(message.request_id, None, memoryview(b"")))
-        self._advance()
-
-    def _store_witness(self, leader: str) -> None:
-        witness = self._received_witness
-
-        def report_witness(_: None) -> None:
-            self._witness = witness
-            self._environment.send(leader, self._create_heartbeat())
-            self._store_witness(leader)
-
-        def discard_witness(_: Exception) -> None:
-            self._received_witness = self._witness  # The leader repeats it.
-
-        if witness > self._witness:
-            write_file = partial(write_witness, self._file_system, witness)
-            self._environment.submit(Lane.DISK, write_file, report_witness, discard_witness)
+    def check_invariants(self) -> None:
+        stage = None if self.view is None else self.view.stage
+        check_invariant((self.phase is WorkerPhase.IDLE) == (stage is None), "only a member has a stage")
+        check_invariant((self.phase is WorkerPhase.MEMBER) == bool(self.session), "a member has a session")
+        if self.session is not None:
+            check_invariant(self.session.view is self.view, "the session has the newest view")
+            self.session.check_invariants()
 
     def _handle_view(self, sender: str, view: View) -> None:
-        old = self.view
+        old, outbox = self.view, self._outbox
         if old is not None and (view.term, view.sequence) <= (old.term, old.sequence):
             return
         self._leader = sender
@@ -144,142 +126,119 @@ class Worker:
             return
         self.view = view
         if old is None or view.revoked != old.revoked:
-            self._environment.set_revoked(view.revoked)
-        peers = (*view.upstream, *view.members, *view.downstream)
-        if old is None or peers != (*old.upstream, *old.members, *old.downstream):
+            outbox.add_action(actions.SetRevoked(view.revoked))
+        peers = view.upstream + view.members + view.downstream
+        if old is None or peers != old.upstream + old.members + old.downstream:
             for peer in peers:
-                self._environment.set_address(peer.name, peer.address)
+                outbox.add_action(actions.SetAddress(peer.name, peer.address))
         if old is None or (view.role, view.stage) != (old.role, old.stage):
-            self._environment.log_event(
-                "role_changed", role=view.role.value, stage=view.stage, head=view.head
-            )
-        stage = _get_member_stage(view)
-        if stage != _get_member_stage(old):
-            self._close_session()
-            if stage is not None:
-                self._open_session(stage)
+            outbox.log_event("role_changed", role=view.role.value, stage=view.stage, head=view.head)
+        if old is None or view.stage != old.stage:
+            self._change_stage(view.stage)
         elif self.session is not None:
-            self.session.context.leader = sender
             self.session.handle_view(view)
-        if stage is None and (old is None or _get_member_stage(old) is not None):
-            delete_files = partial(delete_incomplete_files, self._file_system)
-            self._environment.submit(Lane.BULK_DISK, delete_files, ignore_result, ignore_result)
 
-    def _close_session(self) -> None:
+    def _change_stage(self, stage: int | None) -> None:
         if self.session is not None:
+            self._disk_stage = self.session.get_disk_stage()
             self.session.close()
-            self.closed_session_count += 1
-        if self._scope is not None:
-            self._scope.close()
-        self.session = self._scope = None
-        self._report.disk_errors.clear()
+            self.session = None
+            self._outbox.add_action(actions.StopExecutor.CLOSE)
+        self._outbox.cancel_tasks(Task)
+        self._report.clear_write_errors(*FileKind)
+        if stage is None:
+            self.phase = WorkerPhase.IDLE
+            self._outbox.start_task(_DeleteIncompleteFiles())
+        else:
+            self.phase = WorkerPhase.CLAIMING
+            self._disk_stage = stage if stage == self._disk_stage else None
 
-    def _open_session(self, stage: int) -> None:
-        scope = self._scope = Scope(self._environment, self._handle_callback)
-        if self._disk_stage != stage:
-            self._disk_stage = None
+    def _claim_files(self) -> None:
+        """List the directory once the previous session's last write has ended."""
+        outbox, view = self._outbox, self.view
+        is_disk_idle = not (outbox.get_running_task(Lane.DISK) or outbox.get_running_task(Lane.BULK_DISK))
+        if is_disk_idle and outbox.now >= self._claim_time and view is not None and view.stage is not None:
+            outbox.start_task(_ClaimFiles(view.stage))
 
-        def claim_files(_: object = None) -> None:
-            scope.submit(
-                Lane.DISK, partial(claim_stage_files, self._file_system, stage), start_session, retry_claim
-            )
-
-        def retry_claim(error: Exception) -> None:
-            self._report.disk_errors["directory"] = f"cannot use data_directory: {error}"
-            scope.call_later(_CLAIM_RETRY_DELAY_S, claim_files)
-
-        def start_session(files: StageFiles) -> None:
-            self._report.disk_errors.clear()
-            if self.view is not None and self._leader is not None:
-                context = StageContext(
-                    scope,
-                    self._file_system,
-                    self._manifest,
-                    self._config,
-                    self._report,
-                    stage,
-                    self._leader,
-                    self.view,
-                )
-                self.session = StageSession(context, self._create_executor(stage), files)
-
-        # The previous session's last write must end before the directory is listed.
-        scope.submit(Lane.BULK_DISK, ignore_result, claim_files, retry_claim)
+    def _handle_task(self, event: TaskFinished) -> None:
+        if isinstance(event.task, WriteWitness):
+            self._witnesses.finish_write(event.task, event.result)
+            self._outbox.send(event.task.coordinator, self._create_heartbeat())
+        elif self.session is not None:
+            self.session.handle_task(event)
+        elif isinstance(event.task, _ClaimFiles) and self.view is not None:
+            if isinstance(event.result, Exception):
+                self._report.record_write_error(FileKind.DIRECTORY, event.result)
+                self._claim_time = self._outbox.now + TIMEOUTS.retry_s
+                return
+            self._report.clear_write_errors(FileKind.DIRECTORY)
+            self._outbox.add_action(actions.OpenExecutor(event.task.stage))
+            context = StageContext(self._outbox, self._report, self._manifest, self._config, event.task.stage)
+            self.phase, self.session = WorkerPhase.MEMBER, StageSession(context, self.view, event.result)
 
     def _handle_tick(self) -> None:
-        now_s = self._environment.get_time()
         if self.session is not None:
             self.session.handle_tick()
-            self._advance()
-        is_broadcast = now_s >= self._broadcast_s or self.view is None
+        is_broadcast = self._outbox.now >= self._broadcast_time or self.view is None
         if is_broadcast:
-            self._broadcast_s = now_s + SPARE_HEARTBEAT_INTERVAL_S - MEMBER_HEARTBEAT_INTERVAL_S / 2
-        if is_broadcast or self._scope is not None or self._drain_deadline_s is not None:
+            self._broadcast_time = self._outbox.now + TIMEOUTS.silence_s - TIMEOUTS.tick_s / 2
+        if is_broadcast or self.phase is not WorkerPhase.IDLE or self.drain_deadline is not None:
             self._send_heartbeat(is_broadcast)
-        self._environment.call_later(MEMBER_HEARTBEAT_INTERVAL_S, self._handle_tick)
 
-    def _handle_callback(self) -> None:
-        if self.session is None or not self.session.advance_running_step():
-            self._advance()
+    def _start_drain(self, timeout_s: float) -> None:
+        deadline = self._outbox.now + timeout_s
+        if self.drain_deadline is None or deadline < self.drain_deadline:
+            self.drain_deadline = deadline
+            self._outbox.log_event("drain_started", timeout_s=timeout_s)
+            self._send_heartbeat(is_broadcast=True)
 
-    def _advance(self) -> None:
-        """Advance the session, and report at once what the leader may be waiting for."""
+    def _report_changes(self) -> None:
+        """Report at once what the leader may be waiting for. Votes tell it a holder's version."""
         view, session = self.view, self.session
         if view is None:
             return
-        awaited_version, failure = NO_VERSION, None
+        version, failure = NO_VERSION, None
         if session is not None:
-            session.advance()
             failure = session.stepper.failure
-            # Votes tell the leader a holder's version.
-            if view.role is Role.LEARNER and session.stepper.version >= view.head - _NEAR_HEAD_STEPS:
-                awaited_version = self._get_durable_version()
-        state = (view.term, view.epoch, view.role, awaited_version, failure)
+            if view.role is Role.LEARNER and session.stepper.version >= view.retention_floor:
+                version = session.get_durable_version()
+        state = (view.term, view.epoch, view.role, version, failure)
         if state != self._reported_state:
             self._reported_state = state
             self._send_heartbeat(is_broadcast=False)
-
-    def _get_durable_version(self) -> int:
-        return NO_VERSION if self.session is None else self.session.stepper.version
 
     def _send_heartbeat(self, is_broadcast: bool) -> None:
         heartbeat = self._create_heartbeat()
         for coordinator in self._config.coordinators:
             if is_broadcast or coordinator.name == self._leader:
-                self._environment.send(coordinator.name, heartbeat)
+                self._outbox.send(coordinator.name, heartbeat)
 
     def _create_heartbeat(self) -> Heartbeat:
         view, session, report, config = self.view, self.session, self._report, self._config
-        if session is not None:
-            self._disk_stage = session.context.stage if session.checkpointer.versions else None
-        deadline_s = self._drain_deadline_s
-        peak_rate = 0.0 if session is None else session.reader.meter.peak_bytes_per_s
+        deadline = self.drain_deadline
         return Heartbeat(
             incarnation=self.incarnation,
             address=config.address,
             zone=config.zone,
             is_permanent=config.is_permanent,
             refusal=report.refusal,
-            drain_remaining_s=None
-            if deadline_s is None
-            else max(0.0, deadline_s - self._environment.get_time()),
-            term=0 if view is None else view.term,
-            view_sequence=0 if view is None else view.sequence,
-            epoch=0 if view is None else view.epoch,
-            disk_stage=self._disk_stage,
-            base_version=NO_VERSION if session is None else session.get_base_version(),
-            durable_version=self._get_durable_version(),
-            durable_digest=b"" if session is None else session.stepper.digest,
-            progress=None if session is None else session.get_progress(),
-            failure=None if session is None else session.stepper.failure,
-            disk_error=next(iter(report.disk_errors.values()), None),
+            drain_remaining_s=None if deadline is None else max(0.0, deadline - self._outbox.now),
+            term=view.term if view else 0,
+            view_sequence=view.sequence if view else 0,
+            membership_version=view.membership_version if view else 0,
+            epoch=view.epoch if view else 0,
+            disk_stage=session.get_disk_stage() if session else self._disk_stage,
+            base_version=session.get_base_version() if session else NO_VERSION,
+            durable_version=session.get_durable_version() if session else NO_VERSION,
+            durable_digest=session.stepper.digest if session else b"",
+            step_busy_s=session.stepper.last_busy_s if session else 0.0,
+            progress=session.get_progress() if session else None,
+            failure=session.stepper.failure if session else None,
+            disk_error=report.get_disk_error(),
             last_corruption=report.last_corruption,
-            is_waiting_for_input=session is not None and session.is_waiting_for_input(),
-            link_mbps=peak_rate * 8 / 1e6 or None,
-            counters=report.get_counters(),
-            witness=self._witness,
+            is_waiting_for_input=session is not None and session.is_cut_off(),
+            is_computing=self._outbox.get_running_task(Lane.COMPUTE) is not None,
+            link_mbps=session.get_link_mbps() if session else None,
+            counters=report.counters,
+            witness=self._witnesses.durable_witness,
         )
-
-
-def _get_member_stage(view: View | None) -> int | None:
-    return view.stage if view is not None and view.role in (Role.LEARNER, Role.HOLDER) else None

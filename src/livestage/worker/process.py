@@ -16,14 +16,20 @@ from livestage.protocol.nodes import WorkerConfig
 from livestage.storage.files import LocalFileSystem, lock_directory
 from livestage.storage.memory import release_freed_memory, retain_freed_memory
 from livestage.transport.environment import AsyncioEnvironment, run_event_loop
-from livestage.worker.machine import Worker
+from livestage.worker.driver import Worker
 
 _GIL_SWITCH_INTERVAL_S = 0.001
 """The longest that Python code on a lane keeps the network loop waiting."""
 _EXIT_POLL_INTERVAL_S = 0.02
-_COLLECTION_INTERVAL_S = 2.0
 _LANE_EXIT_TIMEOUT_S = 0.5
 _MIN_DISK_STATE_COUNT = 2.2
+
+
+class _SessionExecutor(ProcessExecutor):
+    def close(self) -> None:
+        """The session has ended, so also return the memory of its payloads to the kernel."""
+        super().close()
+        release_freed_memory()
 
 
 def run_worker(config: WorkerConfig) -> int:
@@ -58,7 +64,7 @@ async def _serve(
     environment = AsyncioEnvironment(
         config.name, config.tls, manifest.job_id, max_bandwidth_mbps=config.max_bandwidth_mbps
     )
-    create_executor = partial(ProcessExecutor, template)
+    create_executor = partial(_SessionExecutor, template)
     worker = Worker(environment, file_system, manifest, config, create_executor, refusal)
     signal_received = asyncio.Event()
 
@@ -74,7 +80,6 @@ async def _serve(
         environment.listen(config.address, config.listen_host)
         worker.start()
         environment.log_event("worker_started", incarnation=worker.incarnation, refusal=refusal)
-        _collect_closed_sessions(environment, worker, 0)
         await signal_received.wait()
         while not worker.should_exit:
             await asyncio.sleep(_EXIT_POLL_INTERVAL_S)
@@ -82,12 +87,3 @@ async def _serve(
     finally:
         environment.close()
         environment.join_lanes(_LANE_EXIT_TIMEOUT_S)
-
-
-def _collect_closed_sessions(environment: AsyncioEnvironment, worker: Worker, collected_count: int) -> None:
-    """Return a closed session's memory promptly: its parts refer to each other."""
-    if worker.closed_session_count != collected_count:
-        gc.collect()
-        release_freed_memory()
-    repeat = partial(_collect_closed_sessions, environment, worker, worker.closed_session_count)
-    environment.call_later(_COLLECTION_INTERVAL_S, repeat)

@@ -1,153 +1,119 @@
-"""Sends a worker's outputs of one direction to its subscribers, and announces them to the adjacent stage."""
+"""Sends a worker's outputs of one direction to its subscribers in the adjacent stage, and to no one else.
 
-import math
+A commit waits for the first `QUORUM_SIZE` pipeline replicas, the *leading* ones. A leading holder that has
+further subscribers defers them until it has voted, so that they do not share its link with the streams and
+the vote that the commit waits for.
+"""
+
+from collections.abc import Mapping
 from dataclasses import dataclass
 
+from livestage.protocol.environment import Lane
 from livestage.protocol.messages import (
     VERIFIED_GENERATION,
     Announce,
+    AnnounceRequest,
     Direction,
-    Peer,
     StreamPayload,
     Subscribe,
+    Unsubscribe,
+    View,
 )
+from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.worker.context import StageContext
+from livestage.worker.routing import get_replica_index, list_replicas
 from livestage.worker.step_run import StepOutputs, get_stream_length
 
-LEADING_REPLICA_COUNT = 2
-"""A commit needs two votes per stage, so the first two pipeline replicas have priority on every link."""
-REPEAT_INTERVAL_S = 0.7
-IDLE_REPEAT_INTERVAL_S = 10.0
-"""Keeps the connections to all possible sources open."""
-_SUBSCRIBER_LIFETIME_S = 2.5 * IDLE_REPEAT_INTERVAL_S
+Outputs = Mapping[int, StepOutputs]
 
 
 @dataclass
 class _Subscriber:
-    generation: int
+    request: Subscribe
     step: int
     index: int
     """With `step`, the next payload to send."""
-    last_step: int = 0
-    expiry_s: float = 0.0
 
 
 class Publication:
-    def __init__(self, context: StageContext, direction: Direction, outputs: dict[int, StepOutputs]) -> None:
-        """`outputs` has consecutive steps, in order."""
+    def __init__(self, context: StageContext, direction: Direction) -> None:
         self._context = context
         self._direction = direction
-        self._outputs = outputs
         self._subscribers: dict[str, _Subscriber] = {}
-        self._announced_position = (0, 0, 0)
-        self._announce_s = -math.inf
-        self._peers: tuple[Peer, ...] = ()
+        """A request can precede the view that lists its sender."""
+        self._peers: list[str] = []
+        """The members of the adjacent stage, in order of priority."""
+        self._leading_peers: list[str] = []
+        """Empty unless this worker is leading too."""
+        self._voted_step = 0
+        """No commit waits for this worker's streams up to this step."""
 
-    def handle_subscribe(self, sender: str, message: Subscribe) -> None:
-        if message.count < 0:
+    def handle_view(self, view: View) -> None:
+        peers = view.downstream if self._direction is Direction.FORWARD else view.upstream
+        self.record_vote(view.head)
+        names = [peer.name for peer in peers]
+        for name in self._peers:
+            if name not in names:
+                self._subscribers.pop(name, None)
+        is_leading = get_replica_index(view) < QUORUM_SIZE
+        self._peers, self._leading_peers = names, list_replicas(peers)[:QUORUM_SIZE] if is_leading else []
+
+    def handle_message(
+        self, sender: str, message: Subscribe | Unsubscribe | AnnounceRequest, outputs: Outputs
+    ) -> None:
+        if isinstance(message, AnnounceRequest):
+            if sender in self._peers:
+                self._context.outbox.send(sender, self._create_announcement(outputs))
             return
-        subscriber = self._subscribers.get(sender)
-        if (
-            subscriber is None
-            or message.is_restart
-            or message.generation != subscriber.generation
-            or (message.step, message.count) > (subscriber.step, subscriber.index)
-        ):
-            subscriber = self._subscribers[sender] = _Subscriber(
-                message.generation, message.step, message.count
-            )
-        subscriber.last_step = message.step + 1
-        subscriber.expiry_s = self._context.environment.get_time() + _SUBSCRIBER_LIFETIME_S
-        self._send_payloads(sender, subscriber)
-        if message.is_probe:
-            self._context.environment.send(sender, self._create_announcement())
+        if isinstance(message, Unsubscribe):
+            self._subscribers.pop(sender, None)
+        elif message.source_stage == self._context.stage and message.count >= 0:
+            position, old = (message.step, message.count), self._subscribers.get(sender)
+            if old is not None and not message.is_restart and message.generation == old.request.generation:
+                position = max(position, (old.step, old.index))
+            self._subscribers[sender] = _Subscriber(message, *position)
+        self.send_payloads(outputs)
 
-    def handle_unsubscribe(self, sender: str) -> None:
-        self._subscribers.pop(sender, None)
+    def record_vote(self, step: int) -> None:
+        self._voted_step = max(self._voted_step, step)
 
-    def advance(self) -> None:
-        # A leading replica's last payload must not queue behind a deferred subscriber's whole stream.
-        for name in sorted(self._subscribers, key=self._is_deferred):
-            self._send_payloads(name, self._subscribers[name])
-        if not self._outputs or not self._context.is_holder:
-            return
-        # Announcing each payload would cost more than the streams do. The first, the last and the
-        # reduction show a late source soon enough.
-        newest = self._outputs[next(reversed(self._outputs))]
-        count = len(newest.streams[self._direction])
-        # The backward reduction follows the last gradient closely, so one announcement serves both.
-        first_late_count = newest.spec.microbatch_count + (self._direction is Direction.BACKWARD)
-        milestone = count if count >= first_late_count else min(count, 1)
-        position = (self._context.view.generation, newest.spec.step, milestone)
-        if milestone and position != self._announced_position:
-            self._announced_position = position
-            self._announce(is_periodic=False)
+    def send_payloads(self, outputs: Outputs) -> None:
+        for name in self._peers:
+            if (subscriber := self._subscribers.get(name)) is not None:
+                self._serve_subscriber(name, subscriber, outputs)
 
-    def handle_tick(self, now_s: float, interval_s: float) -> None:
-        self._subscribers = {
-            name: value for name, value in self._subscribers.items() if value.expiry_s > now_s
-        }
-        peers = self._get_peers()
-        if now_s - self._announce_s >= interval_s or peers != self._peers:
-            self._peers = peers
-            self._announce(is_periodic=True)
-
-    def _get_peers(self) -> tuple[Peer, ...]:
-        view = self._context.view
-        return view.downstream if self._direction is Direction.FORWARD else view.upstream
-
-    def _is_deferred(self, name: str) -> bool:
-        """Return whether `name` waits for a complete stream, to leave the link to a leading replica.
-
-        Otherwise each extra subscriber would slow a replica that the commit waits for.
-        """
-        if len(self._subscribers) == 1:
-            return False
-        peers = self._get_peers()
-        leading = [peer.name for peer in peers if peer.is_holder and peer.is_live][:LEADING_REPLICA_COUNT]
-        # After a planned change, a third holder may be about to replace a leading one, so it must not fall
-        # behind. Silent members count, since they show that a failure reduced the stage.
-        has_surplus = sum(peer.is_holder or not peer.is_live for peer in peers) > LEADING_REPLICA_COUNT + 1
-        return has_surplus and name not in leading and any(other in self._subscribers for other in leading)
-
-    def _send_payloads(self, name: str, subscriber: _Subscriber) -> None:
-        context = self._context
-        while subscriber.step <= subscriber.last_step and (outputs := self._outputs.get(subscriber.step)):
-            generation = VERIFIED_GENERATION if outputs.is_verified else context.view.generation
-            if generation not in (VERIFIED_GENERATION, subscriber.generation):
-                return
+    def _serve_subscriber(self, name: str, subscriber: _Subscriber, all_outputs: Outputs) -> None:
+        stage, send, request = self._context.stage, self._context.outbox.send, subscriber.request
+        while subscriber.step <= request.step + 1 and (outputs := all_outputs.get(subscriber.step)):
+            step, generation = subscriber.step, outputs.generation
             payloads = outputs.streams[self._direction].payloads
-            if len(payloads) < outputs.spec.microbatch_count and self._is_deferred(name):
-                return
-            for index in range(subscriber.index, len(payloads)):
-                payload = memoryview(payloads[index])
-                message = StreamPayload(
-                    context.stage, self._direction, generation, subscriber.step, index, payload
-                )
-                context.environment.send(name, message)
-                subscriber.index = index + 1
+            if subscriber.index < len(payloads):
+                if generation not in (VERIFIED_GENERATION, request.generation):
+                    return
+                if not request.is_overdue and self._is_deferred(name, step):
+                    return
+                elapsed_s = self._context.outbox.now - outputs.start_time
+                for index in range(subscriber.index, len(payloads)):
+                    payload = memoryview(payloads[index])
+                    send(
+                        name,
+                        StreamPayload(stage, self._direction, generation, step, index, elapsed_s, payload),
+                    )
+                subscriber.index = len(payloads)
             if subscriber.index < get_stream_length(outputs.spec):
                 return
-            subscriber.step, subscriber.index = subscriber.step + 1, 0
+            subscriber.step, subscriber.index = step + 1, 0
 
-    def _create_announcement(self) -> Announce:
-        first_step, step = next(iter(self._outputs), 0), next(reversed(self._outputs), 0)
-        count = len(self._outputs[step].streams[self._direction]) if self._outputs else 0
-        generation = self._context.view.generation
-        return Announce(
-            self._context.stage, self._direction, generation, first_step, step, count, len(self._subscribers)
-        )
+    def _is_deferred(self, name: str, step: int) -> bool:
+        if name in self._leading_peers or step <= self._voted_step:
+            return False
+        leading = (self._subscribers[peer] for peer in self._leading_peers if peer in self._subscribers)
+        return any(item.request.step + 1 >= step for item in leading)
 
-    def _announce(self, is_periodic: bool) -> None:
-        context = self._context
-        message = self._create_announcement()
-        if is_periodic:
-            self._announce_s = context.environment.get_time()
-        for peer in self._get_peers():
-            is_subscriber = peer.name in self._subscribers
-            if (
-                (peer.is_live or is_subscriber)
-                if is_periodic
-                else (peer.is_live and peer.is_holder and not is_subscriber)
-            ):
-                context.environment.send(peer.name, message)
+    def _create_announcement(self, outputs: Outputs) -> Announce:
+        first_step, step = min(outputs, default=0), max(outputs, default=0)
+        generation = outputs[step].generation if outputs else VERIFIED_GENERATION
+        count = len(outputs[step].streams[self._direction]) if outputs else 0
+        is_idle = self._context.outbox.get_running_task(Lane.COMPUTE) is None
+        is_waiting = is_idle and bool(outputs) and not outputs[step].is_complete
+        return Announce(self._context.stage, self._direction, generation, first_step, step, count, is_waiting)

@@ -1,149 +1,170 @@
-"""Supplies the step records of committed steps, from the worker's own disk or from its stage's members."""
+"""Supplies the step records of committed steps, from the worker's own disk or from its stage's members.
 
-from collections import Counter
-from dataclasses import dataclass
-from functools import partial
+reading (its own file) -> downloading -> ready, for each step. A wrong record starts the download again.
+"""
 
+import enum
+import math
+from collections import deque
+from dataclasses import dataclass, field
+
+from livestage.protocol.digests import compute_secure_digest
 from livestage.protocol.errors import CorruptDataError, InvalidInputError
-from livestage.protocol.messages import ObjectKind
+from livestage.protocol.messages import ObjectKind, View
 from livestage.protocol.records import StageCommit
+from livestage.protocol.timeouts import TIMEOUTS, compute_backoff
 from livestage.storage.files import allocate_buffer
 from livestage.storage.memory import copy_bytes
 from livestage.storage.step_records import StepRecord, decode_step_record
 from livestage.transfer.reader import RangeReader, Read
 from livestage.transfer.window import MIN_REQUEST_SIZE
-from livestage.worker.commit_cache import CommitCache
 from livestage.worker.context import StageContext
-from livestage.worker.inbox import Inbox
 from livestage.worker.record_store import RecordStore
-from livestage.worker.scope import ignore_result
 
-_MIN_PREFETCH_STEPS = 3
-_MAX_PREFETCH_STEPS = 16
+MAX_ATTEMPT_COUNT = 8
+"""Wrong records or failed executions of one committed step, after which a learner copies the state."""
+_PREFETCH_STEP_RANGE = (3, 16)
 _PREFETCH_BYTES = 2 << 20
-_MIN_RETRY_DELAY_S = 0.02
-_MAX_RETRY_DELAY_S = 0.5
-_REFUSAL_TIMEOUT_S = 1.0
 _MAX_RECORD_BYTES = 8 << 30
-_MAX_MISMATCH_COUNT = 10
+
+
+class _FetchPhase(enum.Enum):
+    READING = "reading"
+    DOWNLOADING = "downloading"
+    READY = "ready"
+
+
+class _Download:
+    """The ranges of one record. The first response gives its size."""
+
+    def __init__(self, step: int) -> None:
+        ranges: deque[tuple[str, int, memoryview, int]] = deque()
+        self.read = Read(ObjectKind.STEP_RECORD, step, lambda *response: ranges.append(response))
+        self.read.ranges.append((0, MIN_REQUEST_SIZE))
+        self._received_ranges = ranges
+        self._buffer: memoryview | None = None
+        self._received_bytes = 0
+
+    def assemble_record(self) -> StepRecord | None:
+        """Return the record once it is complete. Raises `CorruptDataError` or `InvalidInputError`."""
+        while self._received_ranges:
+            source, offset, payload, size = self._received_ranges.popleft()
+            name = f"step record {self.read.version} from {source}"
+            if self._buffer is None and size <= _MAX_RECORD_BYTES:
+                self._buffer = allocate_buffer(size)
+                if size > len(payload):
+                    self.read.ranges.append((len(payload), size - len(payload)))
+            if self._buffer is None or size != len(self._buffer):
+                raise CorruptDataError(f"{name}: unexpected size {size}")
+            copy_bytes(self._buffer[offset : offset + len(payload)], payload)
+            self._received_bytes += len(payload)
+            if self._received_bytes == size:
+                return decode_step_record(self._buffer, name)
+        return None
 
 
 @dataclass
 class _Fetch:
     commit: StageCommit
-    read: Read
-    retry_s: float = 0.0
-    retry_delay_s: float = _MIN_RETRY_DELAY_S
-    buffer: memoryview | None = None
-    received_bytes: int = 0
-    attempt_count: int = 0
+    phase: _FetchPhase = _FetchPhase.READING
+    download: _Download | None = None
+    record: StepRecord | None = None
+    retry_time: float = field(default=-math.inf)
+    request_count: int = 0
+    mismatch_count: int = 0
 
 
 class RecordFetcher:
-    def __init__(
-        self,
-        context: StageContext,
-        commits: CommitCache,
-        inbox: Inbox,
-        records: RecordStore,
-        reader: RangeReader,
-    ) -> None:
+    def __init__(self, context: StageContext, records: RecordStore, reader: RangeReader) -> None:
         self._context = context
-        self._commits = commits
-        self._inbox = inbox
         self._records = records
         self._reader = reader
         self._fetches: dict[int, _Fetch] = {}
-        self._local_reads: set[int] = set()
-        self._unusable_steps: set[int] = set()
-        """Steps whose local record is damaged or belongs to an attempt that did not commit."""
-        self._mismatch_counts: Counter[int] = Counter()
-        """Step to the number of downloads that were damaged or did not match the commit record."""
 
-    @property
-    def sources(self) -> tuple[str, ...]:
-        return next((tuple(fetch.read.sources) for fetch in self._fetches.values()), ())
+    def get_sources(self) -> tuple[str, ...]:
+        downloads = (fetch.download for fetch in self._fetches.values() if fetch.download is not None)
+        return next((tuple(download.read.sources) for download in downloads), ())
 
-    def has_local_record(self, step: int) -> bool:
-        return step in self._records.sizes and step not in self._unusable_steps
+    def get_prefetch_count(self) -> int:
+        lowest, highest = _PREFETCH_STEP_RANGE
+        return min(highest, max(lowest, _PREFETCH_BYTES // max(1, self._records.record_bytes)))
 
-    def is_record_refused(self, step: int) -> bool:
-        """Return whether sources keep answering that they lack the record. Silence is only a dropped link."""
+    def get_record(self, step: int) -> StepRecord | None:
+        """Return a record that matches the commit of `step`."""
         fetch = self._fetches.get(step)
-        return fetch is not None and fetch.read.refused_duration_s >= _REFUSAL_TIMEOUT_S
+        return None if fetch is None else fetch.record
 
-    def is_record_invalid(self, step: int) -> bool:
-        """Return whether sources keep sending a record of `step` that does not match the commit record."""
-        return self._mismatch_counts[step] >= _MAX_MISMATCH_COUNT and not self._inbox.has_record(step)
+    def has_record(self, step: int) -> bool:
+        """Return whether the committed `step` needs no peer, as far as is known."""
+        phase = self._fetches[step].phase if step in self._fetches else _FetchPhase.READING
+        return phase is _FetchPhase.READY or (phase is _FetchPhase.READING and step in self._records.sizes)
 
-    def advance(self, first_step: int, can_download: bool) -> None:
-        count = _PREFETCH_BYTES // max(1, self._records.record_bytes)
-        count = min(_MAX_PREFETCH_STEPS, max(_MIN_PREFETCH_STEPS, count))
-        steps = range(first_step, min(first_step + count, self._context.view.head + 1))
-        for step in [step for step in self._fetches if not can_download or step not in steps]:
-            self._reader.remove_read(self._fetches.pop(step).read)
-        if self._unusable_steps:
-            self._unusable_steps = {step for step in self._unusable_steps if step >= self._inbox.next_step}
-        for step in [step for step in self._mismatch_counts if step < self._inbox.next_step]:
-            del self._mismatch_counts[step]
-        for step in steps:
-            if self._inbox.has_record(step) or step in self._local_reads:
-                continue
-            if (commit := self._commits.get_commit(step)) is None:
-                break
-            if self.has_local_record(step):
-                self._local_reads.add(step)
-                self._records.read_record(step, partial(self._finish_local_read, commit))
-            elif can_download:
-                self._download_record(commit)
+    def is_unavailable(self, step: int) -> bool:
+        """Return whether sources keep refusing the record or sending a wrong one. Silence does not count."""
+        fetch = self._fetches.get(step)
+        if fetch is None or fetch.phase is not _FetchPhase.DOWNLOADING:
+            return False
+        refused_s = 0.0 if fetch.download is None else fetch.download.read.refused_duration_s
+        return refused_s >= TIMEOUTS.demotion_s or fetch.mismatch_count >= MAX_ATTEMPT_COUNT
 
-    def _finish_local_read(self, commit: StageCommit, record: StepRecord | None) -> None:
-        self._local_reads.remove(commit.spec.step)
-        if record is None or not self._inbox.add_record(record, commit, is_on_disk=True):
-            self._unusable_steps.add(commit.spec.step)
+    def fetch_records(self, view: View, commits: list[StageCommit], can_download: bool) -> None:
+        """Work toward the records of `commits`, and forget all others."""
+        old, self._fetches = self._fetches, {}
+        for commit in commits:
+            step = commit.spec.step
+            self._fetches[step] = old.pop(step) if step in old else _Fetch(commit)
+        for fetch in old.values():
+            self._stop_download(fetch)
+        for step, fetch in self._fetches.items():
+            if fetch.phase is _FetchPhase.READING:
+                if step not in self._records.sizes:
+                    fetch.phase = _FetchPhase.DOWNLOADING
+                elif (record := self._records.load_record(step)) is not None:
+                    self._check_record(fetch, record)  # It can belong to an attempt that did not commit.
+            if fetch.phase is _FetchPhase.DOWNLOADING and can_download:
+                self._continue_download(fetch, view)
+            else:
+                self._stop_download(fetch)
+        self._reader.send_requests()
 
-    def _download_record(self, commit: StageCommit) -> None:
-        step, environment = commit.spec.step, self._context.environment
-        now_s = environment.get_time()
-        if (fetch := self._fetches.get(step)) is None:
-            # The first response gives the record's size.
-            read = Read(ObjectKind.STEP_RECORD, step, partial(self._store_range, step))
-            read.ranges.append((0, MIN_REQUEST_SIZE))
-            fetch = self._fetches[step] = _Fetch(commit, read)
-            fetch.retry_s = now_s + min(_MAX_RETRY_DELAY_S, self._mismatch_counts[step] * _MIN_RETRY_DELAY_S)
-            self._reader.add_read(read)
-        if not fetch.read.sources and now_s >= fetch.retry_s:
+    def _check_record(self, fetch: _Fetch, record: StepRecord) -> bool:
+        context, spec = self._context, fetch.commit.spec
+        is_valid = (
+            record.stage == context.stage
+            and record.matches_commit(fetch.commit)
+            and (not context.needs_batch(spec) or compute_secure_digest(record.batch) == spec.batch_digest)
+        )
+        fetch.phase, fetch.record = (
+            (_FetchPhase.READY, record) if is_valid else (_FetchPhase.DOWNLOADING, None)
+        )
+        return is_valid
+
+    def _continue_download(self, fetch: _Fetch, view: View) -> None:
+        step, now = fetch.commit.spec.step, self._context.outbox.now
+        if fetch.download is None:
+            fetch.download = _Download(step)
+            self._reader.add_read(fetch.download.read)
+        if not fetch.download.read.sources and now >= fetch.retry_time:
             # A source that lacked the record may not have seen the commit yet.
-            members = self._context.get_other_members()
-            sources = [peer.name for peer in [p for p in members if p.is_holder] or members]
-            if sources and (mismatch_count := self._mismatch_counts[step]):
-                # A source can have the record of an attempt that did not commit, so try each one alone.
-                sources = [sources[(mismatch_count + fetch.attempt_count) % len(sources)]]
-            fetch.read.sources = sources
-            fetch.attempt_count += 1
-            fetch.retry_s = now_s + fetch.retry_delay_s * 0.9
-            environment.call_later(fetch.retry_delay_s, ignore_result)
-            fetch.retry_delay_s = min(_MAX_RETRY_DELAY_S, 2 * fetch.retry_delay_s)
-            self._reader.send_requests()
-
-    def _store_range(self, step: int, source: str, offset: int, payload: memoryview, size: int) -> None:
-        fetch = self._fetches[step]
-        if fetch.buffer is None and size <= _MAX_RECORD_BYTES:
-            fetch.buffer = allocate_buffer(size)
-            if size > len(payload):
-                fetch.read.ranges.append((len(payload), size - len(payload)))
+            sources = view.get_copy_sources()
+            if sources and fetch.mismatch_count:  # Ask each one alone, since only some may be wrong.
+                sources = [sources[fetch.request_count % len(sources)]]
+            fetch.download.read.sources = sources
+            fetch.retry_time = now + compute_backoff(
+                TIMEOUTS.tick_s / 5, fetch.request_count, TIMEOUTS.retry_s
+            )
+            fetch.request_count += 1
         try:
-            if fetch.buffer is None or size != len(fetch.buffer):
-                raise CorruptDataError(f"step record {step} from {source}: unexpected size {size}")
-            copy_bytes(fetch.buffer[offset : offset + len(payload)], payload)
-            fetch.received_bytes += len(payload)
-            if fetch.received_bytes < size:
+            if (record := fetch.download.assemble_record()) is None:
                 return
-            record = decode_step_record(fetch.buffer, f"step record {step} from {source}")
-            if not self._inbox.add_record(record, fetch.commit, is_on_disk=False):
-                raise CorruptDataError(f"step record {step} from {source} does not match the commit record")
-            self._records.record_bytes = size
+            if not self._check_record(fetch, record):
+                raise CorruptDataError(f"the downloaded step record {step} does not match the commit record")
         except (CorruptDataError, InvalidInputError) as error:
-            self._mismatch_counts[step] += 1
-            self._context.report_corruption(str(error))
-        self._reader.remove_read(self._fetches.pop(step).read)
+            fetch.mismatch_count += 1
+            self._context.report.record_corruption(str(error))
+        self._stop_download(fetch)
+
+    def _stop_download(self, fetch: _Fetch) -> None:
+        if fetch.download is not None:
+            self._reader.remove_read(fetch.download.read)
+            fetch.download = None

@@ -1,147 +1,186 @@
 """The step records on a worker's disk: writing, reading, serving and pruning them."""
 
-from collections.abc import Callable
-from functools import partial
+import math
+import weakref
+from dataclasses import dataclass
 
-from livestage.protocol.environment import Environment, Lane
-from livestage.protocol.messages import NO_VERSION, ReadRequest, ReadResponse
+from livestage.protocol.environment import FileSystem, Lane
+from livestage.protocol.messages import NO_VERSION, ReadRequest, ReadResponse, View
+from livestage.protocol.timeouts import TIMEOUTS
 from livestage.storage.files import write_file_atomically
 from livestage.storage.step_records import StepRecord, decode_step_record, encode_step_record
 from livestage.storage.worker_disk import get_record_path
-from livestage.transfer.window import MAX_REQUEST_SIZE
+from livestage.transfer.pins import create_refusal, is_range_valid
+from livestage.worker.actions import DeleteFiles, DiskTask, TaskFinished
 from livestage.worker.context import StageContext
-from livestage.worker.scope import ignore_result
+from livestage.worker.report import FileKind, is_file_lost
 
 MIN_RETAINED_BYTES = 8 << 20
 MAX_RETAINED_RECORDS = 4096
 LEARNER_RETENTION_FACTOR = 4
-_RETRY_DELAY_S = 0.5
 _MAX_QUEUED_READS = 256
-_FILE_KIND = "step record"
+
+
+def get_retained_bytes(state_bytes: int) -> int:
+    """Return the volume of records beyond which a copy of the state is the cheaper way to catch up."""
+    return max(MIN_RETAINED_BYTES, state_bytes)
+
+
+class RecordTask(DiskTask):
+    lane = Lane.DISK
+
+
+@dataclass(eq=False)
+class _WriteRecord(RecordTask):
+    record: StepRecord
+
+    def run(self, file_system: FileSystem) -> int:
+        parts = encode_step_record(self.record)
+        write_file_atomically(file_system, get_record_path(self.record.stage, self.record.spec.step), parts)
+        return sum(map(len, parts))
+
+
+@dataclass(eq=False)
+class _ReadRecord(RecordTask):
+    """On the lane of the writes, so that it sees every write that was started before it."""
+
+    stage: int
+    step: int
+
+    def run(self, file_system: FileSystem) -> StepRecord:
+        path = get_record_path(self.stage, self.step)
+        return decode_step_record(file_system.read(path), path)
+
+
+@dataclass(eq=False)
+class _ReadRange(RecordTask):
+    lane = Lane.DISK_READ
+    peer: str
+    request: ReadRequest
+
+    def run(self, file_system: FileSystem) -> memoryview:
+        request = self.request
+        if request.offset == 0:
+            _ReadRecord(request.stage, request.version).run(file_system)
+        path = get_record_path(request.stage, request.version)
+        return file_system.read(path, request.offset, request.length)
 
 
 class RecordStore:
     def __init__(self, context: StageContext, sizes: dict[int, int]) -> None:
+        boundaries = context.manifest.stages[max(0, context.stage - 1) : context.stage + 1]
         self.sizes = sizes
         """Step to file size."""
-        self.written_bytes = 0
-        self.last_lost_step = 0
-        """The newest step whose record was found damaged. A later checkpoint makes it unnecessary."""
-        stages = context.manifest.stages
-        boundaries = stages[max(0, context.stage - 1) : context.stage + 1]
+        self.last_step = max(sizes, default=0)
+        """Of the records that an earlier process left."""
         self.record_bytes = (
-            sizes[max(sizes)] if sizes else sum(stage.activation_bytes for stage in boundaries)
+            sizes[self.last_step] if sizes else sum(item.activation_bytes for item in boundaries)
         )
         """The size of the newest record, or an estimate."""
+        self.last_lost_step = 0
+        """The newest step whose record was found damaged. A later checkpoint makes it unnecessary."""
         self._context = context
+        self._stored: weakref.WeakValueDictionary[int, StepRecord] = weakref.WeakValueDictionary()
+        """The records in memory that are known to equal their files."""
+        self._loaded: dict[int, StepRecord | None] = {}
+        """Records that `load_record` was asked for. `None` while the read runs."""
+        self._writing_step: int | None = None
+        self._write_retry_time = self._read_retry_time = self._prune_time = -math.inf
         self._queued_read_count = 0
 
-    @property
-    def catch_up_limit_bytes(self) -> int:
-        """The volume of records beyond which a copy of the state is the cheaper way to catch up."""
-        return max(MIN_RETAINED_BYTES, self._context.state_bytes)
+    def store_record(self, record: StepRecord) -> bool:
+        """Return whether `record` is durable. Call this until it is."""
+        step = record.spec.step
+        if self._writing_step != step and self._stored.get(step) is record:
+            return True
+        if self._writing_step is None and self._context.outbox.now >= self._write_retry_time:
+            self._writing_step = step
+            self._context.outbox.start_task(_WriteRecord(record))
+        return False
 
-    def write_record(self, scope: Environment, record: StepRecord, on_durable: Callable[[], None]) -> None:
-        """Write `record`, and retry until that succeeds or `scope` closes."""
-        context, step = self._context, record.spec.step
-        parts = encode_step_record(record)
-        self.record_bytes = size = sum(map(len, parts))
+    def load_record(self, step: int) -> StepRecord | None:
+        """Return the record of `step`, which is in `sizes`, once it is read. A lost one leaves `sizes`."""
+        if step in self._loaded:
+            return self._loaded[step] and self._loaded.pop(step)
+        if self._context.outbox.now >= self._read_retry_time:
+            self._loaded[step] = None
+            self._context.outbox.start_task(_ReadRecord(self._context.stage, step))
+        return None
 
-        def finish_write(_: None) -> None:
-            context.report.disk_errors.pop(_FILE_KIND, None)
-            context.report.record_bytes += size
-            self.written_bytes += size
-            on_durable()
-
-        def retry_write(error: Exception) -> None:
-            context.report_write_error(_FILE_KIND, error)
-            scope.call_later(_RETRY_DELAY_S, partial(self.write_record, scope, record, on_durable))
-
-        # Indexed at once, since the file can appear even if `scope` closes.
-        self.sizes[step] = size
-        write = partial(
-            write_file_atomically, context.file_system, get_record_path(context.stage, step), parts
-        )
-        scope.submit(Lane.DISK, write, finish_write, retry_write)
-
-    def read_record(self, step: int, on_done: Callable[[StepRecord | None], None]) -> None:
-        def fail_read(error: Exception) -> None:
-            # An absent file is a write that was cancelled.
-            if not isinstance(error, FileNotFoundError):
-                self._context.report_read_error(error)
-            if self._context.is_damage(error):
-                on_done(None)
-            else:
-                self._context.environment.call_later(_RETRY_DELAY_S, partial(self.read_record, step, on_done))
-
-        # The lane of the writes, so that the read sees every write submitted before it.
-        self._context.environment.submit(Lane.DISK, partial(self._read_file, step), on_done, fail_read)
-
-    def serve_range(self, sender: str, request: ReadRequest, settled_version: int) -> None:
-        context, step = self._context, request.version
-        path = get_record_path(context.stage, step)
-
-        def read_range() -> memoryview:
-            if request.offset == 0:
-                self._read_file(step)
-            return context.file_system.read(path, request.offset, request.length)
-
-        def send_range(payload: memoryview | None) -> None:
-            self._queued_read_count -= 1
-            size = None if payload is None else self.sizes.get(step)
-            context.environment.send(
-                sender, ReadResponse(request.request_id, size, payload or memoryview(b""))
-            )
-
-        def fail_read(error: Exception) -> None:
-            if step in self.sizes and context.is_damage(error):
-                context.report_read_error(error)
-                self.last_lost_step = max(self.last_lost_step, step)
-                self._delete_records([step])
-            send_range(None)
-
-        self._queued_read_count += 1
-        is_valid = (
-            request.stage == context.stage and request.offset >= 0 and 0 < request.length <= MAX_REQUEST_SIZE
-        )
-        is_available = step <= settled_version and request.offset < self.sizes.get(step, 0)
-        if is_valid and is_available and self._queued_read_count <= _MAX_QUEUED_READS:
-            context.environment.submit(Lane.DISK_READ, read_range, send_range, fail_read)
+    def serve_range(self, peer: str, request: ReadRequest, settled_version: int) -> None:
+        size = self.sizes.get(request.version, 0) if request.version <= settled_version else 0
+        if is_range_valid(request, self._context.stage, size) and self._queued_read_count < _MAX_QUEUED_READS:
+            self._queued_read_count += 1
+            self._context.outbox.start_task(_ReadRange(peer, request))
         else:
-            send_range(None)
+            self._context.outbox.send(peer, create_refusal(request))
 
-    def prune(self, base_version: int, learner_floor: int) -> None:
+    def handle_task(self, event: TaskFinished, view: View) -> None:
+        match event.task:
+            case _WriteRecord(record):
+                self._finish_write(record, event.result)
+            case _ReadRecord(step=step):
+                self._finish_read(step, event.result, view)
+            case _ReadRange(peer, request):
+                self._finish_range(peer, request, event.result, view)
+
+    def prune_records(self, base_version: int, settled_version: int, learner_floor: int) -> None:
         """Delete the records that neither the checkpoint nor, within a byte limit, a learner needs."""
         context = self._context
-        spare_bytes = self.catch_up_limit_bytes
-        learner_bytes = LEARNER_RETENTION_FACTOR * spare_bytes
-        if context.config.max_disk_mb is not None:
-            available = int(context.config.max_disk_mb * 1e6) - 2 * context.state_bytes
-            spare_bytes, learner_bytes = min(spare_bytes, available), min(learner_bytes, available)
-        if context.report.disk_errors:
-            spare_bytes = learner_bytes = 0
-        total_bytes = 0
-        steps = sorted(self.sizes, reverse=True)
+        if context.outbox.now < self._prune_time:
+            return
+        self._prune_time = context.outbox.now + TIMEOUTS.silence_s
+        self._loaded = {step: item for step, item in self._loaded.items() if step > settled_version}
+        disk_bytes = 0 if context.report.get_disk_error() else context.spare_disk_bytes
+        retained_bytes = get_retained_bytes(context.state_bytes)
+        total_bytes, steps = 0, sorted(self.sizes, reverse=True)
         for count, step in enumerate(steps):
             total_bytes += self.sizes[step]
-            is_for_learner = NO_VERSION < learner_floor < step
-            byte_limit = learner_bytes if is_for_learner else spare_bytes
-            count_limit = MAX_RETAINED_RECORDS * (LEARNER_RETENTION_FACTOR if is_for_learner else 1)
-            if step <= base_version and (total_bytes > byte_limit or count >= count_limit):
+            factor = LEARNER_RETENTION_FACTOR if NO_VERSION < learner_floor < step else 1
+            is_surplus = total_bytes > min(disk_bytes, factor * retained_bytes)
+            if step <= base_version and (is_surplus or count >= factor * MAX_RETAINED_RECORDS):
                 self._delete_records(steps[count:])
                 return
 
-    def _read_file(self, step: int) -> StepRecord:
-        path = get_record_path(self._context.stage, step)
-        return decode_step_record(self._context.file_system.read(path), path)
+    def _finish_write(self, record: StepRecord, result: int | Exception) -> None:
+        step, report = record.spec.step, self._context.report
+        self._writing_step = None
+        if isinstance(result, Exception):
+            self._stored.pop(step, None)
+            self._write_retry_time = self._context.outbox.now + TIMEOUTS.retry_s
+            report.record_write_error(FileKind.STEP_RECORD, result)
+        else:
+            self._stored[step], self.sizes[step], self.record_bytes = record, result, result
+            report.clear_write_errors(FileKind.STEP_RECORD)
+            report.add_counts(record_bytes=result)
+
+    def _finish_read(self, step: int, result: StepRecord | Exception, view: View) -> None:
+        if isinstance(result, StepRecord):
+            self._loaded[step] = self._stored[step] = result
+            return
+        self._loaded.pop(step, None)
+        self._context.report.record_read_error(result)
+        if is_file_lost(result, view):
+            self.sizes.pop(step, None)  # The step's next execution replaces the file.
+        else:
+            self._read_retry_time = self._context.outbox.now + TIMEOUTS.retry_s
+
+    def _finish_range(
+        self, peer: str, request: ReadRequest, result: memoryview | Exception, view: View
+    ) -> None:
+        step, response = request.version, create_refusal(request)
+        self._queued_read_count -= 1
+        if not isinstance(result, Exception):
+            response = ReadResponse(request.request_id, self.sizes.get(step), result)
+        elif step in self.sizes and is_file_lost(result, view):
+            self._context.report.record_read_error(result)
+            self.last_lost_step = max(self.last_lost_step, step)
+            self._delete_records([step])
+        self._context.outbox.send(peer, response)
 
     def _delete_records(self, steps: list[int]) -> None:
-        context = self._context
-
-        def delete_files() -> None:
-            for step in steps:
-                context.file_system.delete(get_record_path(context.stage, step))
-
         for step in steps:
             del self.sizes[step]
-        context.environment.submit(Lane.BULK_DISK, delete_files, ignore_result, context.report_read_error)
+            self._stored.pop(step, None)
+        paths = [get_record_path(self._context.stage, step) for step in steps]
+        self._context.outbox.start_task(DeleteFiles(paths))

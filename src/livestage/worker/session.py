@@ -1,314 +1,288 @@
-"""A worker's membership of one stage: it connects the parts, and advances them after every event."""
+"""A worker's membership of one stage. It passes each event to its part, then updates the others.
 
-from livestage.protocol.messages import (
-    NO_VERSION,
-    Announce,
-    BatchResponse,
-    CommitResponse,
-    CopyProgress,
-    Direction,
-    Message,
-    ObjectKind,
-    PinRelease,
-    PinRequest,
-    PinResponse,
-    ReadRequest,
-    ReadResponse,
-    StreamPayload,
-    Subscribe,
-    Unsubscribe,
-    View,
-)
-from livestage.protocol.state import StageExecutor
+A worker's key gives access only to what its role needs: state and step records go to the stage's members and
+to operators, and `publication.py` sends tensors to the adjacent stages only.
+"""
+
+from livestage.protocol import messages
+from livestage.protocol.environment import is_operator
+from livestage.protocol.errors import CorruptDataError, check_invariant
+from livestage.protocol.messages import NO_VERSION, CopyProgress, Direction, Message, View, Vote
+from livestage.protocol.state import StateImage
+from livestage.protocol.timeouts import TIMEOUTS
 from livestage.storage.worker_disk import StageFiles
-from livestage.transfer.pins import PinServer
+from livestage.transfer.pins import create_refusal
 from livestage.transfer.reader import RangeReader
-from livestage.worker.checkpointer import Checkpointer
+from livestage.worker.actions import TaskFinished
+from livestage.worker.catch_up import CatchUp, OwnState
+from livestage.worker.checkpointer import ReadCheckpoint, WriteCheckpoint
 from livestage.worker.commit_cache import CommitCache
 from livestage.worker.context import StageContext
-from livestage.worker.image_budget import ImageBudget
-from livestage.worker.inbox import Inbox
-from livestage.worker.publication import (
-    IDLE_REPEAT_INTERVAL_S,
-    LEADING_REPLICA_COUNT,
-    REPEAT_INTERVAL_S,
-    Publication,
-)
-from livestage.worker.record_fetcher import RecordFetcher
-from livestage.worker.record_store import RecordStore
-from livestage.worker.state_supplier import StateSupplier
-from livestage.worker.step_run import get_stream_length
+from livestage.worker.partial_copy import CopyTask
+from livestage.worker.pin_source import SpillTask
+from livestage.worker.publication import Publication
+from livestage.worker.record_store import RecordTask
+from livestage.worker.stage_builder import BuildTask, StageBuilder
+from livestage.worker.state_copy import CopyPhase
+from livestage.worker.state_keeper import StateKeeper
+from livestage.worker.step_inputs import StepInputs
+from livestage.worker.step_run import RunPhase, StepRun, StepTask
 from livestage.worker.stepper import Stepper
-from livestage.worker.subscription import Subscription
-
-_FALLBACK_DELAY_S = 0.6
-"""A committed step waits this long for its usual input, streams or a record, before it uses both."""
-_PRUNE_INTERVAL_S = 1.0
-_STUCK_AFTER_S = 1.4
-"""After this long on one step, a worker repeats announcements and subscriptions more often."""
-_CUT_OFF_TIMEOUT_S = 2.5 * REPEAT_INTERVAL_S
 
 
 class StageSession:
-    def __init__(self, context: StageContext, executor: StageExecutor, files: StageFiles) -> None:
-        self.context = context
+    def __init__(self, context: StageContext, view: View, files: StageFiles) -> None:
+        self.view = view
+        self.stepper = Stepper(context, view.generation)
+        self._context = context
+        self._reader = RangeReader(context.outbox, context.stage)
         self._commits = CommitCache(context)
-        self._inbox = Inbox(context)
-        self._records = RecordStore(context, files.record_sizes)
-        self._pins = PinServer(context.environment, context.stage, self._handle_corrupt_pin)
-        self._image_budget = ImageBudget(context, self._pins)
-        self.reader = RangeReader(context.environment, context.stage)
-        self.stepper = Stepper(context, executor, self._commits, self._inbox, self._records, self._pins)
-        self.checkpointer = Checkpointer(context, self._records, files.checkpoint_versions)
-        self._fetcher = RecordFetcher(context, self._commits, self._inbox, self._records, self.reader)
-        self._supplier = StateSupplier(
-            context,
-            executor,
-            self._commits,
-            self.reader,
-            self._records,
-            self._fetcher,
-            self.checkpointer,
-            self.stepper,
-        )
-        self._publications: dict[Direction, Publication] = {}
-        self._subscriptions: dict[Direction, Subscription] = {}
-        for is_present, outgoing, incoming in (
-            (not context.is_first_stage, Direction.BACKWARD, Direction.FORWARD),
-            (not context.is_last_stage, Direction.FORWARD, Direction.BACKWARD),
-        ):
-            if is_present:
-                self._publications[outgoing] = Publication(context, outgoing, self.stepper.outputs)
-                self._subscriptions[incoming] = Subscription(context, incoming)
-        self._waiting_key = (0, 0, 0)
-        self._waiting_since_s = 0.0
-        self._fallback_step = NO_VERSION
-        self._prune_s = 0.0
-        self._ticked_version = NO_VERSION
-        self._progress_s = context.environment.get_time()
-        self._progress_start = (0, 0)
-        self.handle_view(context.view)
+        self._builder = StageBuilder(context)
+        self._keeper = StateKeeper(context, files)
+        self._catch_up = CatchUp(context, self._reader)
+        self._inputs = StepInputs(context, self._keeper.records, self._reader)
+        has_neighbor = (not context.is_last_stage, not context.is_first_stage)
+        self._publications = {key: Publication(context, key) for key in Direction if has_neighbor[key]}
+        self._last_vote: tuple[Vote | None, int, float] = (None, 0, 0.0)
+        """With its term, and the time at which to repeat it."""
+        self.handle_view(view)
 
     def handle_view(self, view: View) -> None:
-        context = self.context
-        old_view, context.view = context.view, view
+        old, self.view = self.view, view
         if view.head_commit is not None:
             self._commits.add_commit(view.head_commit)
-        self.reader.is_urgent = view.is_urgent
-        self.reader.reserved_sources = _choose_reserved_sources(view)
-        self._pins.members = [peer.name for peer in view.members]
-        self._pins.is_only_holder = not any(peer.is_holder for peer in context.get_other_members())
-        if view.generation != old_view.generation:
-            self.stepper.handle_new_generation()
-        if view.role is not old_view.role or view.epoch != old_view.epoch:
-            self._progress_start = (self.reader.received_bytes, self._supplier.chunk_bytes)
-        for subscription in self._subscriptions.values():
-            subscription.handle_view()
+        if view.generation != old.generation:
+            self.stepper.handle_new_generation(view.generation, view.head)
+        self._catch_up.handle_view(view, (view.role, view.epoch) != (old.role, old.epoch))
+        self._inputs.handle_view(view)
+        for publication in self._publications.values():
+            publication.handle_view(view)
+        self._update_parts()
 
     def handle_message(self, sender: str, message: Message) -> None:
         match message:
-            case StreamPayload() | Announce():
-                subscription = self._subscriptions.get(message.direction)
-                if subscription is None or subscription.source_stage != message.source_stage:
-                    return
-                if isinstance(message, Announce):
-                    subscription.handle_announce(sender, message)
-                elif subscription.is_source_member(sender):
-                    self._inbox.handle_payload(message)
-            case Subscribe() if message.direction in self._publications:
-                if message.source_stage == self.context.stage:
-                    self._publications[message.direction].handle_subscribe(sender, message)
-            case Unsubscribe() if message.direction in self._publications:
-                self._publications[message.direction].handle_unsubscribe(sender)
-            case ReadResponse():
-                self.reader.handle_response(sender, message)
-                self._inbox.handle_response(sender, message)
-            case ReadRequest() if message.kind is ObjectKind.STEP_RECORD:
-                self._records.serve_range(sender, message, self.stepper.version)
-            case PinRequest() | PinRelease() | ReadRequest():
-                self._pins.handle_message(sender, message)
-            case PinResponse():
-                self._supplier.handle_offer(sender, message)
-            case BatchResponse():
-                self._inbox.handle_batch(message)
-            case CommitResponse():
+            case messages.StreamPayload() | messages.Announce():
+                self._inputs.handle_stream_message(sender, message, self.view, self.stepper)
+                self._update_after_progress()
+            case messages.Subscribe() | messages.Unsubscribe() | messages.AnnounceRequest():
+                if (publication := self._publications.get(message.direction)) is not None:
+                    publication.handle_message(sender, message, self.stepper.outputs)
+            case messages.PinRequest() | messages.PinRelease() | messages.ReadRequest():
+                self._serve_state(sender, message)
+            case messages.PinResponse() if self._has_state_access(sender):
+                self._catch_up.handle_offer(sender, message)
+                self._update_parts()
+            case messages.ReadResponse() | messages.BatchResponse():
+                if isinstance(message, messages.ReadResponse):
+                    self._reader.handle_response(sender, message)
+                self._inputs.handle_batch_message(sender, message, self.stepper.next_step)
+                self._update_parts()
+            case messages.CommitResponse():
                 self._commits.handle_response(message)
+                self._update_parts()
+
+    def handle_task(self, event: TaskFinished) -> None:
+        keeper, result = self._keeper, event.result
+        match event.task:
+            case StepTask():
+                self.stepper.handle_task(event)
+                self._update_after_progress()
+                return
+            case RecordTask():
+                keeper.records.handle_task(event, self.view)
+            case SpillTask():
+                keeper.pins.handle_task(event)
+            case CopyTask() if self._catch_up.copy is not None:
+                self._catch_up.copy.handle_task(event)
+            case BuildTask():
+                if (
+                    image := self._builder.handle_task(event)
+                ) is not None and not keeper.checkpointer.versions:
+                    self.stepper.load_state(0, image)
+            case ReadCheckpoint(version=version):
+                keeper.checkpointer.finish_read(version, result, self.view)
+                if isinstance(result, StateImage):
+                    self.stepper.load_state(version, result)
+            case WriteCheckpoint() as task:
+                keeper.checkpointer.finish_write(task, result)
+                if isinstance(result, CorruptDataError):
+                    self.stepper.discard_state()
+            case _ if isinstance(result, Exception):
+                self._context.report.record_read_error(result)
+        self._update_parts()
 
     def handle_tick(self) -> None:
-        self._inbox.fetch_missing_batches()
-        context, stepper = self.context, self.stepper
-        now_s = context.environment.get_time()
-        view = context.view
-        if (stepper.version == view.head and not view.pending) or stepper.version != self._ticked_version:
-            self._ticked_version, self._progress_s = stepper.version, now_s
-        is_stuck = now_s - self._progress_s >= _STUCK_AFTER_S or not context.is_holder
-        interval_s = REPEAT_INTERVAL_S if is_stuck else IDLE_REPEAT_INTERVAL_S
-        for publication in self._publications.values():
-            publication.handle_tick(now_s, interval_s)
-        for subscription in self._subscriptions.values():
-            subscription.handle_tick(now_s, interval_s)
-        self._pins.expire_leases()
-        if now_s >= self._prune_s and stepper.version != NO_VERSION:
-            self._prune_s = now_s + _PRUNE_INTERVAL_S
-            floors = [*self._pins.get_pinned_versions(), context.view.learner_floor]
-            learner_floor = min((floor for floor in floors if floor != NO_VERSION), default=NO_VERSION)
-            self._records.prune(self.checkpointer.base_version, learner_floor)
-            self._pins.first_record_step = min(self._records.sizes, default=stepper.version + 1)
-            self._pins.record_bytes = self._records.record_bytes
-            self._pins.step_compute_s = stepper.last_compute_s
-
-    def advance_running_step(self) -> bool:
-        """Do the part of `advance` that a payload or a finished pass needs, if that is all there is to do.
-
-        Return whether it was. Most events are of this kind, and the next tick makes up for any other.
-        """
-        stepper, run = self.stepper, self.stepper.run
-        if run is None or run.is_applying or stepper.applied is not None or run.inputs.record is not None:
-            return False
-        run.advance()
-        if run.error is not None or run.is_ready_to_apply:
-            return False
-        for publication in self._publications.values():
-            publication.advance()
-        self._update_subscriptions(is_starting=False)
-        return True
-
-    def advance(self) -> None:
-        context, stepper = self.context, self.stepper
-        wait_s = self._get_input_wait_time()
-        self._supplier.advance(wait_s)
-        if stepper.version == NO_VERSION:
-            self._stop_subscriptions()
-            self._fetcher.advance(context.view.head + 1, can_download=False)
-            return
-        if wait_s >= _FALLBACK_DELAY_S or stepper.failed_attempt_count:
-            self._fallback_step = stepper.next_step
-        self._image_budget.advance()
-        stepper.advance(self._can_use_streams(), self._can_apply)
-        self._advance_checkpoints()
-        if stepper.version != NO_VERSION:
-            self._request_inputs()
-        for publication in self._publications.values():
-            publication.advance()
-        floor = min(context.view.retention_floor, stepper.version)
-        while stepper.outputs and (oldest := next(iter(stepper.outputs))) <= floor:
-            del stepper.outputs[oldest]
+        view, stepper, keeper = self.view, self.stepper, self._keeper
+        stepper.handle_tick()
+        self._inputs.handle_tick(view)
+        keeper.pins.handle_tick()
+        keeper.prune_files(view)
+        if not view.is_holder:
+            is_fetching_records = bool(self._inputs.record_fetcher.get_sources())
+            self._catch_up.handle_tick(view, keeper.records.record_bytes, is_fetching_records)
+        self._update_parts()
 
     def close(self) -> None:
-        self._stop_subscriptions()
-        self._image_budget.close()
-        self.checkpointer.cancel_write()
-        if self._supplier.copy is not None:
-            self._supplier.copy.cancel()
+        self._inputs.stop(self.view)
+        if self._catch_up.copy is not None:
+            self._catch_up.copy.cancel()
 
-    def is_waiting_for_input(self) -> bool:
-        now_s = self.context.environment.get_time()
-        since_s = now_s - _CUT_OFF_TIMEOUT_S
-        is_stuck = self.stepper.run is not None and self._progress_s + _STUCK_AFTER_S < since_s
-        return is_stuck and any(item.is_cut_off(since_s) for item in self._subscriptions.values())
+    def get_disk_stage(self) -> int | None:
+        return self._context.stage if self._keeper.checkpointer.versions else None
+
+    def get_durable_version(self) -> int:
+        return self.stepper.version if self._keeper.checkpointer.versions else NO_VERSION
 
     def get_base_version(self) -> int:
-        copy, version = self._supplier.copy, self.checkpointer.base_version
-        return version if copy is None or version == NO_VERSION else max(version, copy.version)
+        copy = self._catch_up.copy
+        is_complete = copy is not None and copy.phase in (CopyPhase.COMPLETE, CopyPhase.PUBLISHING)
+        return copy.version if copy is not None and is_complete else self._keeper.checkpointer.base_version
 
     def get_progress(self) -> CopyProgress | None:
-        if self.context.is_holder:
+        if self.view.is_holder:
             return None
-        copy, head = self._supplier.copy, self.context.view.head
-        version = self.stepper.version if copy is None else copy.version
-        remaining_bytes = 0 if version == NO_VERSION else max(0, head - version) * self._records.record_bytes
-        if copy is not None or version == NO_VERSION:
-            remaining_bytes += self.context.state_bytes if copy is None else copy.remaining_bytes
-        return CopyProgress(
-            self.reader.received_bytes - self._progress_start[0],
-            self._supplier.chunk_bytes - self._progress_start[1],
-            remaining_bytes,
-            version,
-            self._fetcher.sources if copy is None else copy.sources,
-            self._supplier.has_abandoned_copy,
+        return self._catch_up.get_progress(
+            self.view, self._describe_state(), self._inputs.record_fetcher.get_sources()
         )
 
-    def _get_input_wait_time(self) -> float:
-        """Return for how long the next step, if it is committed, has lacked inputs and received none."""
-        stepper, now_s = self.stepper, self.context.environment.get_time()
-        step, run = stepper.next_step, stepper.run
-        if stepper.version == NO_VERSION or step > self.context.view.head or self._inbox.has_record(step):
-            self._waiting_since_s = now_s
-            return 0.0
-        key = (step, sum(map(len, self._inbox.get_inputs(step).streams)), self.reader.received_bytes)
-        if key != self._waiting_key or (run is not None and run.has_all_inputs):
-            self._waiting_key, self._waiting_since_s = key, now_s
-        return now_s - self._waiting_since_s
+    def get_link_mbps(self) -> float | None:
+        return self._reader.meter.peak_bytes_per_s * 8e-6 or None
 
-    def _can_apply(self) -> bool:
-        if self._supplier.is_copy_reading:
-            return False  # The copy may hold the settled image, beside its own buffer.
-        return self._image_budget.can_apply(self.stepper.version, self.checkpointer.writing_version)
+    def is_cut_off(self) -> bool:
+        return self._inputs.is_cut_off
 
-    def _can_use_streams(self) -> bool:
-        step = self.stepper.next_step
-        is_committed = step <= self.context.view.head
-        if self._supplier.is_copy_active or self._inbox.has_record(step):
-            return False
-        run = self.stepper.run
-        if is_committed and self._fetcher.has_local_record(step) and (run is None or not run.is_applying):
-            return False
-        if self.context.is_holder:
-            return True
-        has_record_source = any(peer.is_holder for peer in self.context.get_other_members())
-        return is_committed and (step == self._fallback_step or not has_record_source)
-
-    def _request_inputs(self) -> None:
-        context, stepper = self.context, self.stepper
-        step, run = stepper.next_step, stepper.run
-        can_download = not self._supplier.is_copy_active and (
-            not context.is_holder or step == self._fallback_step
+    def check_invariants(self) -> None:
+        checkpointer, version = self._keeper.checkpointer, self.get_durable_version()
+        for part in (self.stepper, self._inputs, self._catch_up, checkpointer):
+            part.check_invariants()
+        check_invariant(
+            version < 0 or checkpointer.base_version <= version, "a checkpoint precedes the state"
         )
-        self._fetcher.advance(step + 1 if run is not None and run.has_all_inputs else step, can_download)
-        if self._can_use_streams():
-            self._update_subscriptions(is_starting=True)
-        else:
-            self._stop_subscriptions()
+        first_step = max(checkpointer.base_version, self.view.retention_floor) + 1
+        check_invariant(first_step > version or first_step in self.stepper.outputs, "outputs are retained")
 
-    def _update_subscriptions(self, is_starting: bool) -> None:
-        stepper, step, run = self.stepper, self.stepper.next_step, self.stepper.run
-        streams = self._inbox.get_inputs(step).streams
-        for direction, subscription in self._subscriptions.items():
-            if is_starting or subscription.source is not None:
-                count = len(streams[direction].payloads)
-                is_complete = run is not None and count >= get_stream_length(run.spec)
-                subscription.set_position(step, count, is_complete, stepper.discard_count)
+    def _has_state_access(self, peer: str) -> bool:
+        return is_operator(peer) or any(member.name == peer for member in self.view.members)
 
-    def _stop_subscriptions(self) -> None:
-        for subscription in self._subscriptions.values():
-            subscription.stop()
-
-    def _advance_checkpoints(self) -> None:
-        stepper, checkpointer = self.stepper, self.checkpointer
-        if stepper.image is None or self._supplier.copy is not None:
-            return
-        checkpointer.prune(stepper.version)
-        budget, has_pins = self._image_budget, self._pins.has_leases
-        version, compute_s = stepper.version, stepper.settled_compute_s
-        if checkpointer.writing_version is not None and not budget.can_hold(checkpointer.writing_version):
-            checkpointer.yield_memory()
-        is_last_shared = has_pins and budget.can_hold(version) and not budget.can_hold(None)
-        is_due = checkpointer.is_due(version, compute_s, has_pins, is_last_shared)
-        if is_due and budget.reserve_checkpoint_memory(version):
-            checkpointer.write_checkpoint(version, stepper.image, compute_s, stepper.discard_state)
-
-    def _handle_corrupt_pin(self, version: int, chunk_index: int) -> None:
-        self.context.report_corruption(
-            f"chunk {chunk_index} of version {version} in memory does not match its digest"
-        )
-        if version == self.stepper.version:
+    def _serve_state(
+        self, peer: str, request: messages.PinRequest | messages.PinRelease | messages.ReadRequest
+    ) -> None:
+        if not (self._has_state_access(peer) or isinstance(request, messages.PinRelease)):
+            if isinstance(request, messages.ReadRequest):
+                self._context.outbox.send(peer, create_refusal(request))
+        elif isinstance(request, messages.ReadRequest) and request.kind is messages.ObjectKind.STEP_RECORD:
+            self._keeper.records.serve_range(peer, request, self.stepper.version)
+        elif self._keeper.pins.handle_message(peer, request, self.view) == self.stepper.version:
             self.stepper.discard_state()
+            self._update_parts()
+        elif not isinstance(request, messages.ReadRequest):
+            self._update_parts()
 
+    def _update_after_progress(self) -> None:
+        """Most events are a payload or a pass in the middle of a step, which can only add outputs."""
+        run = self.stepper.run
+        if run is not None and run.phase is RunPhase.COMPUTING:
+            self._send_outputs()
+        else:
+            self._update_parts()
 
-def _choose_reserved_sources(view: View) -> list[str]:
-    """Return the leading holders that copies can spare, while each learner still has a source."""
-    holders = [peer.name for peer in view.members if peer.is_live and peer.is_holder]
-    learner_count = sum(peer.is_live and not peer.is_holder for peer in view.members)
-    if len(holders) <= LEADING_REPLICA_COUNT:
-        return []
-    return holders[: max(0, min(LEADING_REPLICA_COUNT, len(holders) - learner_count))]
+    def _update_parts(self) -> None:
+        view, stepper, keeper = self.view, self.stepper, self._keeper
+        if stepper.applied is not None:
+            self._settle_step(stepper.applied)
+        if view.is_holder and stepper.version >= 0 and self._catch_up.copy is None:
+            self._catch_up.finish_catch_up()
+        else:
+            self._obtain_state()
+        keeper.set_settled_state(stepper.version, stepper.image, stepper.last_compute_s)
+        if self.get_durable_version() == NO_VERSION or self._catch_up.is_copy_active:
+            self._inputs.stop(view)
+        else:
+            self._inputs.supply_inputs(view, stepper, self._commits)
+            if keeper.can_apply:
+                stepper.apply_step()
+        if stepper.run is not None and stepper.run.phase is RunPhase.APPLYING:
+            keeper.records.store_record(stepper.run.record)
+        self._send_outputs()
+        stepper.discard_outputs(view.retention_floor)
+        if self._catch_up.copy is None:
+            keeper.write_due_checkpoint(view)
+
+    def _send_outputs(self) -> None:
+        for publication in self._publications.values():
+            publication.send_payloads(self.stepper.outputs)
+
+    def _settle_step(self, run: StepRun) -> None:
+        is_durable = self._keeper.records.store_record(run.record)
+        if is_durable and self.view.is_holder:
+            self._send_vote(run)
+        if (commit := self._commits.fetch_commit(self.view, run.step)) is not None:
+            self.stepper.settle_step(run, commit, is_durable)
+
+    def _send_vote(self, run: StepRun) -> None:
+        """Repeat it for a new leader, and in case it is lost."""
+        view, outbox = self.view, self._context.outbox
+        if run.result is not None:
+            vote = Vote(
+                view.incarnation,
+                view.epoch,
+                run.step,
+                run.generation,
+                self.stepper.digest,
+                run.result,
+                run.total,
+            )
+            if (vote, view.term) != self._last_vote[:2] or outbox.now >= self._last_vote[2]:
+                self._last_vote = (vote, view.term, outbox.now + TIMEOUTS.retry_s)
+                outbox.send(view.leader, vote)
+                for publication in self._publications.values():
+                    publication.record_vote(run.step)
+
+    def _obtain_state(self) -> None:
+        """Work toward a state from which the stepper can reach the head: a checkpoint, the seed or a copy."""
+        view, stepper, catch_up = self.view, self.stepper, self._catch_up
+        checkpointer = self._keeper.checkpointer
+        if (copied := catch_up.continue_copy(view, self._describe_state(), self._commits)) is not None:
+            self._keeper.adopt_copy(copied[0])
+            stepper.load_state(*copied)
+        if (version := self._choose_checkpoint()) is not None:
+            if checkpointer.is_available and not catch_up.is_copy_active:
+                stepper.discard_state()
+                self._builder.prepare_executor()
+                checkpointer.start_read(version)
+        elif stepper.version >= view.head:
+            catch_up.finish_catch_up()
+        elif self._builder.can_initialize(view):
+            self._builder.create_initial_state()
+        elif (
+            not catch_up.copy
+            and catch_up.is_copy_needed(view, self._describe_state())
+            and catch_up.start_copy(view)
+        ):
+            checkpointer.cancel_write()
+            self._builder.prepare_executor()
+
+    def _choose_checkpoint(self) -> int | None:
+        versions, stepper = self._keeper.checkpointer.versions, self.stepper
+        if not versions:
+            return None
+        if stepper.version == NO_VERSION:
+            # Outputs of the steps after the retention floor must be recomputed for lagging neighbors.
+            return max(
+                [version for version in versions if version <= self.view.retention_floor] or versions[:1]
+            )
+        step, run = stepper.next_step, stepper.run
+        has_inputs = self._inputs.record_fetcher.has_record(step) or (run is not None and run.has_all_inputs)
+        return versions[-1] if versions[-1] >= step and not has_inputs else None  # It skips a damaged record.
+
+    def _describe_state(self) -> OwnState:
+        stepper, records = self.stepper, self._keeper.records
+        return OwnState(
+            stepper.version,
+            stepper.image,
+            bool(self._keeper.checkpointer.versions),
+            records.last_step,
+            records.record_bytes,
+            stepper.last_compute_s,
+            self._inputs.can_replay(stepper, self._commits),
+        )

@@ -1,160 +1,213 @@
-"""One execution of one step: it hands inputs to the executor as they arrive, and collects the outputs."""
+"""One execution of one step. It turns inputs into executor calls, and their results into outputs.
 
-from collections.abc import Callable
+computing -> complete (it has all outputs) -> applying -> applied
+"""
+
+import enum
 from dataclasses import dataclass, field
-from functools import partial
-from typing import TypeVar
 
 from livestage.protocol.digests import Buffer
-from livestage.protocol.environment import Lane
 from livestage.protocol.errors import CorruptDataError
-from livestage.protocol.records import REDUCTION_SIZE, Reduction, StageResult, StepSpec
-from livestage.protocol.schedule import count_passes, get_pass
+from livestage.protocol.messages import VERIFIED_GENERATION, Direction, StreamPayload
+from livestage.protocol.records import REDUCTION_SIZE, Reduction, StageCommit, StageResult, StepSpec
+from livestage.protocol.schedule import iterate_passes
 from livestage.protocol.state import StageExecutor, StateImage
 from livestage.protocol.streams import PayloadStream
 from livestage.storage.step_records import StepRecord
+from livestage.worker.actions import ComputeTask, TaskFinished
 from livestage.worker.context import StageContext
-from livestage.worker.inbox import StepInputs
-from livestage.worker.scope import Scope, ignore_result
 
-T = TypeVar("T")
+StreamPair = tuple[PayloadStream, PayloadStream]
+"""Indexed by `Direction`."""
 
 
-@dataclass(eq=False)
-class StepOutputs:
-    spec: StepSpec
-    streams: tuple[PayloadStream, PayloadStream] = field(
-        default_factory=lambda: (PayloadStream(), PayloadStream())
-    )
-    """Indexed by `Direction`."""
-    is_verified: bool = False
+def create_streams() -> StreamPair:
+    return PayloadStream(), PayloadStream()
 
 
 def get_stream_length(spec: StepSpec) -> int:
     return 0 if spec.is_skipped else spec.microbatch_count + 1
 
 
+@dataclass(eq=False)
+class StepOutputs:
+    spec: StepSpec
+    generation: int
+    """`VERIFIED_GENERATION` once they match the commit record."""
+    start_time: float
+    streams: StreamPair = field(default_factory=create_streams)
+
+    @property
+    def is_complete(self) -> bool:
+        return min(map(len, self.streams)) == get_stream_length(self.spec)
+
+
+class StepTask(ComputeTask):
+    """A call that changes the executor's state."""
+
+
+@dataclass(eq=False)
+class _BeginStep(StepTask):
+    spec: StepSpec
+    batch: Buffer
+
+    def run(self, executor: StageExecutor) -> None:
+        executor.begin_step(self.spec, self.batch)
+
+
+@dataclass(eq=False)
+class _RunPass(StepTask):
+    direction: Direction
+    index: int
+    payload: Buffer
+
+    def run(self, executor: StageExecutor) -> Buffer:
+        run_pass = executor.forward if self.direction is Direction.FORWARD else executor.backward
+        return run_pass(self.index, self.payload)
+
+
+class _FinishBackward(StepTask):
+    def run(self, executor: StageExecutor) -> Reduction:
+        return executor.finish_backward()
+
+
+@dataclass(eq=False)
+class _ApplyUpdate(StepTask):
+    total: Reduction
+
+    def run(self, executor: StageExecutor) -> StateImage:
+        executor.apply(self.total)
+        return executor.capture()
+
+
+class RunPhase(enum.IntEnum):
+    COMPUTING = 0
+    COMPLETE = 1
+    APPLYING = 2
+    APPLIED = 3
+
+
 class StepRun:
-    def __init__(
-        self,
-        context: StageContext,
-        executor: StageExecutor,
-        spec: StepSpec,
-        batch: Buffer,
-        inputs: StepInputs,
-    ) -> None:
-        self.spec = spec
-        self.inputs = inputs
-        self.outputs = StepOutputs(spec)
-        self.generation = context.view.generation
+    def __init__(self, context: StageContext, record: StepRecord, generation: int) -> None:
+        """`record` has the inputs that have arrived, and receives the others."""
+        self.phase = RunPhase.COMPUTING
+        self.spec = record.spec
+        self.step = record.spec.step
+        self.generation = generation
+        self.record = record
+        self.inputs = (record.forward, record.backward)
+        self.outputs = StepOutputs(self.spec, generation, context.outbox.now)
         self.total = Reduction()
-        self.is_applying = False
         self.result: StageResult | None = None
         self.image: StateImage | None = None
-        self.is_durable = inputs.is_on_disk
-        self.error: Exception | None = None
         self.compute_s = 0.0
-        self.scope = Scope(context.environment)
+        self.transfer_s = [0.0, 0.0]
+        """For each direction, the longest that a payload took to arrive."""
         self._context = context
-        self._executor = executor
-        self._batch = batch
-        self._pass_count = 0
+        self._passes = list(iterate_passes(self.spec))
+        self._started_pass_count = 0
         self._own_reduction: Reduction | None = None
-        if inputs.record is None and not spec.is_skipped:
+        if not self.spec.is_skipped:
             self._add_pipeline_end_inputs()
-        self._compute(partial(executor.begin_step, spec, batch), ignore_result)
+        context.outbox.start_task(_BeginStep(self.spec, record.batch))
 
     @property
     def has_all_inputs(self) -> bool:
         """Whether nothing more must arrive. The first stage computes the total itself."""
-        forward_count, backward_count = map(len, self.inputs.streams)
-        length = get_stream_length(self.spec)
-        return min(forward_count + self._context.is_first_stage, backward_count) >= length
+        forward_count, backward_count = map(len, self.inputs)
+        count = min(forward_count + self._context.is_first_stage, backward_count)
+        return count >= get_stream_length(self.spec)
 
-    @property
-    def is_ready_to_apply(self) -> bool:
-        return not self.is_applying and min(map(len, self.outputs.streams)) == get_stream_length(self.spec)
+    def add_input(self, direction: Direction, index: int, payload: Buffer) -> None:
+        if index < get_stream_length(self.spec):
+            self.inputs[direction].insert(index, payload)
 
-    def advance(self) -> None:
-        count = self.spec.microbatch_count
-        forward_input, backward_input = self.inputs.streams
-        forward_output, backward_output = self.outputs.streams
-        while (stage_pass := get_pass(self.spec, self._pass_count)) is not None:
-            is_forward, index = stage_pass
-            inputs, outputs = (
-                (forward_input, forward_output) if is_forward else (backward_input, backward_output)
-            )
-            if index >= len(inputs):
-                break
-            run_pass = self._executor.forward if is_forward else self._executor.backward
-            self._pass_count += 1
-            self._compute(partial(run_pass, index, inputs.payloads[index]), outputs.append)
-            if self._pass_count == count_passes(self.spec):
-                self._compute(self._executor.finish_backward, self._set_own_reduction)
-        if self._own_reduction is not None and len(backward_output) == count < len(backward_input):
-            partial_sum = self._decode_reduction(backward_input).add(self._own_reduction).encode()
-            backward_output.append(partial_sum)
-            if self._context.is_first_stage:
-                forward_input.insert(count, partial_sum)
-        if 0 < len(forward_output) == count < len(forward_input):
-            self.total = self._decode_reduction(forward_input)
-            forward_output.append(self.total.encode())
+    def add_payload(self, message: StreamPayload) -> None:
+        transfer_s = self._context.outbox.now - self.outputs.start_time - message.elapsed_s
+        self.transfer_s[message.direction] = max(self.transfer_s[message.direction], transfer_s)
+        self.add_input(message.direction, message.index, message.payload)
 
-    def apply(self) -> None:
-        def apply_and_capture() -> StateImage:
-            self._executor.apply(self.total)
-            return self._executor.capture()
+    def handle_task(self, event: TaskFinished) -> None:
+        self.compute_s += event.duration_s
+        match event.task:
+            case _RunPass(direction):
+                self.outputs.streams[direction].append(event.result)
+            case _FinishBackward():
+                self._own_reduction = event.result
+            case _ApplyUpdate():
+                self._set_result(event.result)
 
-        self.is_applying = True
-        self._compute(apply_and_capture, self._set_result)
+    def use_inputs(self) -> None:
+        """Start the passes whose inputs have arrived. Raises `CorruptDataError` for a malformed input."""
+        if self.phase is not RunPhase.COMPUTING:
+            return
+        outbox = self._context.outbox
+        while self._started_pass_count < len(self._passes):
+            is_forward, index = self._passes[self._started_pass_count]
+            direction = Direction.FORWARD if is_forward else Direction.BACKWARD
+            payloads = self.inputs[direction].payloads
+            if index >= len(payloads):
+                return
+            outbox.start_task(_RunPass(direction, index, payloads[index]))
+            self._started_pass_count += 1
+            if self._started_pass_count == len(self._passes):
+                outbox.start_task(_FinishBackward())
+        if self._own_reduction is not None:
+            self._pass_reductions(self._own_reduction)
+        if self.outputs.is_complete:
+            self.phase = RunPhase.COMPLETE
 
-    def create_record(self) -> StepRecord:
-        return StepRecord(self._context.stage, self.spec, self._batch, *self.inputs.streams)
+    def apply_update(self) -> None:
+        self.phase = RunPhase.APPLYING
+        self._context.outbox.start_task(_ApplyUpdate(self.total))
+
+    def verify_result(self, commit: StageCommit) -> bool:
+        """Return whether the applied step equals `commit`. Its outputs then hold in every generation."""
+        expected = (commit.spec, commit.result, commit.reduction.encode())
+        if (self.spec, self.result, self.total.encode()) != expected:
+            return False
+        self.outputs.generation = VERIFIED_GENERATION
+        return True
 
     def _add_pipeline_end_inputs(self) -> None:
         count = self.spec.microbatch_count
-        forward_input, backward_input = self.inputs.streams
         for index in range(count):
             if self._context.is_first_stage:
-                forward_input.insert(index, b"")
+                self.add_input(Direction.FORWARD, index, b"")
             if self._context.is_last_stage:
-                backward_input.insert(index, b"")
+                self.add_input(Direction.BACKWARD, index, b"")
         if self._context.is_last_stage:
-            backward_input.insert(count, Reduction().encode())
+            self.add_input(Direction.BACKWARD, count, Reduction().encode())
 
-    def _decode_reduction(self, stream: PayloadStream) -> Reduction:
-        payload = stream.payloads[self.spec.microbatch_count]
-        # A bit that flipped inside a NaN would change the step record, and not the vote.
-        if len(payload) == REDUCTION_SIZE and (reduction := Reduction.decode(payload)).encode() == payload:
-            return reduction
-        self.error = CorruptDataError(f"a reduction of {len(payload)} bytes is not in canonical form")
-        return Reduction()
-
-    def _set_own_reduction(self, reduction: Reduction) -> None:
-        self._own_reduction = reduction
+    def _pass_reductions(self, own_reduction: Reduction) -> None:
+        count = self.spec.microbatch_count
+        forward_input, backward_input = self.inputs
+        forward_output, backward_output = self.outputs.streams
+        if len(backward_output) == count < len(backward_input):
+            partial_sum = _decode_reduction(backward_input.payloads[count]).add(own_reduction).encode()
+            backward_output.append(partial_sum)
+            if self._context.is_first_stage:
+                forward_input.insert(count, partial_sum)
+        if len(forward_output) == count < len(forward_input):
+            self.total = _decode_reduction(forward_input.payloads[count])
+            forward_output.append(self.total.encode())
 
     def _set_result(self, image: StateImage) -> None:
-        self.image = image
-        count = self.spec.microbatch_count
-        forward_input, backward_input = self.inputs.streams
+        count, length = self.spec.microbatch_count, get_stream_length(self.spec)
+        forward_input, backward_input = self.inputs
         forward_output, backward_output = self.outputs.streams
+        self.phase, self.image = RunPhase.APPLIED, image
         self.result = StageResult(
             forward_input.compute_prefix_digest(count),
             forward_output.compute_prefix_digest(count),
-            backward_input.compute_prefix_digest(get_stream_length(self.spec)),
-            backward_output.compute_prefix_digest(get_stream_length(self.spec)),
+            backward_input.compute_prefix_digest(length),
+            backward_output.compute_prefix_digest(length),
             image.descriptor.compute_state_digest(),
         )
 
-    def _set_error(self, error: Exception) -> None:
-        self.error = error
-        self.scope.close()
 
-    def _compute(self, function: Callable[[], T], on_success: Callable[[T], None]) -> None:
-        def run_timed() -> T:
-            start_s = self.scope.get_time()
-            result = function()
-            self.compute_s += self.scope.get_time() - start_s
-            return result
-
-        self.scope.submit(Lane.COMPUTE, run_timed, on_success, self._set_error)
+def _decode_reduction(payload: Buffer) -> Reduction:
+    # A bit that flipped inside a NaN would change the step record, and not the vote.
+    if len(payload) != REDUCTION_SIZE or (reduction := Reduction.decode(payload)).encode() != payload:
+        raise CorruptDataError(f"a reduction of {len(payload)} bytes is not in canonical form")
+    return reduction

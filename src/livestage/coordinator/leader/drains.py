@@ -3,20 +3,18 @@
 import math
 from collections.abc import Mapping, Sequence
 
-from livestage.coordinator.leader.migrations import Migration
 from livestage.coordinator.members import DrainKind, Member
 from livestage.coordinator.placement.planner import plan_assignments
 from livestage.coordinator.placement.roster import Roster, Server
-from livestage.coordinator.votes import REQUIRED_VOTE_COUNT
+from livestage.protocol.catch_up import ASSUMED_LINK_BYTES_PER_S
 from livestage.protocol.job import JobManifest
-from livestage.protocol.messages import Role
+from livestage.protocol.messages import NO_VERSION, Role
+from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.protocol.status import DrainStatus
+from livestage.protocol.timeouts import TIMEOUTS
 
-DEFAULT_LINK_MBPS = 1000.0
-"""Assumed until a copy has measured a link."""
 CATCH_UP_FACTOR = 1.5
-"""The time to promotion, over the wire time of the state."""
-DEADLINE_TOLERANCE_S = 1.0
+"""The time to promotion over the wire time of the state, for a learner that has no estimate yet."""
 
 
 def start_drain(roster: Roster, server: Server, kind: DrainKind, timeout_s: float | None) -> None:
@@ -28,7 +26,7 @@ def start_drain(roster: Roster, server: Server, kind: DrainKind, timeout_s: floa
         roster.update_member(server, "drain_started", drain=kind)
     old_unix_s = member.drain_deadline_unix_s
     if timeout_s is not None and (
-        old_unix_s is None or roster.unix_s + timeout_s < old_unix_s - DEADLINE_TOLERANCE_S
+        old_unix_s is None or roster.unix_s + timeout_s < old_unix_s - TIMEOUTS.silence_s
     ):
         roster.update_member(server, None, drain_deadline_unix_s=roster.unix_s + timeout_s)
 
@@ -46,24 +44,28 @@ def start_recovery(roster: Roster, stage_index: int) -> None:
     if all(holder.version < roster.head for holder in stage.get_live_holders()):
         for holder in list(stage.holders):
             roster.demote_holder(holder, "holder_demoted_for_recovery")
+        for server in stage.learners + stage.former_members:
+            if server.member.has_unconfirmed_exit:
+                roster.update_member(server, None, exit_head=NO_VERSION)
         roster.recovering_stages.add(stage_index)
 
 
 class DrainForecast:
     """Estimates releases. It adds to `roster` the learners that placement would add."""
 
-    def __init__(self, roster: Roster, migrations: Mapping[str, Migration], manifest: JobManifest) -> None:
+    def __init__(self, roster: Roster, times_to_head_s: Mapping[str, float], manifest: JobManifest) -> None:
         for name, stage in plan_assignments(roster).items():
             roster.assign_stage(roster.servers[name], stage, "learner_added")
         servers = roster.servers.values()
         self._roster = roster
-        self._migrations = migrations
+        self._times_to_head_s = times_to_head_s
         self._manifest = manifest
         self._has_spares = any(
             s.member.role is Role.SPARE and s.is_staying and not s.is_refused for s in servers
         )
         self._link_mbps = min(
-            (s.member.link_mbps for s in servers if s.member.link_mbps), default=DEFAULT_LINK_MBPS
+            (s.member.link_mbps for s in servers if s.member.link_mbps),
+            default=ASSUMED_LINK_BYTES_PER_S * 8e-6,
         )
 
     def get_statuses(self, names: Sequence[str]) -> list[DrainStatus]:
@@ -76,11 +78,9 @@ class DrainForecast:
     def _get_status(self, member: Member) -> DrainStatus:
         roster = self._roster
         expected_s, risk = 0.0, None
-        if member.role in (Role.HOLDER, Role.LEARNER) and member.stage is not None and roster.head > 0:
+        if member.role is not Role.RELEASED and member.stage is not None and roster.head > 0:
             if not roster.stages[member.stage].get_live_holders():
                 risk = f"stage {member.stage} has no live holder, and this server may have its only copy"
-            elif roster.is_halted() and roster.is_needed_by_neighbor(member.stage):
-                risk = f"a stage next to stage {member.stage} is lost, and may need this server's outputs"
             elif member.role is Role.HOLDER:
                 expected_s, risk = self._forecast_stage(member.stage)
         time_left_s = max(0.0, (member.drain_deadline_unix_s or math.inf) - roster.unix_s)
@@ -96,20 +96,13 @@ class DrainForecast:
 
     def _forecast_stage(self, index: int) -> tuple[float, str | None]:
         stage = self._roster.stages[index]
-        missing_count = REQUIRED_VOTE_COUNT - len(stage.get_staying_holders())
+        missing_count = QUORUM_SIZE - len(stage.get_staying_holders())
         if missing_count <= 0:
             return 0.0, None
         copy_s = CATCH_UP_FACTOR * self._manifest.stages[index].state_bytes * 8e-6 / self._link_mbps
-        times_s = [
-            self._estimate_promotion_time(s.member.name, copy_s) for s in stage.learners if s.is_staying
-        ]
+        times_s = [self._times_to_head_s.get(s.member.name, copy_s) for s in stage.learners if s.is_staying]
         if len(times_s) >= missing_count:
             return sorted(times_s)[missing_count - 1], None
         if times_s and self._has_spares:
             return max(times_s) + copy_s, None
         return copy_s, f"no server can take over stage {index}, which would have fewer than two holders"
-
-    def _estimate_promotion_time(self, name: str, copy_s: float) -> float:
-        migration = self._migrations.get(name)
-        rates = None if migration is None else migration.get_rates()
-        return migration.remaining_bytes / rates[0] if migration and rates and rates[0] > 0 else copy_s

@@ -4,20 +4,19 @@ Handling a heartbeat or a vote takes constant time.
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 
 from livestage.coordinator.context import Context
+from livestage.coordinator.leader.liveness import Liveness, LivenessPhase
 from livestage.coordinator.members import Member
 from livestage.coordinator.peers import MAX_REGISTRATION_COUNT
 from livestage.coordinator.schema import StoredState
-from livestage.protocol.messages import NO_VERSION, CopyProgress, Heartbeat, Role, View, Vote
+from livestage.protocol.errors import check_invariant
+from livestage.protocol.messages import NO_VERSION, Heartbeat, Role, Vote
+from livestage.protocol.quorum import QUORUM_SIZE
+from livestage.protocol.timeouts import TIMEOUTS
 
-MEMBER_TIMEOUT_S = 1.0
-SPARE_TIMEOUT_S = 3.0
-VIEW_TIMEOUT_S = 3.0
-"""A worker that is heard, but acknowledges no view for this long, is not live."""
-TAKEOVER_GRACE_S = 0.5
 MAX_ADDRESS_LENGTH = 260
 MAX_ZONE_LENGTH = 64
 MAX_REPLACED_INCARNATIONS = 8
@@ -25,30 +24,29 @@ MAX_REPLACED_INCARNATIONS = 8
 
 @dataclass(slots=True, eq=False)
 class WorkerState:
+    """Only `Fleet` writes these fields."""
+
     member: Member
-    heard_s: float
-    acknowledged_s: float
-    is_live: bool = True
+    liveness: Liveness
     heartbeat: Heartbeat | None = None
     """The last one from `member.incarnation`."""
     report: Heartbeat | None = None
     """The last one that is also from `member.epoch`."""
+    role_version: int = 0
+    """A membership version that has the worker's current role."""
     voted_version: int = NO_VERSION
     """The last step for which a vote matched the commit record."""
+    was_vote_late: bool = False
     needed_version: int = NO_VERSION
-    acknowledged_base_version: int = NO_VERSION
-    """A lower bound of a learner's base version in this epoch, whatever a delayed heartbeat says."""
-    view: View | None = None
-    view_sent_s: float = -math.inf
-    holder_view_sequence: int = 0
-    """The first view of this term that named the worker a holder, or 0."""
-    replaced_incarnations: list[int] = field(default_factory=list)
-    cooldown_end_s: float = 0.0
-    failed_migration_count: int = 0
-    is_copy_deferred: bool = False
-    holder_end_s: float = -math.inf
-    """When the worker last stopped being a holder."""
-    problem: str | None = None
+    replaced_incarnations: tuple[int, ...] = ()
+
+    @property
+    def is_live(self) -> bool:
+        return self.liveness.phase is not LivenessPhase.SILENT
+
+    @property
+    def is_responsive(self) -> bool:
+        return self.liveness.phase is LivenessPhase.RESPONSIVE
 
     @property
     def version(self) -> int:
@@ -56,21 +54,30 @@ class WorkerState:
         return max(self.voted_version, NO_VERSION if self.report is None else self.report.durable_version)
 
     @property
-    def progress(self) -> CopyProgress | None:
-        return None if self.report is None else self.report.progress
+    def step_busy_s(self) -> float:
+        return 0.0 if self.report is None else self.report.step_busy_s
 
     @property
     def is_member(self) -> bool:
         return self.member.role in (Role.HOLDER, Role.LEARNER)
 
+    @property
+    def has_lost_state(self) -> bool:
+        """Whether the worker has reported, since it got its role, that it has no version."""
+        report = self.report
+        return (
+            report is not None
+            and report.durable_version == NO_VERSION
+            and report.membership_version >= self.role_version
+        )
+
 
 @dataclass(slots=True)
 class StageWorkers:
     holders: list[WorkerState] = field(default_factory=list)
-    """In pipeline replica order."""
+    """In the order of their stored replica indexes."""
     learners: list[WorkerState] = field(default_factory=list)
-    released: list[WorkerState] = field(default_factory=list)
-    """Those that are expected to return after a restart."""
+    former_members: list[WorkerState] = field(default_factory=list)
 
     def get_live_holders(self) -> list[WorkerState]:
         return [worker for worker in self.holders if worker.is_live]
@@ -78,25 +85,46 @@ class StageWorkers:
 
 class Fleet:
     def __init__(self, context: Context, state: StoredState) -> None:
-        self._context = context
-        self._state = state
         self.workers: dict[str, WorkerState] = {}
         self.stages: list[StageWorkers] = []
         self.registrations: dict[str, Heartbeat] = {}
         """Incarnations that wait to be stored."""
-        self.changed_stages: set[int] = set()
-        """Stages whose members or their liveness changed since the views were last sent."""
-        self.changed_workers: dict[str, None] = {}
+        self._context = context
+        self._state = state
         self._rollback_evidence = ("", -math.inf)
-        self.apply_members(state.members, ())
-        for worker in self.workers.values():
-            worker.heard_s += TAKEOVER_GRACE_S
+        # Workers report to the previous leader until they have this one's first view.
+        heard_time = context.get_time() + TIMEOUTS.retry_s
+        for member in state.members:
+            self._add_worker(member, heard_time)
+        self.apply_members((), ())
+
+    def get_short_stages(self) -> list[int]:
+        return [
+            index for index, stage in enumerate(self.stages) if len(stage.get_live_holders()) < QUORUM_SIZE
+        ]
+
+    def compute_floor_limit(self) -> int:
+        """Return the highest retention floor from which every possible survivor can continue."""
+        versions = [self._state.head]
+        for stage in self.stages:
+            versions += map(self.get_durable_version, stage.holders)
+            members = (worker.member for worker in stage.learners + stage.former_members)
+            versions += (member.last_version for member in members if member.has_unconfirmed_exit)
+        return min(versions)
+
+    def iterate_awaited_floors(self) -> Iterator[int]:
+        """Yield the base versions of the learners that cannot be promoted until the floor has risen."""
+        for stage in self.stages:
+            for worker in stage.learners:
+                version = worker.report.base_version if worker.is_live and worker.report else NO_VERSION
+                if self._state.progress.retention_floor < version <= self._state.head:
+                    yield version
 
     def get_durable_version(self, worker: WorkerState) -> int:
         """Return a lower bound of a holder's durable version, also before it has reported."""
         if worker.version != NO_VERSION:
             return worker.version
-        return max(self._state.progress.retention_floor, worker.member.base_version)
+        return max(self._state.progress.retention_floor, worker.member.promotion_version)
 
     def find_voter(self, sender: str, vote: Vote) -> WorkerState | None:
         """Return the sender if the vote is from its current incarnation and epoch."""
@@ -113,13 +141,13 @@ class Fleet:
 
     def get_rollback_evidence(self) -> str | None:
         """Describe a live worker that is ahead of the store. Unless this leader is deposed, data was lost."""
-        message, heard_s = self._rollback_evidence
-        return message if self._context.get_time() - heard_s < SPARE_TIMEOUT_S else None
+        message, heard_time = self._rollback_evidence
+        return message if self._context.get_time() - heard_time < TIMEOUTS.demotion_s else None
 
     def count_live_workers(self) -> int:
         return sum(worker.is_live for worker in self.workers.values())
 
-    def handle_heartbeat(self, sender: str, heartbeat: Heartbeat) -> WorkerState | None:
+    def handle_heartbeat(self, sender: str, heartbeat: Heartbeat, has_last_view: bool) -> WorkerState | None:
         """Record the heartbeat. Return the worker, unless its incarnation is not the stored one."""
         worker = self.workers.get(sender)
         if self._is_ahead_of_store(heartbeat, worker):
@@ -129,113 +157,94 @@ class Fleet:
             self._add_registration(sender, heartbeat, worker)
             return None
         previous, worker.heartbeat = worker.heartbeat, heartbeat
-        now_s = worker.heard_s = self._context.get_time()
-        is_current_term = heartbeat.term == self._state.term
-        if is_current_term and (
-            (worker.view is not None and heartbeat.view_sequence == worker.view.sequence)
-            or previous is None
-            or heartbeat.view_sequence > previous.view_sequence
-        ):
-            worker.acknowledged_s = now_s
+        has_newer_view = heartbeat.term == self._state.term and (
+            previous is None
+            or (heartbeat.term, heartbeat.view_sequence) > (previous.term, previous.view_sequence)
+        )
+        now = self._context.get_time()
+        worker.liveness.record_heartbeat(now, has_last_view or has_newer_view)
         if heartbeat.epoch == worker.member.epoch:
             self._record_report(worker, heartbeat)
         if heartbeat.counters.corruption_count > (previous.counters.corruption_count if previous else 0):
             self._context.report_incident("corruption", f"{sender}: {heartbeat.last_corruption}")
         if heartbeat.disk_error is not None and (previous is None or previous.disk_error is None):
             self._context.report_incident("disk_error", f"{sender}: {heartbeat.disk_error}")
-        if not worker.is_live:
-            self._update_liveness(worker, now_s)
+        if not worker.is_responsive:
+            self._update_liveness(worker, now)
         return worker
 
-    def has_lost_state(self, worker: WorkerState) -> bool:
-        """Return whether a holder has reported, since its promotion, that it has no version."""
-        report = worker.report
-        return (
-            report is not None
-            and report.durable_version == NO_VERSION
-            and report.term == self._state.term
-            and report.view_sequence >= worker.holder_view_sequence > 0
-        )
+    def record_matching_vote(self, name: str, step: int, is_late: bool) -> None:
+        worker = self.workers[name]
+        if step > worker.voted_version:
+            worker.voted_version, worker.was_vote_late = step, is_late
 
-    def acknowledge_base_versions(self) -> None:
-        """Let learners' copies replace their states. Call this only while no promotion is in flight."""
-        for worker in (learner for stage in self.stages for learner in stage.learners):
-            version = NO_VERSION if worker.report is None else worker.report.base_version
-            if max(worker.version, worker.acknowledged_base_version) < version <= self._state.head:
-                worker.acknowledged_base_version = version
-                self._mark_stage_changed(worker)
-
-    def update_liveness(self) -> None:
-        now_s = self._context.get_time()
-        for worker in self.workers.values():
-            if worker.is_live:
-                self._update_liveness(worker, now_s)
+    def update_liveness(self) -> bool:
+        """Return whether a worker has fallen silent."""
+        now = self._context.get_time()
+        return any([self._update_liveness(worker, now) for worker in self.workers.values() if worker.is_live])  # noqa: C419
 
     def apply_members(self, changed: Iterable[Member], removed: Iterable[str]) -> None:
         """Take over a membership change that the store has applied."""
-        now_s = self._context.get_time()
         for name in removed:
             del self.workers[name]
         for member in changed:
-            worker = self.workers.get(member.name)
-            if worker is None:
-                worker = self.workers[member.name] = WorkerState(member, now_s, now_s)
-                worker.needed_version = member.last_version
+            if member.name in self.workers:
+                self._apply_member(self.workers[member.name], member)
             else:
-                self._apply_member(worker, member, now_s)
-            self.changed_workers[member.name] = None
-            self._mark_stage_changed(worker)
+                self._add_worker(member, self._context.get_time())
             heartbeat = self.registrations.get(member.name)
             if heartbeat is not None and heartbeat.incarnation == member.incarnation:
                 del self.registrations[member.name]
-                self.handle_heartbeat(member.name, heartbeat)
+                self.handle_heartbeat(member.name, heartbeat, has_last_view=True)
         self.stages = [StageWorkers() for _ in range(self._context.job.stage_count)]
         for worker in sorted(self.workers.values(), key=lambda w: (w.member.replica_index, w.member.name)):
             if worker.member.stage is not None:
                 stage = self.stages[worker.member.stage]
-                role = worker.member.role
-                group = (
-                    stage.holders
-                    if role is Role.HOLDER
-                    else stage.learners
-                    if role is Role.LEARNER
-                    else stage.released
-                )
-                group.append(worker)
+                groups = {Role.HOLDER: stage.holders, Role.LEARNER: stage.learners}
+                groups.get(worker.member.role, stage.former_members).append(worker)
 
-    def _apply_member(self, worker: WorkerState, member: Member, now_s: float) -> None:
-        old = worker.member
-        self._mark_stage_changed(worker)
-        worker.member = member
+    def check_invariants(self) -> None:
+        members, floor = self._state.members, self._state.progress.retention_floor
+        is_stored = len(members) == len(self.workers) and all(
+            self.workers[m.name].member is m for m in members
+        )
+        check_invariant(is_stored, "the fleet has the stored membership")
+        check_invariant(floor <= self._state.head, "the floor is a committed version")
+        for member in members:
+            has_stage = member.stage is not None or member.role in (Role.SPARE, Role.RELEASED)
+            check_invariant(has_stage and member.epoch <= self._state.membership_version, "a member is valid")
+
+    def _add_worker(self, member: Member, heard_time: float) -> None:
+        self.workers[member.name] = WorkerState(
+            member,
+            Liveness(heard_time),
+            role_version=self._state.membership_version,
+            needed_version=member.last_version,
+        )
+
+    def _apply_member(self, worker: WorkerState, member: Member) -> None:
+        old, worker.member = worker.member, member
         if member.incarnation != old.incarnation:
-            worker.replaced_incarnations = [old.incarnation, *worker.replaced_incarnations][
+            worker.replaced_incarnations = (old.incarnation, *worker.replaced_incarnations)[
                 :MAX_REPLACED_INCARNATIONS
             ]
-            worker.heartbeat, worker.problem, worker.cooldown_end_s = None, None, 0.0
-            worker.acknowledged_s = now_s
+            worker.heartbeat = None
         if member.epoch != old.epoch:
             worker.report, worker.voted_version = None, NO_VERSION
-            worker.acknowledged_base_version = NO_VERSION
         if member.stage != old.stage:
             worker.needed_version = NO_VERSION
-            if worker.is_live:  # A spare's heartbeats are further apart than `MEMBER_TIMEOUT_S` allows.
-                worker.heard_s = max(worker.heard_s, now_s - MEMBER_TIMEOUT_S / 2)
         if member.role is not old.role:
-            worker.holder_view_sequence = 0
-        if old.role is Role.HOLDER and member.role is not Role.HOLDER:
-            worker.holder_end_s = now_s
-            worker.needed_version, worker.voted_version = member.last_version, NO_VERSION
+            worker.role_version, worker.was_vote_late = self._state.membership_version, False
+            if old.role is Role.HOLDER:
+                worker.needed_version, worker.voted_version = member.last_version, NO_VERSION
+            elif old.role is not Role.LEARNER:
+                worker.liveness.allow_slow_heartbeat(self._context.get_time())
 
     def _record_report(self, worker: WorkerState, heartbeat: Heartbeat) -> None:
         worker.report = heartbeat
         if heartbeat.durable_version == NO_VERSION:
             worker.voted_version = NO_VERSION
         if heartbeat.progress is not None and heartbeat.progress.needed_version != NO_VERSION:
-            if (
-                worker.needed_version == NO_VERSION
-                or heartbeat.progress.needed_version < worker.needed_version
-            ):
-                self._mark_stage_changed(worker)
             worker.needed_version = heartbeat.progress.needed_version
 
     def _is_ahead_of_store(self, heartbeat: Heartbeat, worker: WorkerState | None) -> bool:
@@ -271,16 +280,10 @@ class Fleet:
         if all(incident.message != message for incident in self._context.incidents):
             self._context.report_incident("worker_refused", message)
 
-    def _update_liveness(self, worker: WorkerState, now_s: float) -> None:
-        timeout_s = MEMBER_TIMEOUT_S if worker.is_member else SPARE_TIMEOUT_S
-        is_live = now_s - worker.heard_s < timeout_s and now_s - worker.acknowledged_s < VIEW_TIMEOUT_S
-        if is_live != worker.is_live:
-            worker.is_live = is_live
-            self._mark_stage_changed(worker)
-            self._context.environment.log_event(
-                "worker_live" if is_live else "worker_silent", worker=worker.member.name
-            )
-
-    def _mark_stage_changed(self, worker: WorkerState) -> None:
-        if worker.is_member and worker.member.stage is not None:
-            self.changed_stages.add(worker.member.stage)
+    def _update_liveness(self, worker: WorkerState, now: float) -> bool:
+        old_phase = worker.liveness.phase
+        worker.liveness.update_phase(now, worker.is_member)
+        if worker.liveness.phase is not old_phase:
+            event = f"worker_{worker.liveness.phase.name.lower()}"
+            self._context.environment.log_event(event, worker=worker.member.name)
+        return not worker.is_live

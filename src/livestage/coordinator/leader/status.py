@@ -31,7 +31,10 @@ def collect_facts(
     halt = _find_halt(leader)
     head_record = state.commits.get(state.head)
     loss = None if head_record is None or head_record.spec.is_skipped else head_record.reduction.loss
-    workers = tuple(_create_worker_status(fleet.workers[name], state.term) for name in sorted(fleet.workers))
+    workers = tuple(
+        _create_worker_status(fleet.workers[name], state.term, leader.migrations.get_problem(name))
+        for name in sorted(fleet.workers)
+    )
     usable_count = sum(w.is_live and not w.is_draining and w.role is not Role.RELEASED for w in workers)
     return ClusterFacts(
         **asdict(common),
@@ -48,7 +51,7 @@ def collect_facts(
         head=state.head,
         tail=state.tail,
         loss=loss if loss is not None and math.isfinite(loss) else None,
-        step_time_s=leader.history.step_time_s,
+        step_time_s=leader.clock.step_time_s,
         step_wait_s=step_wait_s,
         last_commit_time=None if head_record is None else head_record.committed_unix_s,
         longest_commit_interval_s=longest_commit_interval_s,
@@ -97,9 +100,8 @@ def _find_halt(leader: Leader) -> Halt | None:
     return replace(halt, reason=HaltReason.INSTALLATION_DIFFERS, last_holders=names, detail=detail)
 
 
-def _create_worker_status(worker: WorkerState, term: int) -> WorkerStatus:
+def _create_worker_status(worker: WorkerState, term: int, problem: str | None) -> WorkerStatus:
     member, heartbeat = worker.member, worker.heartbeat
-    problem = worker.problem
     if heartbeat is not None:
         problem = heartbeat.refusal or heartbeat.disk_error or problem
         if heartbeat.term > term:
@@ -125,7 +127,7 @@ def is_step_due(leader: Leader) -> bool:
     """Return whether the next step should commit once it has a batch: the job is not starting or paused."""
     state = leader.state
     is_paused = state.settings.pause_step is not None and state.settings.pause_step <= state.head + 1
-    return not (is_paused or (state.head == 0 and leader.health.get_short_stages()))
+    return not (is_paused or (state.head == 0 and leader.fleet.get_short_stages()))
 
 
 def _end_offline_migration(leader: Leader, migration: MigrationStatus) -> MigrationStatus:
@@ -133,7 +135,7 @@ def _end_offline_migration(leader: Leader, migration: MigrationStatus) -> Migrat
     worker, context = leader.fleet.workers.get(migration.learner), leader.context
     if migration.ended_unix_s is not None or worker is None or worker.is_live:
         return migration
-    heard_time = context.environment.get_unix_time() - (context.get_time() - worker.heard_s)
+    heard_time = context.environment.get_unix_time() - worker.liveness.get_silent_s(context.get_time())
     return replace(migration, ended_unix_s=max(migration.started_unix_s, heard_time))
 
 

@@ -1,38 +1,46 @@
-"""One term of leadership. It connects the leader's parts, and is discarded when the term ends."""
+"""One term of leadership. It passes events between the leader's parts, and stores their proposals.
 
+starting (step 1 waits for servers to join) -> leading -> stopped
+"""
+
+import enum
 import math
 from collections.abc import Callable
+from functools import partial
 
+from msgspec.structs import replace
+
+from livestage.coordinator import schema
 from livestage.coordinator.context import Context
-from livestage.coordinator.leader.committer import Committer
-from livestage.coordinator.leader.controls import Controls, get_last_runnable_step
+from livestage.coordinator.leader.committer import Committer, Verdict, VotePhase
+from livestage.coordinator.leader.controls import PIPELINE_DEPTH, Controls, get_last_runnable_step
+from livestage.coordinator.leader.extra_holders import ExtraHolders
 from livestage.coordinator.leader.fleet import Fleet
-from livestage.coordinator.leader.head_history import HeadHistory
 from livestage.coordinator.leader.health import Health
-from livestage.coordinator.leader.membership import Membership
+from livestage.coordinator.leader.membership import Membership, MembershipChange
 from livestage.coordinator.leader.migrations import Migrations
 from livestage.coordinator.leader.sequencer import Sequencer
+from livestage.coordinator.leader.step_clock import StepClock
 from livestage.coordinator.leader.throttle import Throttle
 from livestage.coordinator.leader.views import Views
 from livestage.coordinator.log.access import LogAccess
 from livestage.coordinator.log.pending_batches import PendingBatches
 from livestage.coordinator.log.replica import LogReplica
 from livestage.coordinator.peers import Peers
-from livestage.coordinator.schema import StoredState
+from livestage.coordinator.schema import Progress, StoredState, encode_value, get_step_key
 from livestage.coordinator.transactions import Draft, TransactionWriter
-from livestage.protocol.messages import Heartbeat, Role, Vote
+from livestage.protocol.errors import check_invariant
+from livestage.protocol.messages import BatchResponse, Heartbeat, Role, Vote
 from livestage.protocol.metadata import MetadataStore
 from livestage.protocol.records import CommitRecord
+from livestage.protocol.timeouts import TIMEOUTS
+from livestage.transfer.batch_fetcher import MAX_PUSHED_BATCH_BYTES
 
-STARTUP_QUIET_S = 2.0
-"""Step 1 waits this long after the last registration, unless every stage has all its holders."""
-STARTUP_LEARNER_TIMEOUT_S = 30.0
-"""Step 1 waits this long after the last membership change for learners, which would need a copy later."""
-STARTUP_TIMEOUT_S = 120.0
-MAX_ARCHIVE_DELAY_S = 0.5
-"""Archiving joins another transaction, unless there has been none for this long."""
-TIMER_SLACK_S = 0.002
-"""Event loops round timers, so one can fire slightly before its time."""
+
+class TermPhase(enum.Enum):
+    STARTING = "starting"
+    LEADING = "leading"
+    STOPPED = "stopped"
 
 
 class Leader:
@@ -48,62 +56,59 @@ class Leader:
         on_stored: Callable[[StoredState], None],
         on_conflict: Callable[[], None],
     ) -> None:
+        self.phase = TermPhase.LEADING if state.head else TermPhase.STARTING
         self.context = context
         self.state = state
-        self._pending = pending
-        self._replica = replica
-        self._on_stored = on_stored
         self.writer = TransactionWriter(
             context, store, state, self._build_draft, self._handle_applied, on_conflict
         )
-        self.history = HeadHistory(state.head, context.get_time())
+        self.clock = StepClock(state.head, context.get_time())
         self.fleet = Fleet(context, state)
         self.sequencer = Sequencer(context, state, self.writer, peers, pending, log)
-        self.committer = Committer(
-            context, state, self.fleet, self.history, log, self._handle_commit, self._quarantine
-        )
+        self.committer = Committer(context, state, self.fleet, log)
         self.controls = Controls(context, state, self.committer.discard_votes)
         self.migrations = Migrations(context, state, self.fleet)
+        self.health = Health(context, state, peers, self.fleet, self.clock, self.committer)
+        self._extra_holders = ExtraHolders(context, state, self.fleet, self.committer, self.health)
         self.membership = Membership(
-            context, state, self.fleet, self.history, self.committer, self.migrations
+            context, state, self.fleet, self.clock, self.committer, self.migrations, self._extra_holders
         )
         self.throttle = Throttle(context, self.fleet, self.migrations)
-        self.health = Health(
-            context, state, self.fleet, self.history, self.committer, self.membership, pending
-        )
-        self._views = Views(context, state, self.fleet, pending)
-        self._is_active = True
-        self._has_started = state.head > 0
+        self._views = Views(context, state, self.fleet, self.clock, self.migrations)
+        self._pending = pending
+        self._replica = replica
+        self._on_stored = on_stored
         self._is_pass_scheduled = self._was_commit_last = False
-        self._runnable_step = state.head
-        """The last step that views list."""
-        self._runnable_s = self._write_s = context.get_time()
-        self._next_step_s = -math.inf
-        self._startable_s: float | None = None
+        self._write_time = context.get_time()
+        self._startable_time = math.inf
         self._missed_deadlines: set[str] = set()
 
     def start(self) -> None:
         self._replica.add_records(self.state.commits.values())
+        self._add_runnable_steps()
+        self._views.publish_members(self.fleet.workers)
         self._handle_applied()
         self.sequencer.handle_tick()
 
     def stop(self) -> None:
-        self._is_active = False
+        self.phase = TermPhase.STOPPED
         self.writer.stop()
 
     def handle_heartbeat(self, sender: str, heartbeat: Heartbeat) -> None:
-        worker = self.fleet.handle_heartbeat(sender, heartbeat)
+        has_last_view = self._views.has_last_view(sender, heartbeat)
+        worker = self.fleet.handle_heartbeat(sender, heartbeat, has_last_view)
         if worker is None:
             if sender in self.fleet.registrations:
                 self._request_pass()
             return
-        self._views.repeat_view(worker, heartbeat)
+        if not has_last_view:
+            self._views.repeat_view(sender)
         member = worker.member
-        if member.role is Role.LEARNER:
-            self.migrations.record_progress(worker)
-            if worker.version >= max(0, self.state.progress.retention_floor):
-                self._request_pass()
-        if heartbeat.drain_remaining_s is not None and member.drain is None:
+        self.migrations.record_progress(worker)
+        is_promotable = member.role is Role.LEARNER and worker.version >= self.state.progress.retention_floor
+        is_new_drain = heartbeat.drain_remaining_s is not None and member.drain is None
+        former_members = () if member.stage is None else self.fleet.stages[member.stage].former_members
+        if is_promotable or is_new_drain or any(other.member.is_retiring for other in former_members):
             self._request_pass()
 
     def handle_vote(self, sender: str, vote: Vote) -> None:
@@ -111,7 +116,7 @@ class Leader:
         if worker is None or worker.member.stage is None:
             self.context.environment.log_event("stale_vote_ignored", worker=sender, step=vote.step)
             return
-        self.committer.handle_vote(worker, worker.member.stage, vote)
+        self._apply_verdicts(self.committer.handle_vote(sender, worker.member.stage, vote))
         if vote.step > self.state.head:
             if self.committer.has_enough_votes():
                 self.writer.request_write()
@@ -125,98 +130,177 @@ class Leader:
             self._request_pass()
 
     def handle_tick(self) -> None:
-        self.fleet.update_liveness()
-        self.membership.is_pass_requested |= bool(self.fleet.changed_stages)
+        step_time_s = self.clock.step_time_s or 0.0
+        if self.fleet.update_liveness():
+            self.membership.request_pass()
         self.sequencer.handle_tick()
-        self.committer.handle_tick()
+        self._apply_verdicts(self.committer.handle_tick(step_time_s))
         self.migrations.handle_tick()
-        self.throttle.handle_tick()
-        self.health.handle_tick(self._runnable_step > self.state.head)
+        self.throttle.handle_tick(step_time_s, self.clock.step_period_s)
+        halt = self.health.handle_tick(self._get_batch(self.state.head + 1) is not None)
+        self._extra_holders.handle_tick(halt)
         self._report_missed_deadlines()
-        self._publish_views()
+        self._add_runnable_steps()
+        self._views.publish_members()
         self.writer.request_write()
 
-    def _quarantine(self, name: str, step: int) -> None:
-        self.membership.quarantine_worker(name, step)
+    def check_invariants(self) -> None:
+        head, runnable_step = self.state.head, self.clock.runnable_step
+        check_invariant(
+            head <= runnable_step <= min(self.state.tail, head + PIPELINE_DEPTH), "views list stored steps"
+        )
+        for part in (self.fleet, self.committer, self.migrations):
+            part.check_invariants()
+
+    def _apply_verdicts(self, verdicts: list[Verdict]) -> None:
+        recent_head = self.clock.get_recent_head(self.context.get_time()) if verdicts else 0
+        for name, step, is_faulty in verdicts:
+            if is_faulty:
+                self.membership.request_quarantine(name, step)
+            else:
+                self.fleet.record_matching_vote(name, step, is_late=step <= recent_head)
 
     def _request_pass(self) -> None:
-        self.membership.is_pass_requested = True
+        self.membership.request_pass()
         if not self._is_pass_scheduled:
             self._is_pass_scheduled = True
-            self.context.environment.call_later(
-                self.membership.get_pass_delay() + TIMER_SLACK_S, self._start_pass
-            )
+            self.context.environment.call_later(self.membership.get_pass_delay(), self._start_pass)
 
     def _start_pass(self) -> None:
         self._is_pass_scheduled = False
         self.writer.request_write()
 
     def _build_draft(self, draft: Draft) -> None:
-        """Add one of a command, a commit and a membership change, since each reads what the others write."""
+        """Add one proposal, since each reads what the others write. Commits and passes take turns."""
         if self.fleet.get_rollback_evidence() is not None:
             self.controls.add_command(draft)  # A worker that reports falsely can still be revoked.
             return
-        if self.controls.add_command(draft) or (self._was_commit_last and self.membership.add_changes(draft)):
-            self._was_commit_last = False
-        else:
-            self._was_commit_last = self.committer.add_commit(draft, self._runnable_step)
-            if not self._was_commit_last and not draft.on_applied:
-                self.membership.add_changes(draft)
+        proposers = [self._add_commit, self._add_membership_change][:: -1 if self._was_commit_last else 1]
+        any(propose(draft) for propose in (self.controls.add_command, *proposers, self._add_floor))
+        self._was_commit_last = schema.HEAD_KEY in draft.counters
         self.sequencer.add_accepted_batches(draft)
-        if draft.counters or self.context.get_time() - self._write_s > MAX_ARCHIVE_DELAY_S:
+        # Archiving joins another write. Confirmations of the term do not count, or polling would prevent it.
+        if draft.counters or self.context.get_time() - self._write_time > TIMEOUTS.retry_s:
             self.sequencer.add_archived_records(draft)
-        if draft.counters:  # Confirmations of the term do not count, or polling would prevent archiving.
-            self._write_s = self.context.get_time()
+        if draft.counters:
+            self._write_time = self.context.get_time()
+
+    def _add_commit(self, draft: Draft) -> bool:
+        state = self.state
+        if state.head == self.clock.runnable_step:
+            return False
+        if (record := self.committer.propose_commit()) is not None:
+            progress = replace(state.progress, retention_floor=self._compute_retention_floor())
+            if not (math.isfinite(record.reduction.loss) and math.isfinite(record.reduction.squared_norm)):
+                count = progress.non_finite_step_count + 1
+                progress = replace(progress, non_finite_step_count=count, last_non_finite_step=record.step)
+            draft.counters[schema.HEAD_KEY] = record.step
+            draft.puts[get_step_key(schema.COMMIT_PREFIX, record.step)] = encode_value(record)
+            draft.deletes.append(get_step_key(schema.BATCH_PREFIX, record.step))
+            self._add_progress(draft, progress)
+            draft.on_applied.append(partial(self._handle_commit, record))
+        elif self.committer.phase is VotePhase.RERUN_DUE:
+            draft.counters[schema.GENERATION_KEY] = state.generation + 1
+            draft.on_applied.append(self.committer.handle_rerun)
+        return bool(draft.counters)
+
+    def _add_membership_change(self, draft: Draft) -> bool:
+        if (change := self.membership.propose_change(draft)) is None:
+            return False
+        if change.changed or change.removed:
+            draft.counters[schema.MEMBERSHIP_VERSION_KEY] = self.state.membership_version + 1
+            draft.puts[schema.MEMBERSHIP_KEY] = encode_value(change.members)
+        # An edit has added its reply, which must see the new membership.
+        draft.on_applied.insert(0, partial(self._handle_membership_change, change))
+        return True
+
+    def _add_floor(self, draft: Draft) -> bool:
+        """Raise the floor without a commit, if that lets a learner be promoted."""
+        awaited_floor = min(self.fleet.iterate_awaited_floors(), default=None)
+        if awaited_floor is not None and (floor := self._compute_retention_floor()) >= awaited_floor:
+            draft.counters[schema.MEMBERSHIP_VERSION_KEY] = self.state.membership_version + 1
+            self._add_progress(draft, replace(self.state.progress, retention_floor=floor))
+        return bool(draft.counters)
+
+    def _compute_retention_floor(self) -> int:
+        """It trails the head, so that a learner near the head is above it, unless a learner waits for it."""
+        floor, limit = self.state.progress.retention_floor, self.fleet.compute_floor_limit()
+        recent_head = self.clock.get_head_at(self.context.get_time() - TIMEOUTS.silence_s, floor)
+        trailing_floor = min(limit, recent_head, self.state.head + 1 - self.context.job.max_lag_steps)
+        return max(
+            floor, trailing_floor, *(item for item in self.fleet.iterate_awaited_floors() if item <= limit)
+        )
+
+    def _add_progress(self, draft: Draft, progress: Progress) -> None:
+        draft.puts[schema.PROGRESS_KEY] = encode_value(progress)
+        draft.on_applied.append(partial(setattr, self.state, "progress", progress))
 
     def _handle_commit(self, record: CommitRecord) -> None:
-        now_s = self.context.get_time()
-        self.history.record_commit(now_s, now_s - self._runnable_s)
-        self._runnable_s, self._next_step_s = now_s, now_s + self.throttle.delay_s
-        if self.throttle.delay_s:
-            self.context.environment.call_later(self.throttle.delay_s + TIMER_SLACK_S, self._publish_views)
+        self.state.commits[record.step] = record
+        del self.state.batches[record.step]
+        self.clock.record_commit(self.context.get_time())
         self._replica.add_records([record])
+        self._apply_verdicts(self.committer.handle_commit(record))
+        self._extra_holders.handle_commit(self.clock.step_time_s or 0.0)
+        if self.throttle.delay_s:
+            self.context.environment.call_later(self.throttle.delay_s, self._publish_steps)
         if any(worker.member.drain for stage in self.fleet.stages for worker in stage.holders):
-            self.membership.is_pass_requested = True
+            self._request_pass()
+
+    def _handle_membership_change(self, change: MembershipChange) -> None:
+        self.state.members = change.members
+        self.fleet.apply_members(change.changed, change.removed)
+        for member in change.changed:
+            self.migrations.handle_member(member)
+        self.membership.handle_change(change)
+        self._views.publish_members([*(member.name for member in change.changed), *change.removed])
 
     def _handle_applied(self) -> None:
         self._on_stored(self.state)
-        self._publish_views()
+        self._publish_steps()
 
-    def _publish_views(self) -> None:
-        if not self._is_active:
-            return
-        state, now_s = self.state, self.context.get_time()
-        last_step = get_last_runnable_step(state) if self._can_start(now_s) else 0
-        if self.throttle.delay_s:
-            last_step = min(last_step, state.head + (now_s >= self._next_step_s))
-        while self._runnable_step < last_step:
-            batch = state.batches[self._runnable_step + 1]
-            if self._pending.get_payload(batch.step, batch.batch_digest) is None:
-                break
-            if self._runnable_step == state.head:
-                self._runnable_s = now_s
-            self._runnable_step += 1
-        is_step_running = self._runnable_step > state.head
-        self.membership.release_timing.step_start_s = self._runnable_s if is_step_running else None
-        self._views.publish_changes(self._runnable_step)
+    def _publish_steps(self) -> None:
+        if self.phase is not TermPhase.STOPPED:
+            self._add_runnable_steps()
+            self._views.publish_steps()
 
-    def _can_start(self, now_s: float) -> bool:
+    def _get_batch(self, step: int) -> memoryview | None:
+        batch = self.state.batches.get(step)
+        return None if batch is None else self._pending.get_payload(step, batch.batch_digest)
+
+    def _add_runnable_steps(self) -> None:
+        """A small batch goes ahead of the views, on the same connections."""
+        now = self.context.get_time()
+        if self.phase is TermPhase.STARTING and self._can_start(now):
+            self.phase = TermPhase.LEADING
+        last_step = get_last_runnable_step(self.state) if self.phase is TermPhase.LEADING else 0
+        if delay_s := self.throttle.delay_s:
+            last_step = min(last_step, self.state.head + (now >= self.clock.last_commit_time + delay_s))
+        while (step := self.clock.runnable_step + 1) <= last_step and (
+            batch := self._get_batch(step)
+        ) is not None:
+            self.clock.add_runnable_step(now)
+            if len(batch) <= MAX_PUSHED_BATCH_BYTES:
+                for worker in dict.fromkeys(
+                    self.fleet.stages[0].get_live_holders() + self.fleet.stages[-1].get_live_holders()
+                ):
+                    self.context.environment.send(worker.member.name, BatchResponse(step, batch))
+
+    def _can_start(self, now: float) -> bool:
         """Hold step 1 back while servers are still joining, because until then a holder needs no copy."""
-        if self._has_started or self.health.get_short_stages():
-            return self._has_started
-        if self._startable_s is None:
-            self._startable_s = now_s
         stages, membership = self.fleet.stages, self.membership
+        if self.fleet.get_short_stages():
+            return False
+        self._startable_time = min(self._startable_time, now)
         is_complete = all(
             len(stage.get_live_holders()) >= self.context.job.holders_per_stage for stage in stages
         )
         has_learners = any(learner.is_live for stage in stages for learner in stage.learners)
-        is_quiet = now_s - membership.registration_s >= STARTUP_QUIET_S and (
-            not has_learners or now_s - membership.change_s >= STARTUP_LEARNER_TIMEOUT_S
+        is_quiet = now - membership.registration_time >= 2 * TIMEOUTS.silence_s and (
+            not has_learners or now - membership.change_time >= TIMEOUTS.restart_s
         )
-        is_overdue = now_s - self._startable_s >= STARTUP_TIMEOUT_S
-        self._has_started = self.state.tail > 0 and (is_complete or is_quiet or is_overdue)
-        return self._has_started
+        is_overdue = now - self._startable_time >= 2 * TIMEOUTS.absence_s
+        return self.state.tail > 0 and (is_complete or is_quiet or is_overdue)
 
     def _report_missed_deadlines(self) -> None:
         unix_s = self.context.environment.get_unix_time()

@@ -1,108 +1,91 @@
-"""Delays each step when a learner would miss a drain's deadline, or never catch up."""
+"""Delays each step while a learner would otherwise reach the head too late, or never.
+
+The learner's estimate gives the step period with which it arrives in time. The delay approaches the missing
+part of that period gradually, because slower steps also leave the copy more of the link.
+"""
+
+import math
 
 from livestage.coordinator.context import Context
 from livestage.coordinator.leader.fleet import Fleet, StageWorkers, WorkerState
-from livestage.coordinator.leader.migrations import Migration, Migrations
-from livestage.coordinator.votes import REQUIRED_VOTE_COUNT
+from livestage.coordinator.leader.migrations import MigrationPhase, Migrations
+from livestage.protocol.catch_up import CatchUpEstimate
 from livestage.protocol.messages import NO_VERSION
+from livestage.protocol.quorum import QUORUM_SIZE
+from livestage.protocol.timeouts import TIMEOUTS
 
-ADJUSTMENT_INTERVAL_S = 1.0
 DELAY_INCREMENT_S = 0.04
 SOFT_MAX_DELAY_S = 0.32
 MAX_DELAY_S = 2.0
-"""Delays beyond `SOFT_MAX_DELAY_S` are used only while they can still save the deadline."""
+"""Delays beyond `SOFT_MAX_DELAY_S` are used only if they meet a deadline at which commits would stop."""
 SAFETY_FACTOR = 1.25
-DEADLINE_MARGIN_S = 2.0
-DEFAULT_TIME_LEFT_S = 120.0
-"""For a drain without a deadline, or past it."""
-RETIREMENT_TIMEOUT_S = 2.0
-"""How long a new holder may stay behind the head before steps wait for it."""
 
 
-def find_needed_delay(migration: Migration, time_left_s: float, delay_s: float) -> float:
-    """Return the next delay for this migration, from the trend of its remaining bytes."""
-    rates = migration.get_rates()
-    if rates is None or rates[1] <= 0:
-        return 0.0  # Slower steps do not help a copy that receives nothing.
-    net_rate, receive_rate = rates
-    affordable_bytes = net_rate * (time_left_s - DEADLINE_MARGIN_S) / SAFETY_FACTOR
-    if net_rate > 0 and migration.remaining_bytes <= affordable_bytes:
-        return delay_s if 1.5 * migration.remaining_bytes > affordable_bytes else 0.0
-    can_be_saved = migration.remaining_bytes < receive_rate * time_left_s
-    is_pressing = 4 * migration.remaining_bytes > receive_rate * time_left_s
-    if can_be_saved and is_pressing and delay_s >= SOFT_MAX_DELAY_S:
-        return min(MAX_DELAY_S, delay_s * 1.25)
-    return min(SOFT_MAX_DELAY_S, delay_s + DELAY_INCREMENT_S)
-
-
-def find_replay_delay(migration: Migration, time_left_s: float) -> float:
-    """Return the delay with which a learner that replays at a saturated stage's pace meets the deadline."""
-    rate, lag_steps = migration.replay_steps_per_s, migration.lag_steps - 1
-    if not migration.needs_slack or not 0 < lag_steps < rate * time_left_s:
-        return 0.0
-    affordable_s = (time_left_s - DEADLINE_MARGIN_S) / SAFETY_FACTOR
-    if lag_steps >= rate * affordable_s:
-        return MAX_DELAY_S
-    return min(MAX_DELAY_S, 1 / (rate - lag_steps / affordable_s) - 1 / rate)
+def compute_delay(estimate: CatchUpEstimate, step_time_s: float, time_left_s: float | None) -> float:
+    """Return the delay that a learner needs. Without a deadline, it should arrive within a restart's time."""
+    limit_s = time_left_s or TIMEOUTS.restart_s
+    period_s = estimate.compute_step_period(
+        max(limit_s - TIMEOUTS.deadline_margin_s, limit_s / 2) / SAFETY_FACTOR
+    )
+    soft_delay_s = min(SOFT_MAX_DELAY_S, SAFETY_FACTOR * period_s - step_time_s)
+    can_meet_deadline = time_left_s is not None and period_s < math.inf
+    return max(0.0, soft_delay_s, min(MAX_DELAY_S, period_s - step_time_s) if can_meet_deadline else 0.0)
 
 
 class Throttle:
     def __init__(self, context: Context, fleet: Fleet, migrations: Migrations) -> None:
+        self.delay_s = 0.0
+        """The time between a commit and the start of the next step."""
         self._context = context
         self._fleet = fleet
         self._migrations = migrations
-        self.delay_s = 0.0
-        """The time between a commit and the start of the next step."""
-        self._adjustment_s = 0.0
-        self._retirable_s: dict[int, float] = {}
+        self._adjustment_time = -math.inf
+        self._replaced_stages: set[int] = set()
+        """Those whose leavers, at the last adjustment, waited only for a gap between two steps."""
 
-    def handle_tick(self) -> None:
-        now_s = self._context.get_time()
-        if now_s - self._adjustment_s < ADJUSTMENT_INTERVAL_S:
+    def handle_tick(self, step_time_s: float, step_period_s: float) -> None:
+        now = self._context.get_time()
+        if now - self._adjustment_time < TIMEOUTS.silence_s:
             return
-        self._adjustment_s = now_s
-        delays_s = [
-            self._find_stage_delay(index, stage, now_s) for index, stage in enumerate(self._fleet.stages)
-        ]
-        needed_s = max((delay_s for delay_s in delays_s if delay_s is not None), default=None)
-        decreased_s = min(self.delay_s - DELAY_INCREMENT_S, 0.8 * self.delay_s)
-        delay_s = 0.0 if needed_s is None else round(max(needed_s, decreased_s), 3)
+        self._adjustment_time = now
+        replaced = {index for index, stage in enumerate(self._fleet.stages) if _has_replaced_leaver(stage)}
+        needed_s = max(self._find_stage_delay(stage, step_time_s) for stage in self._fleet.stages)
+        if replaced:
+            needed_s = max(needed_s, self.delay_s, SOFT_MAX_DELAY_S * bool(replaced & self._replaced_stages))
+        if not self.delay_s and step_time_s + needed_s <= step_period_s:
+            needed_s = 0.0  # The feed leaves that gap anyway.
+        delay_s = round(min(needed_s, max(self.delay_s + DELAY_INCREMENT_S, self.delay_s * SAFETY_FACTOR)), 3)
         if delay_s != self.delay_s:
             self._context.environment.log_event("throttle_changed", delay_s=delay_s)
-        self.delay_s = delay_s
+        self.delay_s, self._replaced_stages = delay_s, replaced
 
-    def _find_stage_delay(self, index: int, stage: StageWorkers, now_s: float) -> float | None:
-        holders = stage.get_live_holders()
-        leavers = [worker.member for worker in holders if worker.member.drain is not None]
-        missing_count = REQUIRED_VOTE_COUNT - (len(holders) - len(leavers))
-        learners = [w for w in stage.learners if w.is_live and w.member.drain is None]
-        if leavers and missing_count <= 0 and not learners:
-            is_overdue = now_s - self._retirable_s.setdefault(index, now_s) > RETIREMENT_TIMEOUT_S
-            return min(SOFT_MAX_DELAY_S, self.delay_s + DELAY_INCREMENT_S) if is_overdue else 0.0
-        self._retirable_s.pop(index, None)
-        if missing_count <= 0 and any(self._migrations.running[w.member.name].needs_slack for w in learners):
-            return min(SOFT_MAX_DELAY_S, self.delay_s + DELAY_INCREMENT_S)
-        if not leavers and missing_count == 0:
-            return self._find_replacement_delay(learners)
-        if not leavers or missing_count <= 0 or not learners:
-            return None
-        unix_s = self._context.environment.get_unix_time()
-        deadlines = [member.drain_deadline_unix_s or unix_s for member in leavers]
-        time_left_s = min(
-            (deadline - unix_s for deadline in deadlines if deadline > unix_s), default=DEFAULT_TIME_LEFT_S
+    def _find_stage_delay(self, stage: StageWorkers, step_time_s: float) -> float:
+        learners = [worker for worker in stage.learners if self._is_catching_up(worker)]
+        if not learners:
+            return 0.0
+        holders = [worker.member for worker in stage.get_live_holders()]
+        missing_count = QUORUM_SIZE - sum(member.drain is None for member in holders)
+        estimates = [self._migrations.running[worker.member.name].progress.estimate for worker in learners]
+        if missing_count > 0:
+            unix_s = self._context.environment.get_unix_time()
+            times_left_s = [(member.drain_deadline_unix_s or unix_s) - unix_s for member in holders]
+            time_left_s = min((time_s for time_s in times_left_s if time_s > 0), default=None)
+            delays_s = sorted(compute_delay(estimate, step_time_s, time_left_s) for estimate in estimates)
+            return delays_s[:missing_count][-1] if len(holders) >= QUORUM_SIZE else 0.0
+        # A learner that could not keep up as a holder is helped only as a stage's new third holder.
+        return max(
+            compute_delay(estimate, step_time_s, None)
+            if estimate.replay_step_s <= SAFETY_FACTOR * step_time_s
+            or (missing_count == 0 and worker.member.last_version == NO_VERSION)
+            else 0.0
+            for worker, estimate in zip(learners, estimates, strict=True)
         )
-        migrations = (self._migrations.running[worker.member.name] for worker in learners)
-        delays_s = sorted(
-            max(find_needed_delay(item, time_left_s, self.delay_s), find_replay_delay(item, time_left_s))
-            for item in migrations
-        )
-        return delays_s[:missing_count][-1]
 
-    def _find_replacement_delay(self, learners: list[WorkerState]) -> float | None:
-        """Help a stage that is one fault from stopping. A former holder may simply be too slow."""
-        names = [worker.member.name for worker in learners if worker.member.last_version == NO_VERSION]
-        migrations = [self._migrations.running[name] for name in names]
-        delays_s = [
-            find_needed_delay(migration, DEFAULT_TIME_LEFT_S, self.delay_s) for migration in migrations
-        ]
-        return min(SOFT_MAX_DELAY_S, *delays_s) if delays_s else None
+    def _is_catching_up(self, worker: WorkerState) -> bool:
+        is_converging = self._migrations.get_phase(worker.member.name) is MigrationPhase.CONVERGING
+        return worker.is_live and worker.member.drain is None and is_converging
+
+
+def _has_replaced_leaver(stage: StageWorkers) -> bool:
+    holders = stage.get_live_holders()
+    return not stage.learners and len(holders) > sum(w.member.drain is None for w in holders) >= QUORUM_SIZE

@@ -1,138 +1,145 @@
-"""Sends each worker the part of the stored state that concerns it."""
+"""Sends each worker the part of the stored state that concerns it, whenever that part changes."""
 
+import math
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from livestage.coordinator.context import Context
 from livestage.coordinator.leader.controls import create_step_spec
-from livestage.coordinator.leader.fleet import Fleet, WorkerState
-from livestage.coordinator.log.pending_batches import PendingBatches
+from livestage.coordinator.leader.fleet import Fleet, StageWorkers, WorkerState
+from livestage.coordinator.leader.migrations import Migrations
+from livestage.coordinator.leader.replica_order import order_replicas
+from livestage.coordinator.leader.step_clock import StepClock
 from livestage.coordinator.schema import StoredState
-from livestage.coordinator.votes import REQUIRED_VOTE_COUNT
-from livestage.protocol.messages import NO_VERSION, BatchResponse, Heartbeat, Peer, Role, View
-from livestage.protocol.records import StageCommit, StepSpec
-from livestage.transfer.batch_fetcher import MAX_PUSHED_BATCH_BYTES
-
-RESEND_INTERVAL_S = 0.1
+from livestage.protocol.messages import NO_VERSION, Heartbeat, Peer, Role, View
+from livestage.protocol.quorum import QUORUM_SIZE
+from livestage.protocol.records import StepSpec
+from livestage.protocol.timeouts import TIMEOUTS
 
 
 class _StageView(NamedTuple):
-    head_commit: StageCommit | None = None
-    learner_floor: int = NO_VERSION
+    peers: tuple[Peer, ...] = ()
     is_short_of_holders: bool = False
-    upstream: tuple[Peer, ...] = ()
-    members: tuple[Peer, ...] = ()
-    downstream: tuple[Peer, ...] = ()
+    deferred_learners: tuple[str, ...] = ()
+    migration_version: int = 0
+    """The newest of the stage. Its members confirm an exit by reporting a view that follows it."""
+
+
+def _create_peer(worker: WorkerState, retention_floor: int) -> Peer:
+    member, is_holder = worker.member, worker.member.role is Role.HOLDER
+    has_outputs = is_holder or worker.version >= retention_floor
+    return Peer(member.name, member.address, is_holder, worker.is_responsive, has_outputs)
 
 
 class Views:
-    def __init__(self, context: Context, state: StoredState, fleet: Fleet, pending: PendingBatches) -> None:
+    def __init__(
+        self, context: Context, state: StoredState, fleet: Fleet, clock: StepClock, migrations: Migrations
+    ) -> None:
         self._context = context
         self._state = state
         self._fleet = fleet
-        self._pending = pending
+        self._clock = clock
+        self._migrations = migrations
         self._sequence = 0
-        self._peers: dict[int, tuple[Peer, ...]] = {}
+        self._stages: dict[int, _StageView] = {}
+        self._learner_floors: dict[int, int] = {}
         self._specs: tuple[StepSpec, ...] = ()
-        self._published: object = None
+        self._job_view: object = None
         self._revoked = state.settings.revoked
-        self._pushed_step = state.head
+        self._sent_views: dict[str, tuple[View, float]] = {}
+        """With the time at which each was last sent."""
 
-    def publish_changes(self, last_runnable_step: int) -> None:
-        """Send a new view to each worker whose part of the state has changed."""
+    def has_last_view(self, name: str, heartbeat: Heartbeat) -> bool:
+        view = self._sent_views[name][0] if name in self._sent_views else None
+        return view is not None and (heartbeat.term, heartbeat.view_sequence) == (view.term, view.sequence)
+
+    def repeat_view(self, name: str) -> None:
+        now = self._context.get_time()
+        if name in self._sent_views and now - self._sent_views[name][1] >= TIMEOUTS.tick_s:
+            view = self._sent_views[name][0]
+            self._sent_views[name] = (view, now)
+            self._context.environment.send(name, view)
+
+    def publish_steps(self) -> None:
+        """Send views if the head, floor, generation, runnable steps or revocations changed."""
+        self._publish_views(set(), ())
+
+    def publish_members(self, changed_workers: Iterable[str] = ()) -> None:
+        """Also send views to stages whose members changed, their neighbors and `changed_workers`."""
+        recent_head = self._clock.get_recent_head(self._context.get_time())
+        stages: set[int] = set()
+        for index, stage in enumerate(self._fleet.stages):
+            if (stage_view := self._create_stage_view(stage, recent_head)) != self._stages.get(index):
+                self._stages[index] = stage_view
+                stages |= {index - 1, index, index + 1}
+            versions = {worker.needed_version for worker in stage.learners + stage.former_members}
+            old_floor = self._learner_floors.get(index, NO_VERSION)
+            floor = self._learner_floors[index] = min(versions - {NO_VERSION}, default=NO_VERSION)
+            if floor != NO_VERSION and not NO_VERSION < old_floor <= floor:
+                stages.add(index)
+        self._publish_views(stages, changed_workers)
+
+    def _publish_views(self, stages: set[int], changed_workers: Iterable[str]) -> None:
         state, fleet = self._state, self._fleet
-        steps = range(state.head + 1, last_runnable_step + 1)
+        steps = range(state.head + 1, self._clock.runnable_step + 1)
         self._specs = tuple(create_step_spec(state, step, self._context.manifest) for step in steps)
-        published = (state.head, state.generation, self._specs)
-        stages = set(range(len(fleet.stages))) if published != self._published else set()
-        for stage in fleet.changed_stages:
-            self._peers.pop(stage, None)
-            stages.update(index for index in (stage - 1, stage, stage + 1) if 0 <= index < len(fleet.stages))
-        if state.settings.revoked != self._revoked:
-            stages = set(range(len(fleet.stages)))
-            fleet.changed_workers = dict.fromkeys(fleet.workers)
-        self._published, self._revoked = published, state.settings.revoked
-        self._sequence += bool(stages or fleet.changed_workers)
-        for stage in sorted(stages):
-            if stage == 0 or stage == len(fleet.stages) - 1:
-                self._push_batches(stage)  # First, since a worker fetches a listed batch that it lacks.
-            stage_view = self._create_stage_view(stage)
-            for worker in fleet.stages[stage].holders + fleet.stages[stage].learners:
-                self._send_view(worker, stage, stage_view)
-        for name in fleet.changed_workers:
-            if not fleet.workers[name].is_member:
-                self._send_view(fleet.workers[name], None, _StageView())
-        self._pushed_step = max(self._pushed_step, last_runnable_step)
-        fleet.changed_stages, fleet.changed_workers = set(), {}
+        job_view = (state.head, state.generation, state.progress.retention_floor, self._specs)
+        names = dict.fromkeys(fleet.workers if state.settings.revoked != self._revoked else changed_workers)
+        for index, stage in enumerate(fleet.stages):
+            if index in stages or job_view != self._job_view:
+                names |= {worker.member.name: None for worker in stage.holders + stage.learners}
+        self._job_view, self._revoked = job_view, state.settings.revoked
+        self._sequence += bool(names)
+        for name in names:
+            if name in fleet.workers:
+                self._send_view(fleet.workers[name])
+            else:
+                self._sent_views.pop(name, None)
 
-    def repeat_view(self, worker: WorkerState, heartbeat: Heartbeat) -> None:
-        view, now_s = worker.view, self._context.get_time()
-        if view is None or (heartbeat.term, heartbeat.view_sequence) == (view.term, view.sequence):
-            return
-        if now_s - worker.view_sent_s >= RESEND_INTERVAL_S:
-            worker.view_sent_s = now_s
-            self._context.environment.send(worker.member.name, view)
-
-    def _get_peers(self, stage: int) -> tuple[Peer, ...]:
-        if not 0 <= stage < len(self._fleet.stages):
-            return ()
-        if stage not in self._peers:
-            workers = self._fleet.stages[stage].holders + self._fleet.stages[stage].learners
-            self._peers[stage] = tuple(
-                Peer(w.member.name, w.member.address, w.member.role is Role.HOLDER, w.is_live)
-                for w in workers
-            )
-        return self._peers[stage]
-
-    def _create_stage_view(self, index: int) -> _StageView:
-        stage, head = self._fleet.stages[index], self._state.head
-        needed_versions = [
-            w.needed_version for w in stage.learners + stage.released if w.needed_version != NO_VERSION
-        ]
+    def _create_stage_view(self, stage: StageWorkers, recent_head: int) -> _StageView:
+        floor = self._state.progress.retention_floor
         return _StageView(
-            self._state.commits[head].get_stage_commit(index) if head else None,
-            min(needed_versions, default=NO_VERSION),
-            len(stage.get_live_holders()) < REQUIRED_VOTE_COUNT,
-            self._get_peers(index - 1),
-            self._get_peers(index),
-            self._get_peers(index + 1),
+            tuple(
+                _create_peer(worker, floor) for worker in order_replicas(stage, recent_head) + stage.learners
+            ),
+            len(stage.get_live_holders()) < QUORUM_SIZE,
+            tuple(filter(self._migrations.is_deferred, (worker.member.name for worker in stage.learners))),
+            max((w.member.migration_version for w in stage.learners + stage.former_members), default=0),
         )
 
-    def _send_view(self, worker: WorkerState, stage: int | None, stage_view: _StageView) -> None:
-        state, member = self._state, worker.member
-        worker.view = View(
+    def _send_view(self, worker: WorkerState) -> None:
+        state, member, empty = self._state, worker.member, _StageView()
+        stage = member.stage if worker.is_member else None
+        upstream, own, downstream = (
+            empty if stage is None else self._stages.get(stage + offset, empty) for offset in (-1, 0, 1)
+        )
+        view = View(
             term=state.term,
             sequence=self._sequence,
+            leader=self._context.name,
+            recipient=member.name,
+            membership_version=state.membership_version,
             incarnation=member.incarnation,
             role=member.role,
             stage=stage,
             epoch=member.epoch,
             generation=state.generation,
             head=state.head,
-            head_commit=stage_view.head_commit,
+            head_commit=state.commits[state.head].get_stage_commit(stage)
+            if state.head and stage is not None
+            else None,
             pending=() if stage is None else self._specs,
             retention_floor=state.progress.retention_floor,
-            learner_floor=stage_view.learner_floor,
-            is_urgent=stage_view.is_short_of_holders and member.role is Role.LEARNER,
-            upstream=stage_view.upstream,
-            members=stage_view.members,
-            downstream=stage_view.downstream,
+            learner_floor=NO_VERSION if stage is None else self._learner_floors[stage],
+            is_urgent=own.is_short_of_holders and member.role is Role.LEARNER,
+            upstream=upstream.peers,
+            members=own.peers,
+            downstream=downstream.peers,
+            step_time_s=self._clock.step_time_s or 0.0,
+            step_period_s=self._clock.step_period_s,
             revoked=self._revoked,
-            is_copy_deferred=worker.is_copy_deferred,
-            acknowledged_base_version=worker.acknowledged_base_version,
+            is_copy_deferred=member.name in own.deferred_learners,
         )
-        if member.role is Role.HOLDER and not worker.holder_view_sequence:
-            worker.holder_view_sequence = self._sequence
+        self._sent_views[member.name] = (view, self._context.get_time() if worker.is_live else -math.inf)
         if worker.is_live:
-            worker.view_sent_s = self._context.get_time()
-            self._context.environment.send(member.name, worker.view)
-
-    def _push_batches(self, stage: int) -> None:
-        for spec in self._specs:
-            payload = self._pending.get_payload(spec.step, spec.batch_digest)
-            if (
-                spec.step > self._pushed_step
-                and payload is not None
-                and len(payload) <= MAX_PUSHED_BATCH_BYTES
-            ):
-                for worker in self._fleet.stages[stage].get_live_holders():
-                    self._context.environment.send(worker.member.name, BatchResponse(spec.step, payload))
+            self._context.environment.send(member.name, view)

@@ -1,22 +1,16 @@
 """Placement: which servers become learners of which stages. A pure function of a roster."""
 
 import heapq
+import itertools
 import math
 from collections import Counter
 
 from livestage.coordinator.members import DrainKind
 from livestage.coordinator.placement.roster import Roster, Server
-from livestage.coordinator.votes import REQUIRED_VOTE_COUNT
 from livestage.protocol.messages import Role
+from livestage.protocol.quorum import QUORUM_SIZE
+from livestage.protocol.timeouts import TIMEOUTS
 
-OFFLINE_GRACE_S = 60.0
-"""How long a stage with three live holders waits for an offline member, whose return needs no copy."""
-RESTART_GRACE_S = 25.0
-"""The same, after SIGTERM, and for a stage that one absence has left with two holders."""
-SHORT_GRACE_S = 3.0
-"""The same, for a stage that several absences have left with two holders."""
-FRESH_HEARTBEAT_AGE_S = 0.7
-"""After a mass crash, a spare heard within this time has survived it."""
 MAX_STALLED_LEARNERS = 2
 LEARNER_START_INTERVAL_S = 0.4
 
@@ -35,19 +29,19 @@ class _StagePlan:
         self.is_stuck = index in roster.extra_holders
         absent = [
             server
-            for server in stage.holders + stage.learners + stage.released
+            for server in stage.holders + stage.learners + stage.former_members
             if server.member.drain is DrainKind.SIGNAL
             or (not server.is_live and server.has_state and server.member.drain is None)
         ]
         grace_s = _get_grace_period(len(self.holders), len(absent))
         self.awaited_count = sum(
-            server.silent_s < (min(grace_s, RESTART_GRACE_S) if server.member.drain else grace_s)
+            server.silent_s < (min(grace_s, TIMEOUTS.restart_s) if server.member.drain else grace_s)
             for server in absent
         )
         self.copy_capacity = math.inf
         if roster.head > 0:
             # One copy for each source. A recovery's source is a client.
-            limit = REQUIRED_VOTE_COUNT if index in roster.recovering_stages else self.source_count
+            limit = QUORUM_SIZE if index in roster.recovering_stages else self.source_count
             live_learner_count = sum(server.is_live for server in stage.learners)
             self.copy_capacity = limit - len(self.learners)
             if index not in roster.recovering_stages:
@@ -65,11 +59,12 @@ class _StagePlan:
 
 
 def _get_grace_period(holder_count: int, absent_count: int) -> float:
-    if holder_count < REQUIRED_VOTE_COUNT:
+    """Return how long a stage waits for an absent member, whose return needs no copy."""
+    if holder_count < QUORUM_SIZE:
         return 0.0
-    if holder_count == REQUIRED_VOTE_COUNT:
-        return RESTART_GRACE_S if absent_count == 1 else SHORT_GRACE_S
-    return OFFLINE_GRACE_S
+    if holder_count == QUORUM_SIZE:
+        return TIMEOUTS.restart_s if absent_count == 1 else TIMEOUTS.demotion_s
+    return TIMEOUTS.absence_s
 
 
 def _rank_spare(server: Server) -> tuple[object, ...]:
@@ -107,11 +102,9 @@ def plan_assignments(roster: Roster) -> dict[str, int]:
         if disk_stage is not None and plans[disk_stage].source_count == 0:
             assignments[server.member.name] = disk_stage  # It may have the only copy.
             continue
-        if server.is_cooling_down:
-            continue
         if disk_stage is not None:
             spares_by_disk.setdefault(disk_stage, []).append(server)
-        if disk_stage is None or plans[disk_stage].source_count >= REQUIRED_VOTE_COUNT:
+        if disk_stage is None or plans[disk_stage].source_count >= QUORUM_SIZE:
             spares[server.member.name] = server
     queue = [
         (p.count, p.source_count, p.index)
@@ -140,7 +133,7 @@ def can_start_learner(roster: Roster, stage_index: int) -> bool:
     page faults of three images. See journal/source-switching.md.
     """
     stage = roster.stages[stage_index]
-    if roster.head == 0 or len(stage.get_live_holders()) <= REQUIRED_VOTE_COUNT:
+    if roster.head == 0 or len(stage.get_live_holders()) <= QUORUM_SIZE:
         return True
     ages_s = (roster.unix_s - learner.member.migration_unix_s for learner in stage.learners)
     return not any(0 <= age_s < LEARNER_START_INTERVAL_S for age_s in ages_s)
@@ -148,42 +141,50 @@ def can_start_learner(roster: Roster, stage_index: int) -> bool:
 
 def _choose_spare(plan: _StagePlan, returning: list[Server], spares: dict[str, Server]) -> Server | None:
     """Return the first spare, in rank order, with the lowest cost for this stage."""
-    is_urgent = plan.source_count == 1
-    best, best_cost = None, math.inf
-    zones = plan.zones
-    for group in (returning, spares.values()):
-        for server in group:
-            cost = zones.get(server.member.zone, 0)
-            if is_urgent and server.silent_s > FRESH_HEARTBEAT_AGE_S:
-                cost += 100
-            if server.has_disk_error:
-                cost += 1000
-            if cost == 0:
-                return server
-            if cost < best_cost:
-                best, best_cost = server, cost
+    # A spare that was heard since the stage's other holders fell silent has survived their crash.
+    max_silent_s = TIMEOUTS.silence_s - TIMEOUTS.lag_s if plan.source_count == 1 else math.inf
+    best, best_cost = None, (True, True, math.inf)
+    for server in itertools.chain(returning, spares.values()):
+        if server.is_cooling_down and (plan.source_count >= QUORUM_SIZE or plan.learners):
+            continue
+        cost = (
+            server.has_disk_error or server.is_cooling_down,
+            server.silent_s > max_silent_s,
+            plan.zones.get(server.member.zone, 0),
+        )
+        if not any(cost):
+            return server
+        if cost < best_cost:
+            best, best_cost = server, cost
     return best
 
 
 def _take_from_largest_stage(plan: _StagePlan, plans: list[_StagePlan], roster: Roster) -> Server | None:
-    needs_any_server = plan.is_stuck and plan.count <= REQUIRED_VOTE_COUNT + 1
-    minimum_count = REQUIRED_VOTE_COUNT + 1 if needs_any_server else max(plan.count, 1) + 2
+    needs_any_server = plan.is_stuck and plan.count <= QUORUM_SIZE + 1
+    minimum_count = QUORUM_SIZE + 1 if needs_any_server else max(plan.count, 1) + 2
     if roster.head == 0:
         minimum_count = plan.count + 2
-    donors = [donor for donor in plans if donor.count >= minimum_count and not donor.is_stuck]
-    for donor in sorted(donors, key=lambda donor: -donor.count):
+    larger_plans = [other for other in plans if other.count >= minimum_count and not other.is_stuck]
+    for source in sorted(larger_plans, key=lambda other: -other.count):
         if roster.head == 0:
-            servers = donor.learners + donor.holders
-        elif len(donor.holders) < REQUIRED_VOTE_COUNT or roster.is_needed_by_neighbor(donor.index):
+            servers = source.learners + source.holders
+        elif len(source.holders) < QUORUM_SIZE:
             continue
         else:
-            current = [server for server in donor.holders if server.version >= roster.head]
-            servers = donor.learners + [
-                s for s in donor.holders if len(current) - (s in current) >= REQUIRED_VOTE_COUNT
+            current = [server for server in source.holders if server.version >= roster.head]
+            servers = source.learners + [
+                s for s in source.holders if len(current) - (s in current) >= QUORUM_SIZE
             ]
         if servers:
-            server = min(servers, key=lambda s: (s.member.role is Role.HOLDER, plan.zones[s.member.zone]))
-            (donor.holders if server.member.role is Role.HOLDER else donor.learners).remove(server)
-            donor.count -= 1
+            server = min(
+                servers,
+                key=lambda s: (
+                    s.member.role is Role.HOLDER,
+                    plan.zones[s.member.zone],
+                    -s.member.replica_index,
+                ),
+            )
+            (source.holders if server.member.role is Role.HOLDER else source.learners).remove(server)
+            source.count -= 1
             return server
     return None

@@ -1,82 +1,47 @@
-"""Promotion of learners and demotion of holders. These rules let any one holder reach the head."""
+"""Promotion of learners and demotion of holders. See journal/one-watermark.md.
+
+Any one holder per stage can reach the head because of one invariant: *every holder has a checkpoint at or
+below the retention floor, and is durable at or above it.* Together, the survivors can therefore run every
+later step again. A worker that stops being a holder keeps bounding the floor until its exit is confirmed.
+"""
 
 import math
 from dataclasses import dataclass
 
 from livestage.coordinator.placement.roster import Roster, Server, StageServers
-from livestage.coordinator.votes import REQUIRED_VOTE_COUNT
-from livestage.protocol.messages import Role
+from livestage.protocol.messages import NO_VERSION, Role
+from livestage.protocol.quorum import QUORUM_SIZE
+from livestage.protocol.timeouts import TIMEOUTS
 
-DEMOTION_TIMEOUT_S = 3.0
-"""How long a holder may be silent, or more than `max_lag_steps` behind."""
-BLOCKING_TIMEOUT_S = 1.0
-"""How long a holder may be behind the head while it blocks a promotion."""
-MIN_DEMOTION_LAG_STEPS = 2
-"""A learner is promoted one step behind the head, and the next commit must not demote it again."""
-PROMOTION_LAG_S = 0.25
 LINK_CLASS_RATIO = 3.0
 """Links whose rates differ by less than about this factor do not change the replica order."""
 
 
 @dataclass(frozen=True)
 class VersionLimits:
-    retention_floor: int
     promotion_version: int
     """A learner at this version is near the head."""
     demotion_version: int
-    """A holder before this version is demoted."""
+    """A holder before this version lags too far."""
     blocking_version: int
-    """A holder before this version is demoted if it blocks a promotion."""
+    """A holder before this version has blocked a floor that a learner waits for, for too long."""
 
 
-def is_ready(learner: Server, stage: StageServers, head: int, limits: VersionLimits) -> bool:
-    """Return whether the learner's own state allows its promotion."""
+def is_ready(learner: Server, stage: StageServers, roster: Roster, limits: VersionLimits) -> bool:
     if not learner.is_verified:
         return False
-    if learner.version < learner.base_version:
-        return False
-    if learner.version < limits.retention_floor or (learner.is_copying and learner.version < head):
+    if not learner.base_version <= roster.retention_floor <= learner.version:
         return False
     # Without a live holder, only the head itself shows that the stage is not lost.
-    if learner.version < (limits.promotion_version if stage.get_live_holders() else head):
+    if learner.version < (limits.promotion_version if stage.get_live_holders() else roster.head):
         return False
     return learner.is_live and (learner.member.drain is None or stage.is_short_of_holders())
 
 
-def can_get_inputs(learner: Server, adjacent_holder: Server) -> bool:
-    """Return whether the holder can recompute every output that the learner still needs."""
-    return learner.version >= adjacent_holder.member.base_version
-
-
-def can_supply_inputs(learner: Server, adjacent_holder: Server) -> bool:
-    """Return whether the learner can recompute every output that the holder still needs."""
-    return learner.base_version <= adjacent_holder.version
-
-
-def can_demote(holder: Server, roster: Roster) -> bool:
-    """Return whether the holder's stage keeps enough other copies that can reach the head."""
-    if holder.member.stage is None:
-        return False
-    stage = roster.stages[holder.member.stage]
-    other_count = sum(other is not holder for other in stage.get_live_holders())
-    if holder.is_live:
-        return other_count >= REQUIRED_VOTE_COUNT
-    has_head_copy = any(s.is_live and s.is_verified and s.version == roster.head for s in stage.learners)
-    return other_count > 0 or has_head_copy or roster.head == 0
-
-
 def promote_learners(roster: Roster, limits: VersionLimits) -> None:
-    for index, stage in enumerate(roster.stages):
+    for stage in roster.stages:
         for learner in list(stage.learners):
-            if not is_ready(learner, stage, roster.head, limits):
-                continue
-            if not all(can_get_inputs(learner, holder) for holder in roster.get_adjacent_holders(index)):
-                continue
-            for holder in roster.get_adjacent_holders(index):
-                is_behind = not holder.is_live or holder.version < limits.blocking_version
-                if not can_supply_inputs(learner, holder) and is_behind and can_demote(holder, roster):
-                    roster.demote_holder(holder, "holder_demoted_for_promotion")
-            if all(can_supply_inputs(learner, holder) for holder in roster.get_adjacent_holders(index)):
+            if is_ready(learner, stage, roster, limits):
                 _promote_learner(roster, stage, learner)
 
 
@@ -84,15 +49,40 @@ def demote_holders(roster: Roster, limits: VersionLimits) -> None:
     is_halted = roster.is_halted()
     for stage in roster.stages:
         for holder in list(stage.holders):
-            if holder.has_lost_state:
-                roster.demote_holder(holder, "holder_demoted_without_state")
-            elif is_halted:
-                continue
-            elif not holder.is_live:
-                if holder.silent_s >= DEMOTION_TIMEOUT_S and can_demote(holder, roster):
-                    roster.demote_holder(holder, "holder_demoted_for_silence")
-            elif holder.version < limits.demotion_version and can_demote(holder, roster):
-                roster.demote_holder(holder, "holder_demoted_for_lag")
+            if (event := _find_demotion_cause(holder, stage, roster.head, limits, is_halted)) is not None:
+                roster.demote_holder(holder, event)
+
+
+def confirm_exits(roster: Roster) -> None:
+    """A member that reports after a holder's exit was stored had not crashed before that exit."""
+    for stage in roster.stages:
+        for server in stage.learners + stage.former_members:
+            member = server.member
+            if member.has_unconfirmed_exit and any(
+                other.membership_version >= member.migration_version and other.version >= member.exit_head
+                for other in _list_successors(stage, roster.head)
+            ):
+                roster.update_member(server, None, exit_head=NO_VERSION)
+
+
+def _list_successors(stage: StageServers, head: int) -> list[Server]:
+    """Return the live members from which the stage can continue."""
+    learners = [s for s in stage.learners if s.is_live and s.is_verified and s.version == head]
+    return stage.get_live_holders() + learners
+
+
+def _find_demotion_cause(
+    holder: Server, stage: StageServers, head: int, limits: VersionLimits, is_halted: bool
+) -> str | None:
+    if holder.has_lost_state:
+        return "holder_demoted_without_state"
+    is_silent = not holder.is_live and holder.silent_s >= TIMEOUTS.demotion_s and not is_halted
+    if (is_silent or holder.version < limits.blocking_version) and (
+        head == 0 or any(other is not holder for other in _list_successors(stage, head))
+    ):
+        return "holder_demoted_for_silence" if is_silent else "holder_demoted_for_promotion"
+    is_lagging = holder.is_live and holder.version < limits.demotion_version and not is_halted
+    return "holder_demoted_for_lag" if is_lagging and len(stage.get_live_holders()) > QUORUM_SIZE else None
 
 
 def _promote_learner(roster: Roster, stage: StageServers, learner: Server) -> None:
@@ -102,8 +92,9 @@ def _promote_learner(roster: Roster, stage: StageServers, learner: Server) -> No
         learner,
         "learner_promoted",
         role=Role.HOLDER,
-        base_version=max(0, learner.base_version),
+        promotion_version=learner.version,
         replica_index=last_index + 1,
+        exit_head=NO_VERSION,
     )
     learner.is_stalled = False
     _order_replicas(roster, stage)

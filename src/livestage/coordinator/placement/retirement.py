@@ -1,122 +1,152 @@
-"""Releases draining servers, and returns surplus members to the spares."""
+"""Takes members out of their stages: those that drain, and those beyond the target.
+
+    member -> retiring -> released | spare        retiring -> learner, if the stage needs it after all
+
+The holders that seem live may have just crashed. A retiring server therefore keeps its disk, and is not
+called safe to take, until `QUORUM_SIZE` holders have reported after its retirement was stored.
+"""
 
 from collections import Counter
-from collections.abc import Callable
 
 from livestage.coordinator.members import DrainKind
 from livestage.coordinator.placement.roster import Roster, Server, StageServers
-from livestage.coordinator.votes import REQUIRED_VOTE_COUNT
 from livestage.protocol.messages import NO_VERSION, Role
+from livestage.protocol.quorum import QUORUM_SIZE
+from livestage.protocol.timeouts import TIMEOUTS
 
-SAFE_HOLDER_COUNT = 3
-DEADLINE_MARGIN_S = 5.0
-"""A leaver that commits do not need is released this long before its deadline."""
-REPLACED_LEARNER_TIMEOUT_S = 60.0
-OFFLINE_LEARNER_TIMEOUT_S = 600.0
-EMPTY_LEARNER_TIMEOUT_S = 3.0
 ABSENT_SPARE_TIMEOUT_S = 7 * 86400.0
 
 
-def can_release(server: Server, roster: Roster) -> bool:
-    member = server.member
-    if member.stage is None or roster.head == 0:
-        return True
-    if roster.is_needed_by_neighbor(member.stage):
-        return False
-    stage = roster.stages[member.stage]
-    if member.role is Role.LEARNER:
-        if not stage.get_live_holders():
-            return False
-        return not stage.is_short_of_holders() or server.version == NO_VERSION or not server.is_live
-    current_count = sum(holder.version >= roster.head - 1 for holder in stage.get_staying_holders())
-    is_needed = current_count < SAFE_HOLDER_COUNT and _is_needed_as_third_holder(server, stage, roster)
-    return roster.can_retire(server) and not is_needed
-
-
-def can_stay(leaver: Server, roster: Roster) -> bool:
-    """Return whether the leaver may be kept although commits do not need it."""
-    deadline_unix_s = leaver.member.drain_deadline_unix_s
-    return (
-        leaver.is_live
-        and leaver.member.drain is not DrainKind.QUARANTINE
-        and (deadline_unix_s is None or deadline_unix_s - roster.unix_s > DEADLINE_MARGIN_S)
-    )
-
-
-def _is_needed_as_third_holder(server: Server, stage: StageServers, roster: Roster) -> bool:
-    """With two holders left, one link drop would stop commits, so a leaver waits for its replacement."""
-    return (
-        roster.holders_per_stage > SAFE_HOLDER_COUNT
-        and len(stage.get_live_holders()) <= SAFE_HOLDER_COUNT
-        and any(learner.is_staying for learner in stage.learners)
-        and can_stay(server, roster)
-    )
-
-
-def release_servers(roster: Roster, should_defer: Callable[[Server], bool] = lambda _: False) -> None:
-    leavers = [s for s in roster.servers.values() if s.member.drain and s.member.role is not Role.RELEASED]
+def retire_leavers(roster: Roster, is_step_running: bool = False) -> None:
+    """A holder leaves between two steps, so that no stream and no vote is lost, unless its time is up."""
+    leavers = [s for stage in roster.stages for s in stage.holders + stage.learners if s.member.drain]
     for server in sorted(leavers, key=lambda s: (s.is_live, s.member.drain_deadline_unix_s or 0.0)):
-        if can_release(server, roster) and not should_defer(server):
+        stage = roster.get_stage(server)
+        if server.member.role is Role.LEARNER:
+            if roster.head == 0 or not stage.is_short_of_holders():
+                roster.retire_member(server, "member_retiring")
+            elif stage.get_live_holders() and not _may_have_state(server):
+                roster.make_spare(server, None)
+        elif roster.head == 0 or (
+            roster.can_retire(server) and not _should_stay(server, roster, is_step_running)
+        ):
             _transfer_replica_index(server, roster)
-            member = server.member
-            is_restart = member.drain is DrainKind.SIGNAL and member.role is Role.HOLDER
-            roster.update_member(
-                server,
-                "worker_released",
-                role=Role.RELEASED,
-                stage=member.stage if is_restart else None,
-                last_version=server.version if is_restart else NO_VERSION,
-                epoch=roster.version,
-                failure_count=member.failure_count + 1,
-            )
+            roster.retire_member(server, "member_retiring")
 
 
-def _transfer_replica_index(leaver: Server, roster: Roster) -> None:
-    """Move the third holder to a leaver's replica 0, so that replica 1 keeps its holder and its streams."""
-    if leaver.member.stage is not None:
-        holders = sorted(roster.stages[leaver.member.stage].holders, key=lambda s: s.member.replica_index)
-        if len(holders) > REQUIRED_VOTE_COUNT and holders[0] is leaver:
-            roster.update_member(
-                holders[REQUIRED_VOTE_COUNT], None, replica_index=leaver.member.replica_index
-            )
+def finish_retirements(roster: Roster) -> None:
+    for index, stage in enumerate(roster.stages):
+        for server in [server for server in stage.former_members if server.member.is_retiring]:
+            if roster.head == 0 or count_confirmations(server, stage) >= QUORUM_SIZE:
+                if server.member.drain is None:
+                    roster.make_spare(server, None)
+                else:
+                    _release_server(roster, server)
+            elif stage.is_short_of_holders() and not server.is_refused:
+                roster.assign_stage(server, index, "retirement_cancelled")
+    for server in roster.servers.values():
+        if server.member.drain and server.member.role is Role.SPARE and server.member.stage is None:
+            _release_server(roster, server)
 
 
-def trim_surplus(roster: Roster) -> None:
+def count_confirmations(retiring: Server, stage: StageServers) -> int:
+    member = retiring.member
+    return sum(
+        holder.membership_version >= member.migration_version and holder.version >= member.exit_head
+        for holder in stage.get_live_holders()
+    )
+
+
+def trim_surplus(roster: Roster, is_step_running: bool = False) -> None:
     if roster.is_halted():
         return
     for index, stage in enumerate(roster.stages):
-        if roster.head == 0 or not (stage.is_short_of_holders() or roster.is_needed_by_neighbor(index)):
-            _trim_stage(roster, stage, roster.get_target(index))
+        if roster.head == 0 or not stage.is_short_of_holders():
+            is_full = len(stage.get_staying_holders()) >= roster.get_target(index)
+            _trim_learners(roster, stage, is_full)
+            if is_full and not is_step_running:
+                _trim_holders(roster, stage, roster.get_target(index))
     for server in list(roster.servers.values()):
         if server.member.role is Role.SPARE and server.silent_s > ABSENT_SPARE_TIMEOUT_S:
             roster.remove_server(server)
 
 
-def _trim_stage(roster: Roster, stage: StageServers, target: int) -> None:
+def _may_have_state(learner: Server) -> bool:
+    return learner.version != NO_VERSION or learner.member.has_unconfirmed_exit
+
+
+def _should_stay(leaver: Server, roster: Roster, is_step_running: bool) -> bool:
+    """Return whether to keep a holder that commits do not need."""
+    member, stage = leaver.member, roster.get_stage(leaver)
+    if not leaver.is_live or member.drain is DrainKind.QUARANTINE:
+        return False
+    time_left_s, staying = roster.get_time_left(leaver), stage.get_staying_holders()
+    if time_left_s <= TIMEOUTS.deadline_margin_s:
+        can_leave_at_commit = sum(not holder.is_late for holder in staying) >= QUORUM_SIZE
+        return is_step_running and can_leave_at_commit and time_left_s > TIMEOUTS.lag_s + TIMEOUTS.tick_s
+    learners = [learner for learner in stage.learners if learner.is_staying]
+    is_last_source = any(
+        member.name in learner.copy_sources
+        and not any(s.member.name in learner.copy_sources for s in staying)
+        for learner in learners
+    )
+    # With two holders left, one link drop would stop commits, so a leaver waits for its replacement.
+    is_third_holder = (
+        roster.holders_per_stage > QUORUM_SIZE + 1 >= len(stage.get_live_holders())
+        and sum(holder.version >= roster.head - 1 for holder in staying) <= QUORUM_SIZE
+    )
+    return is_step_running or is_last_source or (is_third_holder and bool(learners))
+
+
+def _release_server(roster: Roster, server: Server) -> None:
+    member = server.member
+    is_restart = member.drain is DrainKind.SIGNAL and member.last_version != NO_VERSION
+    roster.update_member(
+        server,
+        "worker_released",
+        role=Role.RELEASED,
+        stage=member.stage if is_restart else None,
+        last_version=member.last_version if is_restart else NO_VERSION,
+        exit_head=NO_VERSION,
+        failure_count=member.failure_count + 1,
+    )
+
+
+def _transfer_replica_index(leaver: Server, roster: Roster) -> None:
+    """Move the third holder to a leaver's replica 0, so that replica 1 keeps its holder and its streams."""
+    holders = sorted(roster.get_stage(leaver).holders, key=lambda s: s.member.replica_index)
+    if len(holders) > QUORUM_SIZE and holders[0] is leaver:
+        roster.update_member(holders[QUORUM_SIZE], None, replica_index=leaver.member.replica_index)
+
+
+def _trim_learners(roster: Roster, stage: StageServers, is_full: bool) -> None:
+    for server in stage.learners + stage.former_members:
+        timeout_s = TIMEOUTS.absence_s if is_full else TIMEOUTS.max_backoff_s
+        is_gone = not server.is_live and server.silent_s > (
+            timeout_s if server.has_state else TIMEOUTS.demotion_s
+        )
+        if server.member.role is Role.RELEASED and is_gone:
+            roster.update_member(server, None, stage=None, last_version=NO_VERSION)
+        elif server.member.role is Role.LEARNER and is_gone:
+            roster.retire_member(server, "offline_learner_removed")
+        elif server.member.role is Role.LEARNER and is_full and server.is_live:
+            roster.retire_member(server, "learner_cancelled")
+
+
+def _trim_holders(roster: Roster, stage: StageServers, target: int) -> None:
     staying = stage.get_staying_holders()
-    is_full = len(staying) >= target
-    for server in stage.learners + stage.released:
-        if server.is_live:
-            if is_full and server.member.role is Role.LEARNER and server.member.drain is None:
-                roster.make_spare(server, "learner_cancelled")
-        elif server.silent_s > _get_offline_timeout(server, is_full):
-            if server.member.role is Role.LEARNER:
-                roster.make_spare(server, "offline_learner_removed")
-            else:
-                roster.update_member(server, None, stage=None, last_version=NO_VERSION)
-    if not is_full:
-        return
     surplus = [s for s in stage.get_live_holders() if s.has_disk_error and s.member.drain is None]
-    if len(staying) > max(target, REQUIRED_VOTE_COUNT):
+    if len(staying) > target:
         zone_counts = Counter(server.member.zone for server in staying)
         # A holder that is cut off from its neighbors follows the head through step records, but too late.
-        needs_both_voters = len(staying) == REQUIRED_VOTE_COUNT + 1
+        needs_both_voters = len(staying) == QUORUM_SIZE + 1
         surplus.append(
             max(
                 staying,
                 key=lambda s: (
                     s.version < roster.head - 1,
                     needs_both_voters and not s.is_head_voter,
+                    s.is_late,
                     zone_counts[s.member.zone],
                     not s.member.is_permanent,
                     s.member.failure_count,
@@ -126,10 +156,4 @@ def _trim_stage(roster: Roster, stage: StageServers, target: int) -> None:
         )
     for server in surplus:
         if roster.can_retire(server):
-            roster.make_spare(server, "holder_retired")
-
-
-def _get_offline_timeout(server: Server, is_stage_full: bool) -> float:
-    if not server.has_state:
-        return EMPTY_LEARNER_TIMEOUT_S
-    return REPLACED_LEARNER_TIMEOUT_S if is_stage_full else OFFLINE_LEARNER_TIMEOUT_S
+            roster.retire_member(server, "holder_retired")

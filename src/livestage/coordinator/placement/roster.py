@@ -3,6 +3,7 @@
 The rules in `promotion.py`, `retirement.py` and `planner.py` read a roster, and nothing else.
 """
 
+import math
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import Any
@@ -10,8 +11,9 @@ from typing import Any
 from msgspec.structs import replace
 
 from livestage.coordinator.members import Member
-from livestage.coordinator.votes import REQUIRED_VOTE_COUNT
+from livestage.protocol.errors import InvariantError
 from livestage.protocol.messages import NO_VERSION, Role
+from livestage.protocol.quorum import QUORUM_SIZE
 
 
 @dataclass(slots=True, eq=False)
@@ -30,10 +32,11 @@ class Server:
     has_lost_state: bool = False
     is_head_voter: bool = False
     """The commit of the head counted this holder's vote, so the holder gets its inputs in time."""
-    is_copying: bool = False
-    """A learner has a copy in progress, which would replace the checkpoint of `base_version`."""
-    is_recent_holder: bool = False
-    """The worker stopped being a holder so recently that a simultaneous crash of the others is undetected."""
+    is_late: bool = False
+    membership_version: int = 0
+    """The newest that the worker has reported. It was running, with `version`, after that was stored."""
+    copy_sources: tuple[str, ...] = ()
+    """The peers that have the version which this learner is copying."""
     has_disk_error: bool = False
     is_refused: bool = False
     is_cooling_down: bool = False
@@ -50,11 +53,16 @@ class Server:
 class StageServers:
     holders: list[Server] = field(default_factory=list)
     learners: list[Server] = field(default_factory=list)
-    released: list[Server] = field(default_factory=list)
+    former_members: list[Server] = field(default_factory=list)
+    """Retiring spares, and released workers that are expected back."""
 
     def get_group(self, role: Role) -> list[Server]:
         return (
-            self.holders if role is Role.HOLDER else self.learners if role is Role.LEARNER else self.released
+            self.holders
+            if role is Role.HOLDER
+            else self.learners
+            if role is Role.LEARNER
+            else self.former_members
         )
 
     def get_live_holders(self) -> list[Server]:
@@ -64,7 +72,7 @@ class StageServers:
         return [server for server in self.holders if server.is_staying]
 
     def is_short_of_holders(self) -> bool:
-        return len(self.get_live_holders()) < REQUIRED_VOTE_COUNT
+        return len(self.get_live_holders()) < QUORUM_SIZE
 
 
 class Roster:
@@ -75,6 +83,7 @@ class Roster:
         holders_per_stage: int,
         head: int,
         *,
+        retention_floor: int = 0,
         version: int = 1,
         unix_s: float = 0.0,
         extra_holders: Mapping[int, int] | None = None,
@@ -82,6 +91,7 @@ class Roster:
         """`version` is the membership version that the changes will have."""
         self.holders_per_stage = holders_per_stage
         self.head = head
+        self.retention_floor = retention_floor
         self.version = version
         self.unix_s = unix_s
         self.extra_holders = extra_holders or {}
@@ -106,35 +116,23 @@ class Roster:
     def get_target(self, stage: int) -> int:
         return self.holders_per_stage + self.extra_holders.get(stage, 0)
 
+    def get_stage(self, server: Server) -> StageServers:
+        if server.member.stage is None:
+            raise InvariantError(f"{server.member.name} has no stage")
+        return self.stages[server.member.stage]
+
+    def get_time_left(self, server: Server) -> float:
+        """Return the seconds to the deadline of the server's drain, which can be negative or infinite."""
+        deadline_unix_s = server.member.drain_deadline_unix_s
+        return math.inf if deadline_unix_s is None else deadline_unix_s - self.unix_s
+
     def is_halted(self) -> bool:
         return self.head > 0 and not all(stage.get_live_holders() for stage in self.stages)
-
-    def get_adjacent_holders(self, stage: int) -> list[Server]:
-        return [server for neighbor in self._get_adjacent_stages(stage) for server in neighbor.holders]
-
-    def is_needed_by_neighbor(self, stage: int) -> bool:
-        """Return whether an adjacent stage's only copy may be one that needs this stage's old outputs.
-
-        The promotion rules protect holders, but one that was restarted or demoted is a learner. The votes
-        of holders that had already crashed at that time can commit one more step.
-        """
-        return self.head > 0 and any(
-            not neighbor.get_live_holders()
-            or any(
-                s.member.restart_head >= self.head - 1
-                and s.version < self.head
-                and (s.is_staying or s.is_recent_holder)
-                for s in neighbor.learners
-            )
-            for neighbor in self._get_adjacent_stages(stage)
-        )
 
     def can_retire(self, holder: Server) -> bool:
         """Return whether two other live holders that are not draining have voted for the head."""
         others = [] if holder.member.stage is None else self.stages[holder.member.stage].get_staying_holders()
-        return (
-            sum(other is not holder and other.version >= self.head for other in others) >= REQUIRED_VOTE_COUNT
-        )
+        return sum(other is not holder and other.version >= self.head for other in others) >= QUORUM_SIZE
 
     def update_member(self, server: Server, event: str | None, **changes: Any) -> None:
         old, new = server.member, replace(server.member, **changes)
@@ -149,21 +147,28 @@ class Roster:
     def assign_stage(self, server: Server, stage: int, event: str) -> None:
         """Make `server` a learner in a new epoch, which voids its votes and reports."""
         if stage != server.member.stage:
-            self.update_member(server, None, last_version=NO_VERSION)
+            self.update_member(server, None, last_version=NO_VERSION, exit_head=NO_VERSION)
         self._make_learner(server, event, stage=stage, epoch=self.version)
         server.version, server.is_verified, server.is_stalled = NO_VERSION, False, False
 
-    def demote_holder(self, server: Server, event: str) -> None:
-        self._make_learner(
+    def demote_holder(self, server: Server, event: str | None) -> None:
+        self._record_exit(server)
+        self._make_learner(server, event, failure_count=server.member.failure_count + 1)
+        server.is_verified = False
+
+    def retire_member(self, server: Server, event: str) -> None:
+        """Make `server` a spare that keeps its disk until the stage's holders have confirmed."""
+        self._record_exit(server)
+        self.update_member(
             server,
             event,
-            last_version=server.version,
-            restart_head=self.head,
-            failure_count=server.member.failure_count + 1,
+            role=Role.SPARE,
+            epoch=self.version,
+            migration_version=self.version,
+            replica_index=0,
         )
-        server.is_verified, server.is_recent_holder = False, True
 
-    def make_spare(self, server: Server, event: str) -> None:
+    def make_spare(self, server: Server, event: str | None) -> None:
         self.update_member(
             server,
             event,
@@ -171,10 +176,15 @@ class Roster:
             stage=None,
             epoch=self.version,
             last_version=NO_VERSION,
+            exit_head=NO_VERSION,
             replica_index=0,
         )
 
-    def _make_learner(self, server: Server, event: str, **changes: Any) -> None:
+    def _record_exit(self, server: Server) -> None:
+        if server.member.role is Role.HOLDER:
+            self.update_member(server, None, last_version=server.version, exit_head=self.head)
+
+    def _make_learner(self, server: Server, event: str | None, **changes: Any) -> None:
         self.update_member(
             server,
             event,
@@ -184,9 +194,6 @@ class Roster:
             migration_unix_s=self.unix_s,
             **changes,
         )
-
-    def _get_adjacent_stages(self, stage: int) -> list[StageServers]:
-        return [self.stages[index] for index in (stage - 1, stage + 1) if 0 <= index < len(self.stages)]
 
     def _leave_stage(self, server: Server) -> None:
         if server.member.stage is not None:

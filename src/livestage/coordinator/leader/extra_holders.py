@@ -1,0 +1,126 @@
+"""Gives a stage that commits wait for a further holder. When that ends, the stage's worst holder is retired.
+
+That one remedy serves a stage that is stuck, tied, failing on one server or slowed by one server.
+"""
+
+from collections import Counter
+
+from livestage.coordinator.context import Context
+from livestage.coordinator.leader.committer import Committer
+from livestage.coordinator.leader.fleet import Fleet, StageWorkers, WorkerState
+from livestage.coordinator.leader.health import Health, get_current_failure
+from livestage.coordinator.schema import StoredState
+from livestage.protocol.quorum import QUORUM_SIZE
+from livestage.protocol.status import Halt, HaltReason
+from livestage.protocol.timeouts import OVERDUE_STEP_FACTOR, TIMEOUTS, compute_backoff
+
+MAX_EXTRA_HOLDERS = 3
+
+
+class ExtraHolders:
+    def __init__(
+        self, context: Context, state: StoredState, fleet: Fleet, committer: Committer, health: Health
+    ) -> None:
+        self.counts: dict[int, int] = {}
+        """Stage to its holders beyond `holders_per_stage`."""
+        self._context = context
+        self._state = state
+        self._fleet = fleet
+        self._committer = committer
+        self._health = health
+        self._added_time = self._needed_time = context.get_time()
+        self._added_step = 0
+        self._slow_times: dict[int, float] = {}
+        """Since when each commit has waited for the stage's second vote."""
+        self._slow_counts: Counter[int] = Counter()
+
+    def handle_commit(self, step_time_s: float) -> None:
+        """A slow holder also delays its replica in other stages, so only the likeliest stage is chosen."""
+        now, waits_s = self._context.get_time(), self._committer.quorum_waits_s
+        limit_s = max(TIMEOUTS.tick_s, step_time_s / OVERDUE_STEP_FACTOR)
+        self._slow_times = {
+            s: self._slow_times.get(s, now) for s, wait_s in waits_s.items() if wait_s > limit_s
+        }
+        self._slow_counts = Counter({stage: self._slow_counts[stage] for stage in self._slow_times})
+        due = [
+            stage
+            for stage, slow_time in self._slow_times.items()
+            if now - slow_time > compute_backoff(TIMEOUTS.trend_s, 2 * self._slow_counts[stage])
+        ]
+        if due and not self.counts:
+            stage = max(due, key=lambda index: waits_s[index] + self._get_busy_spread(index))
+            self._slow_times[stage] = now
+            self._slow_counts[stage] += 1
+            self._add_holder(stage, 1, f"has a holder that delays each step by {waits_s[stage]:.2f} s")
+
+    def handle_tick(self, halt: Halt | None) -> None:
+        now, cause = self._context.get_time(), f"lacks two equal votes for step {self._state.head + 1}"
+        if self._committer.rerun_count > 1:
+            for stage in self._committer.tied_stages:
+                self._add_holder(stage, 1, cause)
+        elif halt is not None and halt.reason is HaltReason.MODEL_ERROR:
+            holders = self._fleet.stages[halt.stages[0]].get_live_holders()
+            if len(halt.last_holders) < len(holders) and self._committer.get_counted_votes()[halt.stages[0]]:
+                self._add_holder(halt.stages[0], 1, cause)  # The fault is the server's, not the batch's.
+        elif (
+            self._health.get_stuck_time() is not None
+            and now - self._added_time > self._health.get_stuck_timeout()
+        ):
+            self._added_time = now
+            if (stuck_stage := self._find_stuck_stage()) is not None:
+                self._add_holder(stuck_stage, MAX_EXTRA_HOLDERS, cause)
+        if self._state.head < self._added_step or any(map(self._has_new_learner, self.counts)):
+            self._needed_time = now
+        elif now - self._needed_time > TIMEOUTS.trend_s:
+            self.counts = {}
+
+    def _has_new_learner(self, stage: int) -> bool:
+        return any(w.is_live and w.member.last_version < 0 for w in self._fleet.stages[stage].learners)
+
+    def _get_busy_spread(self, stage: int) -> float:
+        times_s = [worker.step_busy_s for worker in self._fleet.stages[stage].holders]
+        return max(times_s) - min(times_s)
+
+    def _find_stuck_stage(self) -> int | None:
+        """Return the first stage that lacks votes and has no learner yet, preferring evidence of a fault."""
+        if any(map(_are_all_computing, self._fleet.stages)):
+            return None  # The batch is the cause, and would delay a further holder too.
+        candidates = []
+        for index, stage_votes in enumerate(self._committer.get_counted_votes()):
+            if len(stage_votes) < QUORUM_SIZE:
+                stage = self._fleet.stages[index]
+                working_count = sum(map(self._is_working, stage.get_live_holders()))
+                has_learner = any(w.is_live and w.version < self._state.head for w in stage.learners)
+                extra_count = self.counts.get(index, 0)
+                candidates.append(
+                    (working_count >= QUORUM_SIZE, has_learner, extra_count, working_count, index)
+                )
+        if not candidates or min(candidates)[1]:
+            return None
+        return min(candidates)[-1]
+
+    def _is_working(self, worker: WorkerState) -> bool:
+        report = worker.report
+        return (
+            report is not None
+            and worker.version >= self._state.head
+            and not (
+                report.is_waiting_for_input
+                or report.is_computing
+                or report.disk_error
+                or get_current_failure(worker, self._state)
+            )
+        )
+
+    def _add_holder(self, stage: int, limit: int, cause: str) -> None:
+        if (count := self.counts.get(stage, 0)) < limit:
+            self.counts = self.counts | {stage: count + 1}
+            self._added_time, self._added_step = self._context.get_time(), self._state.head + 1
+            self._context.report_incident("stage_stuck", f"stage {stage} {cause}; it gets a learner")
+
+
+def _are_all_computing(stage: StageWorkers) -> bool:
+    holders = stage.get_live_holders()
+    return len(holders) >= QUORUM_SIZE and all(
+        w.report is not None and w.report.is_computing for w in holders
+    )

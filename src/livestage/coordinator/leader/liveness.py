@@ -1,0 +1,52 @@
+"""The one failure detector for workers. It affects liveness only.
+
+responsive <-> unresponsive (tensors are routed around it) <-> silent (it is replaced)
+"""
+
+import enum
+
+from livestage.protocol.timeouts import TIMEOUTS
+
+_GAP_DECAY = 0.98
+"""For each heartbeat. A pause raises the worker's own timeout for a few seconds."""
+
+
+class LivenessPhase(enum.IntEnum):
+    RESPONSIVE = 0
+    UNRESPONSIVE = 1
+    SILENT = 2
+
+
+class Liveness:
+    __slots__ = ("_acknowledged_time", "_heard_time", "_longest_gap_s", "phase")
+
+    def __init__(self, heard_time: float) -> None:
+        self.phase = LivenessPhase.RESPONSIVE
+        self._heard_time = self._acknowledged_time = heard_time
+        self._longest_gap_s = TIMEOUTS.lag_s
+
+    def get_silent_s(self, now: float) -> float:
+        """A worker that is heard but acknowledges no view is silent too."""
+        is_silent = self.phase is LivenessPhase.SILENT
+        return now - (min(self._heard_time, self._acknowledged_time) if is_silent else self._heard_time)
+
+    def record_heartbeat(self, now: float, is_acknowledgement: bool) -> None:
+        gap_s, self._heard_time = now - self._heard_time, now
+        self._longest_gap_s = max(min(gap_s, TIMEOUTS.retry_s), self._longest_gap_s * _GAP_DECAY)
+        if is_acknowledgement:
+            self._acknowledged_time = now
+
+    def allow_slow_heartbeat(self, now: float) -> None:
+        """A spare sends fewer heartbeats than a member, until it has the view that makes it one."""
+        if self.phase is not LivenessPhase.SILENT:
+            self._heard_time = max(self._heard_time, now - TIMEOUTS.silence_s / 2)
+
+    def update_phase(self, now: float, is_member: bool) -> None:
+        silent_s = now - self._heard_time
+        timeout_s = TIMEOUTS.silence_s if is_member else TIMEOUTS.demotion_s
+        if silent_s >= timeout_s or now - self._acknowledged_time >= TIMEOUTS.demotion_s:
+            self.phase = LivenessPhase.SILENT
+        elif is_member and silent_s >= TIMEOUTS.lag_s * max(1.0, self._longest_gap_s / TIMEOUTS.tick_s):
+            self.phase = LivenessPhase.UNRESPONSIVE
+        else:
+            self.phase = LivenessPhase.RESPONSIVE

@@ -1,0 +1,78 @@
+"""Turns what the leader knows of each worker into the roster that the placement rules read."""
+
+from msgspec.structs import replace
+
+from livestage.coordinator.leader.committer import Committer
+from livestage.coordinator.leader.fleet import WorkerState
+from livestage.coordinator.leader.migrations import MigrationPhase, Migrations
+from livestage.coordinator.members import DrainKind, Member
+from livestage.coordinator.placement.roster import Roster, Server
+from livestage.protocol.messages import NO_VERSION, Heartbeat, Role
+
+
+def observe_worker(worker: WorkerState, migrations: Migrations, stage_count: int, now: float) -> Server:
+    member, heartbeat, report = worker.member, worker.heartbeat, worker.report
+    server = Server(member, worker.is_live, worker.liveness.get_silent_s(now))
+    server.is_cooling_down = migrations.is_cooling_down(member.name)
+    if heartbeat is None:
+        server.is_refused = member.role is Role.SPARE  # Nothing is known of its disk or fingerprint yet.
+    else:
+        _observe_heartbeat(server, heartbeat, stage_count)
+    if member.stage is not None:
+        server.has_state = member.role is Role.HOLDER or worker.needed_version != NO_VERSION or not heartbeat
+        server.has_lost_state = worker.has_lost_state
+        server.is_stalled = migrations.get_phase(member.name) is not MigrationPhase.CONVERGING
+        server.membership_version = 0 if report is None else report.membership_version
+    return server
+
+
+def observe_learner(server: Server, report: Heartbeat, stage: int, committer: Committer, term: int) -> None:
+    if report.progress is not None and report.progress.estimate.copy_s > 0:
+        server.copy_sources = report.progress.sources
+    if report.durable_version != NO_VERSION:
+        server.version, server.base_version = report.durable_version, report.base_version
+        # A new leader presumes workers live, also one that can send but not receive.
+        is_reachable = report.term == term
+        server.is_verified = is_reachable and report.durable_digest == committer.get_state_digest(
+            stage, server.version
+        )
+
+
+def register_worker(roster: Roster, name: str, heartbeat: Heartbeat) -> None:
+    """Add a new incarnation. A member becomes a learner, since its disk may have been replaced."""
+    member = Member(name=name)
+    if (previous := roster.servers.get(name)) is not None:
+        if previous.member.role is Role.HOLDER:
+            roster.demote_holder(previous, None)
+        is_drain_over = previous.member.role is Role.RELEASED or roster.get_time_left(previous) <= 0
+        if is_drain_over or previous.member.drain is DrainKind.SIGNAL:
+            roster.update_member(previous, None, drain=None, drain_deadline_unix_s=None)
+        roster.remove_server(previous)
+        member = previous.member
+    server = Server(
+        replace(
+            member,
+            address=heartbeat.address,
+            zone=heartbeat.zone,
+            is_permanent=heartbeat.is_permanent,
+            incarnation=heartbeat.incarnation,
+        )
+    )
+    _observe_heartbeat(server, heartbeat, len(roster.stages))
+    roster.add_server(server)
+    has_other_disk = server.disk_stage is not None and server.disk_stage != member.stage
+    if member.stage is None or (
+        has_other_disk and roster.stages[server.disk_stage or 0].is_short_of_holders()
+    ):
+        roster.make_spare(server, "worker_registered")
+    elif server.is_refused:
+        roster.retire_member(server, "worker_registered")
+    else:
+        roster.assign_stage(server, member.stage, "member_restarted")
+
+
+def _observe_heartbeat(server: Server, heartbeat: Heartbeat, stage_count: int) -> None:
+    if heartbeat.disk_stage is not None and 0 <= heartbeat.disk_stage < stage_count:
+        server.disk_stage = heartbeat.disk_stage
+    server.has_disk_error = heartbeat.disk_error is not None
+    server.is_refused = heartbeat.refusal is not None

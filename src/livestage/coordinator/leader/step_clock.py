@@ -1,0 +1,59 @@
+"""Which steps may run, and when recent steps started and committed."""
+
+import bisect
+import math
+import statistics
+from collections import deque
+
+from livestage.protocol.timeouts import TIMEOUTS
+
+_SAMPLE_COUNT = 9
+
+
+class StepClock:
+    def __init__(self, head: int, now: float) -> None:
+        self.runnable_step = head
+        """The last step that views list."""
+        self.step_time_s: float | None = None
+        """The median time from a step becoming runnable, as the next step, to its commit."""
+        self.step_period_s = math.inf
+        """The median time between two commits."""
+        self._head = head
+        self._start_time = now
+        self._commit_times = [now]
+        """Of consecutive steps that end at the head. The first can be the start of the term."""
+        self._samples: deque[tuple[float, float]] = deque(maxlen=_SAMPLE_COUNT)
+
+    @property
+    def last_commit_time(self) -> float:
+        return self._commit_times[-1]
+
+    def get_running_s(self, now: float) -> float | None:
+        """Return for how long the step after the head has been runnable, if it is."""
+        return now - self._start_time if self.runnable_step > self._head else None
+
+    def is_mid_step(self, now: float) -> bool:
+        """Return whether a change of holders would now discard work. A stuck step has none to discard."""
+        running_s = self.get_running_s(now)
+        return running_s is not None and TIMEOUTS.tick_s < running_s < TIMEOUTS.trend_s
+
+    def get_recent_head(self, now: float) -> int:
+        """Return the version that a holder must have in order not to be late."""
+        return self.get_head_at(now - TIMEOUTS.lag_s, 0)
+
+    def get_head_at(self, time: float, default: int) -> int:
+        """Return the head at `time`, or `default` if that is before this leader's term."""
+        index = bisect.bisect_right(self._commit_times, time)
+        return self._head - (len(self._commit_times) - index) if index else default
+
+    def add_runnable_step(self, now: float) -> None:
+        if self.runnable_step == self._head:
+            self._start_time = now
+        self.runnable_step += 1
+
+    def record_commit(self, now: float) -> None:
+        self._samples.append((now - self._start_time, now - self.last_commit_time))
+        self.step_time_s, period_s = map(statistics.median, zip(*self._samples, strict=True))
+        self._head, self._start_time, self.step_period_s = self._head + 1, now, period_s or math.inf
+        self._commit_times.append(now)
+        del self._commit_times[: max(0, bisect.bisect_right(self._commit_times, now - TIMEOUTS.trend_s) - 1)]

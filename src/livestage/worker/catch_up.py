@@ -1,0 +1,219 @@
+"""A learner's way to the head: by step records alone, or by a copy first.
+
+    replaying <-> copying        replaying -> abandoned (copies did not get it there) -> replaying
+
+One estimate of the time to the head makes the choice, and is reported to the leader.
+"""
+
+import enum
+import math
+from typing import NamedTuple
+
+from livestage.protocol.catch_up import ASSUMED_LINK_BYTES_PER_S, CatchUpEstimate, estimate_catch_up
+from livestage.protocol.environment import is_operator
+from livestage.protocol.errors import check_invariant
+from livestage.protocol.messages import NO_VERSION, CopyProgress, PinResponse, View
+from livestage.protocol.quorum import QUORUM_SIZE
+from livestage.protocol.state import StateImage
+from livestage.protocol.timeouts import TIMEOUTS
+from livestage.storage.worker_disk import get_partial_path
+from livestage.transfer.download import is_descriptor_valid
+from livestage.transfer.reader import RangeReader
+from livestage.worker.actions import DeleteFiles
+from livestage.worker.commit_cache import CommitCache
+from livestage.worker.context import StageContext
+from livestage.worker.record_store import get_retained_bytes
+from livestage.worker.report import FileKind
+from livestage.worker.routing import list_replicas
+from livestage.worker.state_copy import CopyPhase, StateCopy
+
+MAX_COPY_COUNT = 2
+"""Copies that end without the worker reaching the head. One can be due to a fault that has since ended."""
+MIN_GAIN_FACTOR = 1.5
+"""A copy, or a larger share of the link, must promise to shorten the catch-up by this factor."""
+
+
+class CatchUpPhase(enum.Enum):
+    REPLAYING = "replaying"
+    COPYING = "copying"
+    ABANDONED = "abandoned"
+
+
+class OwnState(NamedTuple):
+    """What the worker has without a copy."""
+
+    version: int
+    image: StateImage | None
+    has_checkpoint: bool
+    last_record_step: int
+    record_bytes: int
+    step_compute_s: float
+    can_replay: bool
+    """False if the inputs of the next step cannot be had, or keep giving a wrong result."""
+
+
+class CatchUp:
+    def __init__(self, context: StageContext, reader: RangeReader) -> None:
+        self.phase = CatchUpPhase.REPLAYING
+        self.copy: StateCopy | None = None
+        self._context = context
+        self._reader = reader
+        self._offers: dict[str, PinResponse] = {}
+        """Offers that wait for their commit record, or for the copy's phase."""
+        self._copy_count = 0
+        self._retry_time = -math.inf
+        self._may_have_partial_file = True
+        self._chunk_bytes = self._start_bytes = 0
+        """Of the ended copies of this catch-up, and the reader's count at its start."""
+        self._sampled_bytes = 0
+        self._recent_bytes = self._recent_s = 0.0
+
+    @property
+    def is_copy_active(self) -> bool:
+        """Whether a copy is making progress, so that running steps would only take its memory and link."""
+        copy = self.copy
+        if copy is None or copy.phase is CopyPhase.DOWNLOADING:
+            return copy is not None and copy.is_receiving and copy.chunk_bytes > 0
+        return copy.phase in (CopyPhase.READING, CopyPhase.PUBLISHING)
+
+    def handle_view(self, view: View, is_new_assignment: bool) -> None:
+        """Copies leave the leading holders alone, as long as each learner still has a source."""
+        holders = list_replicas(view.members)
+        learner_count = sum(peer.is_responsive and not peer.is_holder for peer in view.members)
+        reserved_count = min(QUORUM_SIZE, len(holders) - learner_count) if len(holders) > QUORUM_SIZE else 0
+        self._reader.reserved_sources = holders[: max(0, reserved_count)]
+        if is_new_assignment:
+            self._start_bytes, self._copy_count = self._reader.received_bytes, 0
+            self._chunk_bytes = 0 if self.copy is None else -self.copy.chunk_bytes
+
+    def handle_offer(self, sender: str, offer: PinResponse) -> None:
+        if offer.stage == self._context.stage:
+            self._offers[sender] = offer
+
+    def handle_tick(self, view: View, record_bytes: int, is_fetching_records: bool) -> None:
+        """Measure the download rate. A download that gains too slowly on the head yields less to others."""
+        if is_fetching_records or (self.copy is not None and self.copy.is_receiving):
+            decay = 1 - TIMEOUTS.tick_s / TIMEOUTS.demotion_s
+            self._recent_bytes *= decay
+            self._recent_s = self._recent_s * decay + TIMEOUTS.tick_s
+        self._recent_bytes += self._reader.received_bytes - self._sampled_bytes
+        self._sampled_bytes = self._reader.received_bytes
+        download = estimate_catch_up(0, 1, record_bytes, 0.0, self._get_rate())
+        is_slow = download.compute_time_to_head(view.step_period_s) > MIN_GAIN_FACTOR * download.work_s
+        self._reader.is_urgent = view.is_urgent or is_slow
+
+    def is_copy_needed(self, view: View, own: OwnState) -> bool:
+        """A holder keeps its state, since adjacent holders may need its outputs of every later step."""
+        if own.version == NO_VERSION:
+            return not own.has_checkpoint
+        if own.version >= view.head or view.is_holder:
+            return False
+        if any(is_operator(name) and offer.version > own.version for name, offer in self._offers.items()):
+            return True
+        return bool(view.get_other_members()) and (not own.can_replay or self._is_copy_faster(view, own))
+
+    def start_copy(self, view: View) -> bool:
+        """Return whether a copy has started. While the head stands still, none is in vain."""
+        outbox = self._context.outbox
+        if self._copy_count >= MAX_COPY_COUNT and len(view.get_other_holders()) >= QUORUM_SIZE:
+            if self.phase is not CatchUpPhase.ABANDONED:
+                outbox.log_event("copy_abandoned", link_mbps=round(self._get_rate() * 8e-6, 3))
+            self.phase = CatchUpPhase.ABANDONED
+        elif outbox.now >= self._retry_time:
+            outbox.log_event("copy_started", head=view.head)
+            self.phase, self.copy = CatchUpPhase.COPYING, StateCopy(self._context, self._reader)
+        return self.copy is not None
+
+    def continue_copy(self, view: View, own: OwnState, commits: CommitCache) -> tuple[int, StateImage] | None:
+        """Return the version and the image of a copy that has just become a durable checkpoint."""
+        copy = self.copy
+        if copy is None:
+            return None
+        is_obsolete = own.version != NO_VERSION and (
+            view.is_holder
+            or own.version >= (view.head if copy.accepts_offers or copy.version < 0 else copy.version)
+        )
+        if is_obsolete and copy.phase not in (CopyPhase.PUBLISHING, CopyPhase.DONE):
+            copy.cancel()
+        self._use_offers(copy, view, own, commits)
+        copy.continue_copy(view, own.has_checkpoint)
+        if copy.phase not in (CopyPhase.DONE, CopyPhase.FAILED, CopyPhase.EXPIRED):
+            return None
+        self.phase, self.copy, self._offers = CatchUpPhase.REPLAYING, None, {}
+        self._chunk_bytes += copy.chunk_bytes
+        if copy.phase is CopyPhase.FAILED:
+            self._retry_time = self._context.outbox.now + TIMEOUTS.silence_s
+        else:
+            self._copy_count += 1
+        if copy.partial is None:
+            return None
+        self._context.outbox.log_event("copy_finished", version=copy.version, chunk_bytes=copy.chunk_bytes)
+        return copy.version, copy.partial.get_image()
+
+    def finish_catch_up(self) -> None:
+        """The worker has the head. An earlier process may have left a copy that it did not need."""
+        if self.copy is None:
+            self.phase, self._copy_count, self._offers = CatchUpPhase.REPLAYING, 0, {}
+            self._context.report.clear_write_errors(FileKind.COPY)
+            if self._may_have_partial_file:
+                self._may_have_partial_file = False
+                self._context.outbox.start_task(DeleteFiles([get_partial_path(self._context.stage)]))
+
+    def get_progress(self, view: View, own: OwnState, record_sources: tuple[str, ...]) -> CopyProgress:
+        copy = self.copy
+        version = own.version if copy is None else copy.version
+        chunk_bytes = (
+            self._context.state_bytes * (version < 0) if copy is None else copy.get_remaining_bytes()
+        )
+        estimate = self._estimate(view, own, chunk_bytes, version)
+        return CopyProgress(
+            self._reader.received_bytes - self._start_bytes,
+            self._chunk_bytes + (0 if copy is None else copy.chunk_bytes),
+            chunk_bytes + estimate.lag_steps * own.record_bytes,
+            version,
+            record_sources if copy is None else copy.get_sources(),
+            estimate,
+            self.phase is CatchUpPhase.ABANDONED,
+        )
+
+    def check_invariants(self) -> None:
+        check_invariant((self.phase is CatchUpPhase.COPYING) == bool(self.copy), "the phase names the copy")
+        if self.copy is not None:
+            self.copy.check_invariants()
+
+    def _get_rate(self) -> float:
+        is_measured = self._recent_bytes > 0 and self._recent_s > 0
+        return self._recent_bytes / self._recent_s if is_measured else ASSUMED_LINK_BYTES_PER_S
+
+    def _estimate(self, view: View, own: OwnState, chunk_bytes: int, version: int) -> CatchUpEstimate:
+        lag_steps = 0 if version == NO_VERSION else max(0, view.head - version)
+        compute_s = own.step_compute_s or (0.0 if self.copy is None else self.copy.source_compute_s)
+        return estimate_catch_up(chunk_bytes, lag_steps, own.record_bytes, compute_s, self._get_rate())
+
+    def _is_copy_faster(self, view: View, own: OwnState) -> bool:
+        """Only a first copy can be, since the steps that commit during a second one must be replayed too."""
+        holder_count = len(view.get_other_holders())
+        if self._copy_count or not holder_count:
+            return False
+        missing_steps = view.head - max(own.version, own.last_record_step)
+        if missing_steps * own.record_bytes > get_retained_bytes(self._context.state_bytes):
+            return True
+        # Step records can be too small to measure the link, so their rate is only a lower bound.
+        copy_s = self._context.state_bytes / max(self._get_rate(), ASSUMED_LINK_BYTES_PER_S)
+        replay = CatchUpEstimate(0.0, view.head - own.version, own.step_compute_s)
+        return (
+            holder_count >= QUORUM_SIZE
+            and replay.work_s > max(TIMEOUTS.trend_s, MIN_GAIN_FACTOR * copy_s)
+            and replay.compute_time_to_head(view.step_period_s) > TIMEOUTS.restart_s
+        )
+
+    def _use_offers(self, copy: StateCopy, view: View, own: OwnState, commits: CommitCache) -> None:
+        for sender, offer in list(self._offers.items()):
+            if not copy.accepts_offers or (view.is_copy_deferred and copy.get_remaining_bytes()):
+                return
+            if offer.version <= own.version:
+                del self._offers[sender]
+            elif (digest := commits.fetch_state_digest(view, offer.version)) is not None:
+                del self._offers[sender]
+                if is_descriptor_valid(offer.descriptor, digest):
+                    copy.handle_offer(sender, offer, view, own.image, self._get_rate())

@@ -1,0 +1,192 @@
+"""Serves a worker's pinned versions, within a bound on the state images in its memory.
+
+A step needs the settled image and the next one. Pins and a checkpoint in progress may hold one more, or
+as many as fit `MIN_EXTRA_IMAGE_BYTES`. Further pinned images are *spilled* to disk and served from there. An
+update that would exceed the bound waits for that write, or for the checkpoint. To avoid that wait, a
+checkpoint shares a pin's image where it can, and otherwise starts after the pinned image is spilled.
+"""
+
+import math
+from collections import deque
+from dataclasses import dataclass
+
+from livestage.protocol.digests import compute_digest
+from livestage.protocol.environment import FileSystem, Lane, is_operator
+from livestage.protocol.errors import CorruptDataError
+from livestage.protocol.messages import PinRelease, PinRequest, ReadRequest, ReadResponse, View
+from livestage.protocol.state import StateDescriptor, StateImage
+from livestage.protocol.timeouts import TIMEOUTS
+from livestage.storage.worker_disk import get_spill_path
+from livestage.transfer.pins import MAX_PINNED_VERSIONS, PinServer, ReplayCost, create_refusal, is_range_valid
+from livestage.worker.actions import DeleteFiles, DiskTask, TaskFinished
+from livestage.worker.context import StageContext
+
+MIN_EXTRA_IMAGE_BYTES = 256 << 20
+
+
+class SpillTask(DiskTask):
+    """A write or a read of a spilled image."""
+
+
+@dataclass(eq=False)
+class _WriteSpill(SpillTask):
+    """It needs no sync, since a restart ends every pin."""
+
+    stage: int
+    version: int
+    image: StateImage
+
+    def run(self, file_system: FileSystem) -> None:
+        file_system.write(get_spill_path(self.stage, self.version), 0, [self.image.data])
+
+
+@dataclass(eq=False)
+class _ReadSpill(SpillTask):
+    lane = Lane.DISK_READ
+    peer: str
+    request: ReadRequest
+    descriptor: StateDescriptor
+
+    def run(self, file_system: FileSystem) -> memoryview:
+        request, descriptor = self.request, self.descriptor
+        path = get_spill_path(request.stage, request.version)
+        index, start = divmod(request.offset, descriptor.chunk_size)
+        if start:
+            return file_system.read(path, request.offset, request.length)
+        chunk = file_system.read(path, request.offset, descriptor.chunk_size)
+        if compute_digest(chunk) != descriptor.get_chunk_digest(index):
+            raise CorruptDataError(f"{path}: chunk {index} does not match its digest")
+        return chunk[: request.length]
+
+
+class PinSource:
+    def __init__(self, context: StageContext) -> None:
+        corrupt_chunks: deque[tuple[int, int]] = deque()
+        self._context = context
+        self._corrupt_chunks = corrupt_chunks
+        self._server = PinServer(context.outbox, context.stage, lambda *chunk: corrupt_chunks.append(chunk))
+        self._max_extra_count = max(1, MIN_EXTRA_IMAGE_BYTES // context.state_bytes)
+        self._spilling_version: int | None = None
+        self._spilled_versions: list[int] = []
+        self._awaited_version: int | None = None
+        """The version whose spill a checkpoint waits for."""
+        self._member_read_time = -math.inf
+
+    @property
+    def has_leases(self) -> bool:
+        return self._server.has_leases
+
+    def get_pinned_versions(self) -> list[int]:
+        return self._server.get_pinned_versions()
+
+    def set_settled_state(self, version: int, image: StateImage | None, replay_cost: ReplayCost) -> None:
+        if image is None:
+            self._server.clear_current()
+        else:
+            self._server.set_current(version, image, replay_cost)
+        self._update_spills()
+
+    def handle_message(
+        self, sender: str, message: PinRequest | PinRelease | ReadRequest, view: View
+    ) -> int | None:
+        """Return a version whose image was found corrupt.
+
+        A member can pin one more version than operators, so that exports never keep it waiting. If commits
+        wait for its copy, it gets yet another version, and the whole link.
+        """
+        now, is_only_holder = self._context.outbox.now, not view.get_other_holders()
+        if isinstance(message, ReadRequest):
+            if not is_operator(sender):
+                self._member_read_time = now
+            elif is_only_holder and now - self._member_read_time < TIMEOUTS.silence_s:
+                return None  # The read times out, and the operator asks again later.
+            descriptor = self._server.get_spilled_descriptor(message.version)
+            if descriptor is not None and is_range_valid(message, self._context.stage, descriptor.size):
+                self._server.renew_lease(sender, message.version)
+                self._context.outbox.start_task(_ReadSpill(sender, message, descriptor))
+                return None
+        extra_count = 0 if is_operator(sender) else 1 + is_only_holder
+        self._server.handle_message(sender, message, MAX_PINNED_VERSIONS + extra_count)
+        if not isinstance(message, ReadRequest):
+            self._update_spills()
+        if not self._corrupt_chunks:
+            return None
+        version, index = self._corrupt_chunks.popleft()
+        detail = f"chunk {index} of version {version} in memory does not match its digest"
+        self._context.report.record_corruption(detail)
+        return version
+
+    def handle_task(self, event: TaskFinished) -> None:
+        outbox = self._context.outbox
+        match event.task, event.result:
+            case _WriteSpill(version=version), result:
+                self._spilling_version = None
+                self._spilled_versions.append(version)
+                if isinstance(result, Exception):
+                    self._drop_version(version, str(result))
+                else:
+                    outbox.log_event("pin_spilled", version=version)
+                    self._server.mark_spilled(version)
+                self._update_spills()
+            case _ReadSpill(peer, request), Exception() as error:
+                if self._server.get_spilled_descriptor(request.version) is not None:
+                    self._context.report.record_read_error(error)
+                    self._drop_version(request.version, str(error))
+                outbox.send(peer, create_refusal(request))
+            case _ReadSpill(peer, request, descriptor), payload:
+                outbox.send(peer, ReadResponse(request.request_id, descriptor.size, payload))
+
+    def handle_tick(self) -> None:
+        self._server.expire_leases()
+        self._update_spills()
+
+    def can_apply(self, settled_version: int, checkpoint_version: int | None) -> bool:
+        """Return whether there is memory for the image of the next version."""
+        versions = self._list_held_versions() | {checkpoint_version}
+        return len(versions - {settled_version, None}) <= self._max_extra_count
+
+    def can_hold(self, version: int | None) -> bool:
+        """Return whether `version` can stay in memory beside the pins. `None` is any unpinned version."""
+        return len(self._list_held_versions() - {None} | {version}) <= self._max_extra_count
+
+    def reserve_checkpoint_memory(self, version: int) -> bool:
+        """Return whether a checkpoint of `version` can start. It waits for at most one spill."""
+        has_waited = self._awaited_version not in (None, self._spilling_version)
+        if has_waited or self.can_hold(version) or not self._has_disk_space():
+            self._awaited_version = None
+            return True
+        if self._spilling_version is None:
+            self._spill_oldest_image()
+        self._awaited_version = self._spilling_version
+        return False
+
+    def _list_held_versions(self) -> set[int | None]:
+        return {*self._server.get_pinned_images(), self._spilling_version}
+
+    def _update_spills(self) -> None:
+        """Delete the files of ended pins, and spill the oldest image before an update has to wait for it."""
+        ended = [v for v in self._spilled_versions if self._server.get_spilled_descriptor(v) is None]
+        if ended:
+            self._spilled_versions = [version for version in self._spilled_versions if version not in ended]
+            paths = [get_spill_path(self._context.stage, version) for version in ended]
+            self._context.outbox.start_task(DeleteFiles(paths))
+        is_over_limit = self.has_leases and len(self._server.get_pinned_images()) > self._max_extra_count
+        if is_over_limit and self._spilling_version is None:
+            self._spill_oldest_image()
+
+    def _has_disk_space(self) -> bool:
+        """Step records keep the space of one state."""
+        return (len(self._spilled_versions) + 2) * self._context.state_bytes <= self._context.spare_disk_bytes
+
+    def _spill_oldest_image(self) -> None:
+        images = self._server.get_pinned_images()
+        version = min(images)
+        if self._has_disk_space():
+            self._spilling_version = version
+            self._context.outbox.start_task(_WriteSpill(self._context.stage, version, images[version]))
+        else:
+            self._drop_version(version, "max_disk_mb is reached")
+
+    def _drop_version(self, version: int, error: str) -> None:
+        self._context.outbox.log_event("pin_dropped", version=version, error=error)
+        self._server.drop_version(version)

@@ -1,0 +1,64 @@
+"""Builds the stage in the executor, and creates version 0 from the job's seed."""
+
+import math
+
+from livestage.protocol.errors import CorruptDataError
+from livestage.protocol.executors import ExecutorExitError
+from livestage.protocol.messages import View
+from livestage.protocol.state import StageExecutor, StateImage
+from livestage.protocol.timeouts import TIMEOUTS
+from livestage.worker.actions import ComputeTask, TaskFinished
+from livestage.worker.context import StageContext
+
+
+class BuildTask(ComputeTask):
+    """A call that builds the stage's module."""
+
+
+class _PrepareExecutor(BuildTask):
+    def run(self, executor: StageExecutor) -> None:
+        executor.prepare()
+
+
+class _CreateInitialState(BuildTask):
+    def run(self, executor: StageExecutor) -> StateImage:
+        executor.initialize()
+        return executor.capture()
+
+
+class StageBuilder:
+    def __init__(self, context: StageContext) -> None:
+        self._context = context
+        self._initialize_time = -math.inf
+        """When version 0 may be created. Infinite while that runs."""
+
+    def can_initialize(self, view: View) -> bool:
+        return view.head == 0 and self._context.manifest.config.initial_snapshot is None
+
+    def prepare_executor(self) -> None:
+        """Build the module, and leave memory for an image, while that image is read or copied."""
+        self._context.outbox.start_task(_PrepareExecutor())
+
+    def create_initial_state(self) -> None:
+        if self._context.outbox.now >= self._initialize_time and self._context.report.refusal is None:
+            self._initialize_time = math.inf
+            self._context.outbox.start_task(_CreateInitialState())
+
+    def handle_task(self, event: TaskFinished) -> StateImage | None:
+        """Return version 0 if `event` created it. A server that cannot build the stage refuses the job."""
+        context, result = self._context, event.result
+        if isinstance(event.task, _CreateInitialState):
+            self._initialize_time = context.outbox.now + TIMEOUTS.retry_s
+        if isinstance(result, StateImage):
+            digest, expected = (
+                result.descriptor.compute_state_digest(),
+                context.manifest.stages[context.stage].initial_digest,
+            )
+            if digest == expected:
+                return result
+            result = CorruptDataError(
+                f"its initial state has digest {digest.hex()}; expected {expected.hex()}"
+            )
+        if isinstance(result, Exception) and not isinstance(result, ExecutorExitError):
+            context.report.record_refusal(f"cannot build stage {context.stage}: {result}")
+        return None

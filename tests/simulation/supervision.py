@@ -1,0 +1,50 @@
+"""A `SupervisedExecutor` whose simulated process can exit or hang."""
+
+from collections.abc import Callable
+
+from livestage.protocol.digests import Buffer
+from livestage.protocol.errors import check_invariant
+from livestage.protocol.executors import ExecutorExitError
+from livestage.protocol.state import StateImage
+from tests.simulation.executor import HashExecutor, ModelShape
+from tests.simulation.node import CallHangs, Process
+
+
+class SimulatedExecutor(HashExecutor):
+    def __init__(
+        self, shape: ModelShape, stage: int, process: Process, add_time: Callable[[float], None]
+    ) -> None:
+        super().__init__(shape, stage, add_time)
+        self.should_hang = False
+        """The next forward pass does not return."""
+        self._process = process
+        self._has_exited = False
+        self._end_call: Callable[[Exception], None] | None = None
+
+    def initialize(self) -> bytes:
+        self._has_exited = False
+        return super().initialize()
+
+    def load(self, image: StateImage) -> None:
+        self._has_exited = False
+        super().load(image)
+
+    def forward(self, index: int, activation: Buffer) -> Buffer:
+        if self.should_hang and not self._has_exited:
+            self.should_hang = False
+            raise CallHangs(lambda end_call: setattr(self, "_end_call", end_call))
+        return super().forward(index, activation)
+
+    def interrupt(self) -> None:
+        self._has_exited = True
+        if self._end_call is not None:
+            self._process.call_later(0.0, self._end_call, ExecutorExitError("killed by SIGKILL"))
+            self._end_call = None
+
+    def close(self) -> None:
+        self.interrupt()
+
+    def _require(self, condition: bool, detail: str) -> None:
+        if self._has_exited:
+            raise ExecutorExitError("killed by SIGKILL")
+        check_invariant(condition, detail)

@@ -1,0 +1,80 @@
+"""Servers that are heard but do not work: slow or hung holders, and a leader without workers."""
+
+from dataclasses import replace
+
+import pytest
+
+from livestage.protocol.records import ControlKind
+from livestage.protocol.status import HaltReason
+from tests.simulation.executor import ModelShape
+from tests.simulation.network import LinkFault
+from tests.simulation.settings import Settings
+from tests.simulation.simulation import RESUME_LIMIT_S, create_simulation
+
+TWO_HOLDERS = Settings(ModelShape(3, 3, False, 2048, 0.02, 0), server_count=8, holders_per_stage=2)
+
+
+@pytest.mark.parametrize("stage", range(3))
+@pytest.mark.parametrize("cause", ["compute", "disk", "link"])
+def test_slow_holder_of_two_is_replaced(cause: str, stage: int) -> None:
+    with create_simulation(settings=replace(TWO_HOLDERS, step_period_s=0.2)) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        node = cluster.get_holders(stage)[0]
+        if cause == "link":
+            node.ingress.bytes_per_s = 1e4
+        else:
+            setattr(node, f"{cause}_slowdown", 0.5 / (0.02 if cause == "compute" else 2 * node.sync_s))
+        simulation.scheduler.run_for(8)
+        assert len(simulation.batches.payloads) - simulation.history.head > 10
+        simulation.scheduler.run_for(72)
+        assert node not in cluster.get_holders(stage)
+        assert len(simulation.batches.payloads) - simulation.history.head <= 2
+
+
+def test_batch_that_hangs_the_model_halts_the_job_and_yields_to_a_skip() -> None:
+    with create_simulation() as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        holders = [set(cluster.get_holders(stage)) for stage in range(2)]
+
+        def set_hanging(should_hang: bool) -> None:
+            for node in holders[0]:
+                cluster.executors[node.name].should_hang = should_hang
+
+        simulation.wait_until(
+            lambda: set_hanging(True) or cluster.get_status().halt, RESUME_LIMIT_S, "test", "a halt"
+        )
+        simulation.scheduler.run_until(lambda: set_hanging(True), 40, 0.01)
+        halt = cluster.get_status().halt
+        assert (halt.reason, halt.stages) == (HaltReason.MODEL_ERROR, (0,))
+        assert f"step {halt.last_committed_step + 1} did not return" in halt.detail
+        simulation.require_export()
+        set_hanging(False)
+        simulation.apply_control(ControlKind.SKIP_STEP, halt.last_committed_step + 1)
+        simulation.require_progress("skip")
+        assert simulation.durations["resume_after_skip_s"] < 2
+        assert [set(cluster.get_holders(stage)) for stage in range(2)] == holders
+
+
+def test_executor_that_is_killed_once_causes_no_halt() -> None:
+    with create_simulation(settings=TWO_HOLDERS) as simulation:
+        simulation.warm_up()
+        simulation.cluster.executors[simulation.cluster.get_holders(1)[0].name].interrupt()
+        simulation.require_progress("executor_exit")
+        coverage = simulation.scheduler.coverage
+        assert (coverage["step_failed"], coverage["halted"], coverage["copy_started"]) == (1, 0, 0)
+
+
+@pytest.mark.parametrize("stages", [(0,), (0, 1)])
+@pytest.mark.parametrize("seed", range(4))
+def test_leader_that_is_cut_off_from_holders_reports_no_halt(seed: int, stages: tuple[int, ...]) -> None:
+    with create_simulation(seed) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        leader = frozenset([cluster.history.leader])
+        holders = frozenset(node.name for stage in stages for node in cluster.get_holders(stage))
+        cluster.network.add_fault(LinkFault(leader, holders, loss_probability=1.0))
+        cluster.network.add_fault(LinkFault(holders, leader, loss_probability=1.0))
+        simulation.require_progress("isolation")
+        assert simulation.scheduler.coverage["halted"] == 0
