@@ -67,8 +67,12 @@ class StageSession:
             case messages.Subscribe() | messages.Unsubscribe() | messages.AnnounceRequest():
                 if (publication := self._publications.get(message.direction)) is not None:
                     publication.handle_message(sender, message, self.stepper.outputs)
-            case messages.PinRequest() | messages.PinRelease() | messages.ReadRequest():
-                self._serve_state(sender, message)
+            case messages.ReadRequest():
+                self._serve_range(sender, message)
+            case messages.PinRequest() | messages.PinRelease():
+                if isinstance(message, messages.PinRelease) or self._has_state_access(sender):
+                    self._keeper.pins.handle_message(sender, message, self.view)
+                    self._update_parts()
             case messages.PinResponse() if self._has_state_access(sender):
                 self._catch_up.handle_offer(sender, message)
                 self._update_parts()
@@ -164,18 +168,14 @@ class StageSession:
     def _has_state_access(self, peer: str) -> bool:
         return is_operator(peer) or any(member.name == peer for member in self.view.members)
 
-    def _serve_state(
-        self, peer: str, request: messages.PinRequest | messages.PinRelease | messages.ReadRequest
-    ) -> None:
-        if not (self._has_state_access(peer) or isinstance(request, messages.PinRelease)):
-            if isinstance(request, messages.ReadRequest):
-                self._context.outbox.send(peer, create_refusal(request))
-        elif isinstance(request, messages.ReadRequest) and request.kind is messages.ObjectKind.STEP_RECORD:
+    def _serve_range(self, peer: str, request: messages.ReadRequest) -> None:
+        kind = request.kind if self._has_state_access(peer) else None
+        if kind is messages.ObjectKind.STEP_RECORD:
             self._keeper.records.serve_range(peer, request, self.stepper.version)
+        elif kind is not messages.ObjectKind.STATE:
+            self._context.outbox.send(peer, create_refusal(request))
         elif self._keeper.pins.handle_message(peer, request, self.view) == self.stepper.version:
             self.stepper.discard_state()
-            self._update_parts()
-        elif not isinstance(request, messages.ReadRequest):
             self._update_parts()
 
     def _update_after_progress(self) -> None:
