@@ -3,7 +3,7 @@
     python benchmarks/slowest_steps.py examples/scenarios/quick.toml --seed 1 --output /var/tmp/steps
 
 `cores` is the number of busy cores on the whole host. `switches` lists source switches as
-`seconds into the step:stage of the subscriber`, with `s` if the old source was silent and `l` if it was late.
+`seconds into the step:stage of the subscriber`.
 """
 
 import argparse
@@ -82,7 +82,7 @@ class RunAnalysis:
             for name in stage["holders"] + stage["learners"]
         }
         switches = [
-            f"{event['time'] - start_s:.2f}:{stages.get(event['node'])}{'s' if event['silent'] else 'l'}"
+            f"{event['time'] - start_s:.2f}:{stages.get(event['node'])}"
             for event in events
             if event["event"] == "source_switched" and event["step"] == step["step"]
         ]
