@@ -98,6 +98,18 @@ def test_only_witness_of_the_last_transaction_may_return_after_the_other_workers
         heal_and_require_progress(simulation, "old_image")
 
 
+def test_follower_that_cannot_catch_up_from_the_store_gets_the_leaders_copy() -> None:
+    with start_job() as (simulation, _):
+        cluster, (follower, other) = simulation.cluster, get_followers(simulation)
+        cluster.store.unreachable_from.append(follower.name)
+        fault = drop_messages(simulation, StoreUpdate)
+        simulation.scheduler.run_for(1)
+        cluster.network.remove_fault(fault)
+        cluster.kill_node(other)
+        simulation.require_progress("missed_update")
+        assert simulation.scheduler.coverage["store_contents_sent"] == 1
+
+
 def test_coordinators_remember_a_missing_transaction_without_the_workers() -> None:
     with start_job() as (simulation, store):
         cluster = simulation.cluster

@@ -195,6 +195,9 @@ class Node:
             case replication.StoreUpdate():
                 self.election.observe_term(schema.decode_leadership(message.puts).term)
                 self.copy.apply_update(message)
+            case replication.StoreContents():
+                self.election.observe_term(schema.decode_leadership(message.values).term)
+                self.copy.adopt_values(message.values)
             case replication.BatchStored() if self.leader is not None:
                 self.leader.sequencer.handle_batch_stored(sender, message)
             case _:

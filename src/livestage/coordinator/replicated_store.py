@@ -16,7 +16,8 @@ from livestage.coordinator.schema import Leadership, encode_value
 from livestage.coordinator.store_copy import StoreCopy
 from livestage.coordinator.witnesses import Witnesses
 from livestage.protocol.metadata import MetadataStore, Transaction, TransactionResult
-from livestage.protocol.replication import CoordinatorHeartbeat, StoreUpdate
+from livestage.protocol.replication import CoordinatorHeartbeat, StoreContents, StoreUpdate
+from livestage.protocol.timeouts import TIMEOUTS
 from livestage.protocol.witness import Position
 
 RETRY_DELAY_S = 0.02
@@ -44,6 +45,8 @@ class ReplicatedStore:
         self._lineage = copy.lineage
         self._positions: dict[str, Position] = {}
         """Of each coordinator's copy that counts in this term."""
+        self._lag_deadlines: dict[str, tuple[Position, float]] = {}
+        """The position that each coordinator should reach, and by when."""
         self._on_majority: Callable[[], None] | None = None
         self._is_stopped = False
 
@@ -72,10 +75,25 @@ class ReplicatedStore:
             self._positions[sender] = heartbeat.copy_position
         else:
             self._positions.pop(sender, None)
+        self._check_lag(sender, heartbeat)
         copy_count = list(self._positions.values()).count(self._lineage.position)
         if self._on_majority is not None and copy_count >= self._context.majority:
             on_majority, self._on_majority = self._on_majority, None
             on_majority()
+
+    def _check_lag(self, sender: str, heartbeat: CoordinatorHeartbeat) -> None:
+        """A coordinator may reach no member of etcd, or one that diverged when the others rolled back."""
+        now_time = self._context.get_time()
+        position, deadline = self._lag_deadlines.get(sender, (None, now_time))
+        is_behind = position is not None and (
+            heartbeat.copy_position < position or heartbeat.copy_leadership[0] < self._leadership.term
+        )
+        if is_behind and now_time < deadline:
+            return
+        self._lag_deadlines[sender] = (self._copy.position, now_time + TIMEOUTS.demotion_s)
+        if is_behind:
+            self._context.environment.log_event("store_contents_sent", peer=sender)
+            self._context.environment.send(sender, StoreContents(self._copy.values))
 
     def _write(self, transaction: Transaction, callback: ResultHandler) -> None:
         leadership, generator = self._leadership, self._context.environment.random

@@ -72,7 +72,7 @@ class Witnesses:
         if has_all_workers or (has_all_peers and (has_most_members or not names)):
             return True
         now_time = self._context.get_time()
-        if has_all_peers or heard_names:
+        if has_all_peers or heard_names or not members:
             timeout_s = WORKER_TIMEOUT_S if has_all_peers or has_most_members else TIMEOUTS.trend_s
             self._hearing_deadline = min(self._hearing_deadline, now_time + timeout_s)
         return now_time >= self._hearing_deadline

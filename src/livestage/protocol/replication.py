@@ -39,6 +39,12 @@ class StoreUpdate(Message, frozen=True):
     deletes: tuple[str, ...]
 
 
+class StoreContents(BulkMessage, frozen=True):
+    """The leader's whole copy, for a coordinator that does not catch up from the metadata store."""
+
+    values: dict[str, bytes]
+
+
 class StoreWitness(Message, frozen=True):
     """Asks a worker to store `witness` if it is its highest, and then to report it in a heartbeat."""
 
