@@ -17,6 +17,7 @@ from livestage.protocol.errors import check_invariant
 from livestage.protocol.messages import Vote
 from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.protocol.records import CommitRecord
+from livestage.protocol.text import format_stages
 from livestage.protocol.timeouts import TIMEOUTS, compute_backoff
 from livestage.storage.log import compute_genesis_hash
 
@@ -183,8 +184,8 @@ class Committer:
         self._ballots = {key: ballot for key, ballot in self._ballots.items() if key[1] >= oldest_generation}
         self._context.report_incident(
             "votes_disagree",
-            f"votes for step {state.head + 1} disagree in stages {list(self.disagreeing_stages)}; "
-            f"generation {state.generation} runs it again",
+            f"Votes for step {state.head + 1} disagree in {format_stages(self.disagreeing_stages)}; "
+            "it runs again",
         )
 
     def discard_votes(self) -> None:

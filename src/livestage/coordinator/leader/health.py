@@ -142,7 +142,5 @@ class Health:
         if halt is None:
             self._context.report_incident("halt_ended", f"the halt at step {self._state.head} has ended")
         else:
-            message = (
-                f"{halt.reason.value} in stages {list(halt.stages)} after step {halt.last_committed_step}"
-            )
+            message = f"Training halted with reason {halt.reason.value} after step {halt.last_committed_step}"
             self._context.report_incident("halted", message)

@@ -49,6 +49,10 @@ class _StagePlan:
                     self.copy_capacity, limit + MAX_STALLED_LEARNERS - live_learner_count
                 )
 
+    def get_priority(self) -> tuple[int, ...]:
+        """Stages that commits wait for come first, so a server that retires for one is not taken back."""
+        return self.count >= QUORUM_SIZE, not self.is_stuck, self.count, self.source_count, self.index
+
     def needs_learner(self) -> bool:
         return self.count + self.awaited_count < self.target and self.copy_capacity > 0
 
@@ -106,14 +110,10 @@ def plan_assignments(roster: Roster) -> dict[str, int]:
             spares_by_disk.setdefault(disk_stage, []).append(server)
         if disk_stage is None or plans[disk_stage].source_count >= QUORUM_SIZE:
             spares[server.member.name] = server
-    queue = [
-        (p.count, p.source_count, p.index)
-        for p in plans
-        if not is_halted or p.index in roster.recovering_stages
-    ]
+    queue = [p.get_priority() for p in plans if not is_halted or p.index in roster.recovering_stages]
     heapq.heapify(queue)
     while queue:
-        plan = plans[heapq.heappop(queue)[2]]
+        plan = plans[heapq.heappop(queue)[-1]]
         if not plan.needs_learner():
             continue
         returning = [s for s in spares_by_disk.get(plan.index, ()) if s.member.name not in assignments]
@@ -122,7 +122,7 @@ def plan_assignments(roster: Roster) -> dict[str, int]:
             spares.pop(chosen.member.name, None)
             assignments[chosen.member.name] = plan.index
             plan.add_learner(chosen)
-            heapq.heappush(queue, (plan.count, plan.source_count, plan.index))
+            heapq.heappush(queue, plan.get_priority())
     return assignments
 
 

@@ -28,7 +28,7 @@ class VersionLimits:
 
 
 def is_ready(learner: Server, stage: StageServers, roster: Roster, limits: VersionLimits) -> bool:
-    if not learner.is_verified:
+    if not learner.is_verified or learner.version < limits.blocking_version:
         return False
     if not learner.base_version <= roster.retention_floor <= learner.version:
         return False

@@ -72,7 +72,8 @@ def trim_surplus(roster: Roster, is_step_running: bool = False) -> None:
 
 
 def _may_have_state(learner: Server) -> bool:
-    return learner.version != NO_VERSION or learner.member.has_unconfirmed_exit
+    has_reported = learner.membership_version > 0
+    return not has_reported or max(learner.version, learner.member.last_version) != NO_VERSION
 
 
 def _should_stay(leaver: Server, roster: Roster, is_step_running: bool) -> bool:
