@@ -105,9 +105,8 @@ async def send_bursts(tls, address, arrivals, network, burst_bytes, arguments):
         start_time = time.monotonic()
         for _ in range(TENSOR_COUNT):
             environment.send("receiver", BatchResponse(step, payload))
-        for _ in range(TENSOR_COUNT):
-            _, arrival_time = await asyncio.to_thread(arrivals.get, timeout=60)
-        durations_s.append(arrival_time - start_time)
+        times = [(await asyncio.to_thread(arrivals.get, timeout=60))[1] for _ in range(TENSOR_COUNT)]
+        durations_s.append((times[0] - start_time, times[-1] - start_time))
         await asyncio.sleep(arguments.idle_s)
 
     sampler.cancel()
@@ -168,16 +167,18 @@ def measure_case(arguments, variant, sender_mbps, receiver_mbps):
             arrivals.get(timeout=30)
             time.sleep(0.5)
             send = partial(send_bursts, sender_tls, address, arrivals, network, burst_bytes, arguments)
-            (first_s, *later_s), pause_count, recoveries_s = run_on_host("sender", send)
+            durations_s, pause_count, recoveries_s = run_on_host("sender", send)
         finally:
             for process in processes:
                 process.kill()
                 process.join()
+    first_tensors_s, (first_s, *later_s) = zip(*durations_s, strict=True)
     bound_ms = burst_bytes * 8 * PACKET_OVERHEAD / link_mbps / 1e3
     return (
         f"{sender_mbps:>5} to {receiver_mbps:<5} {variant:<13} bound {bound_ms:4.0f}  "
         f"first {first_s * 1e3:4.0f}  "
         f"median {statistics.median(later_s) * 1e3:4.0f}  worst {max(later_s) * 1e3:4.0f}  "
+        f"first tensor {statistics.median(first_tensors_s) * 1e3:4.0f}  "
         f"BBR pauses {pause_count}  after outages {[round(seconds * 1e3) for seconds in recoveries_s]}"
     )
 

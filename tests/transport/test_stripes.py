@@ -19,6 +19,7 @@ def refuse_bbr(monkeypatch, min_round_trip_s=0.0):
     for channel in Channel:
         monkeypatch.setitem(sockets.OPTIONAL_TCP_OPTIONS, channel, ((socket.TCP_CONGESTION, b"reno"),))
     monkeypatch.setattr(stripes, "MIN_ROUND_TRIP_S", min_round_trip_s)
+    monkeypatch.setattr(stripes, "MIN_QUEUE_S", 1.0)
 
 
 async def connect_nodes(fleet, connection_count=STRIPE_COUNT, **options):
@@ -61,6 +62,16 @@ async def test_messages_stay_in_order_while_one_stripe_is_late(fleet, monkeypatc
 
 
 @run_with_fleet
+async def test_full_link_uses_only_the_primary(fleet, monkeypatch):
+    refuse_bbr(monkeypatch)
+    dialer, acceptor = await connect_nodes(fleet)
+    monkeypatch.setattr(sockets, "get_round_trips", lambda _: sockets.RoundTrips(2.0, 0.01))
+    start_time = acceptor.get_time()
+    await exchange_messages(dialer, acceptor)
+    assert sum(item.receive_time > start_time for item in acceptor._network._states) == 1
+
+
+@run_with_fleet
 async def test_bandwidth_cap_covers_all_stripes(fleet, monkeypatch):
     refuse_bbr(monkeypatch)
     dialer, acceptor = await connect_nodes(fleet, max_bandwidth_mbps=80)
@@ -85,7 +96,7 @@ async def test_short_round_trip_needs_no_stripes(fleet, monkeypatch):
     dialer, acceptor = await connect_nodes(fleet, 1)
     await exchange_messages(dialer, acceptor)
     (only,) = acceptor._network._states
-    assert 0 < sockets.get_min_round_trip(only.socket) < stripes.MIN_ROUND_TRIP_S
+    assert 0 < sockets.get_round_trips(only.socket).min_s < stripes.MIN_ROUND_TRIP_S
 
 
 @run_with_fleet

@@ -7,7 +7,7 @@ import ipaddress
 import os
 import socket
 import struct
-from typing import Any
+from typing import Any, NamedTuple
 
 from livestage.protocol.errors import LivestageError
 from livestage.protocol.nodes import split_address
@@ -25,8 +25,8 @@ _ALL_INTERFACES = ["::", "0.0.0.0"]
 # Linux 6.15 added these options, and the `socket` module has no names for them.
 _TCP_RTO_MAX_MS = 44
 _TCP_RTO_MIN_US = 45
-_TCP_INFO_MIN_RTT = struct.Struct("=148xI")
-"""`tcpi_min_rtt` of `struct tcp_info`, in microseconds."""
+_TCP_INFO_ROUND_TRIPS = struct.Struct("=68xI76xI")
+"""`tcpi_rtt` and `tcpi_min_rtt` of `struct tcp_info`, in microseconds."""
 
 _REQUIRED_OPTIONS = (
     (socket.IPPROTO_TCP, socket.TCP_NODELAY, 1),
@@ -40,6 +40,11 @@ OPTIONAL_TCP_OPTIONS: dict[Channel, tuple[tuple[int, int | bytes], ...]] = {
     Channel.BULK: ((socket.TCP_CONGESTION, b"bbr"), (_TCP_RTO_MAX_MS, 1000)),
 }
 """Options that improve latency. A kernel that lacks one keeps its default."""
+
+
+class RoundTrips(NamedTuple):
+    smoothed_s: float
+    min_s: float
 
 
 def configure_socket(tcp_socket: socket.socket) -> None:
@@ -58,10 +63,10 @@ def has_bbr(tcp_socket: socket.socket) -> bool:
     return tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16).rstrip(b"\0") == b"bbr"
 
 
-def get_min_round_trip(tcp_socket: socket.socket) -> float:
-    """Return the connection's shortest recent round trip, in seconds."""
-    info = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO_MIN_RTT.size)
-    return float(_TCP_INFO_MIN_RTT.unpack(info.ljust(_TCP_INFO_MIN_RTT.size, b"\0"))[0] / 1e6)
+def get_round_trips(tcp_socket: socket.socket) -> RoundTrips:
+    info = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO_ROUND_TRIPS.size)
+    smoothed_us, min_us = _TCP_INFO_ROUND_TRIPS.unpack(info.ljust(_TCP_INFO_ROUND_TRIPS.size, b"\0"))
+    return RoundTrips(smoothed_us / 1e6, min_us / 1e6)
 
 
 def restart_bbr(tcp_socket: socket.socket) -> None:

@@ -27,13 +27,16 @@ STRIPE_COUNT = 8
 SEGMENT_BYTES = 2 * TLS_RECORD_BYTES - 32
 """With its header and envelope, a segment fills whole TLS records."""
 MIN_ROUND_TRIP_S = 0.001
+"""Over a shorter one, a single connection regains a 1 Gbit/s link within milliseconds."""
+MIN_QUEUE_S = 0.002
+"""A link is full when its queue exceeds this and one round trip. Stripes would only lengthen that queue."""
 
 
 def needs_stripes(connection: Connection, frame: EncodedFrame) -> bool:
     return (
         frame.size > SEGMENT_BYTES
         and not sockets.has_bbr(connection.socket)
-        and sockets.get_min_round_trip(connection.socket) >= MIN_ROUND_TRIP_S
+        and sockets.get_round_trips(connection.socket).min_s >= MIN_ROUND_TRIP_S
     )
 
 
@@ -91,9 +94,14 @@ class StripeSet:
             yield from self._parser.feed(payload)
 
     def _send_segments(self) -> None:
-        """Give each idle connection one segment. The first follows the primary's unsegmented frames."""
+        """Give each idle connection one segment."""
         self._is_scheduled = False
-        for connection in self.connections[: None if self._sent_count else 1]:
+        if (primary := self.connections[0]).is_closed:
+            return
+        round_trips = sockets.get_round_trips(primary.socket)
+        is_link_full = round_trips.smoothed_s >= round_trips.min_s + max(round_trips.min_s, MIN_QUEUE_S)
+        # The first segment must follow the primary's unsegmented frames.
+        for connection in [primary] if is_link_full or self._sent_count == 0 else self.connections:
             if self._unsent and not connection.is_write_pending and not connection.is_closed:
                 part = self._unsent.popleft()
                 if len(part) > SEGMENT_BYTES:
