@@ -186,7 +186,11 @@ def test_copy_that_outlasts_the_timeouts_finishes_once_or_fails_clearly(tmp_path
 
 
 def read_resources(run, name):
-    directory = Path(f"/proc/{run.cluster.get_pid(name)}")
+    return sum((Counter(read_process_resources(pid)) for pid in run.cluster.list_pids(name)), Counter())
+
+
+def read_process_resources(pid):
+    directory = Path(f"/proc/{pid}")
     status = dict(line.split(":", 1) for line in (directory / "status").read_text().splitlines())
     return {
         "resident_mb": int(status["VmRSS"].split()[0]) / 1024,
