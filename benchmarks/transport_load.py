@@ -14,7 +14,7 @@ from pathlib import Path
 
 import uvloop
 
-from livestage.protocol.messages import PROTOCOL_VERSION, BatchRequest, ReadResponse, Vote
+from livestage.protocol.messages import PROTOCOL_VERSION, CommitRequest, ReadResponse, Vote
 from livestage.protocol.records import Reduction, StageResult
 from livestage.transport.certificates import CertificateAuthority
 from livestage.transport.environment import AsyncioEnvironment
@@ -24,7 +24,7 @@ from livestage.transport.identity import CertificateRole, create_server_context
 VOTE = Vote(1 << 60, 1, 1000, 0, bytes(16), StageResult(*[bytes(16)] * 5), Reduction(1.0, 2.0))
 TENSOR_BYTES = 4 << 20
 TENSOR_COUNT = 200
-REPLY = BatchRequest(0, b"")
+REPLY = CommitRequest(0, 0, 0)
 
 
 class StreamProtocol(asyncio.BufferedProtocol):

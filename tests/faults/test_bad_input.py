@@ -98,7 +98,7 @@ def create_invalid_messages(head):
                 messages.Vote(value, value, step, 0, b"", result, Reduction()),
                 messages.CommitRequest(value, step, -step),
                 messages.CommitRequest(value, -step, step),
-                messages.BatchRequest(step, b""),
+                messages.ReadRequest(0, 0, messages.ObjectKind.BATCH, step, 0, 1),
                 messages.PinRequest(value, step),
                 messages.PinResponse(value, step, StateDescriptor(value, b"x"), value, value, math.nan),
                 messages.ReadResponse(value, step, payload),

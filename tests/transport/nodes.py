@@ -5,7 +5,7 @@ import io
 import json
 import time
 
-from livestage.protocol.messages import BatchRequest
+from livestage.protocol.messages import CommitRequest
 from livestage.transport.certificates import CertificateAuthority
 from livestage.transport.environment import AsyncioEnvironment, run_event_loop
 from livestage.transport.identity import CertificateRole
@@ -76,7 +76,7 @@ async def wait_until(condition, action=lambda: None, timeout_s=20.0, interval_s=
 
 
 async def deliver_message(sender, receiver, step=0):
-    message = BatchRequest(step, b"")
+    message = CommitRequest(0, step, step)
     sender.set_address(receiver.name, receiver.address)
     return await wait_until(
         lambda: (sender.name, message) in receiver.received, lambda: sender.send(receiver.name, message)

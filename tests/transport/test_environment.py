@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import math
 import os
 import random
 import socket
@@ -20,7 +19,6 @@ from livestage.protocol.environment import Lane
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.messages import (
     PROTOCOL_VERSION,
-    BatchRequest,
     BatchResponse,
     CommitRequest,
     Heartbeat,
@@ -56,14 +54,12 @@ async def test_messages_of_any_size_arrive_in_order_and_are_answered(fleet, _):
     generator = random.Random(1)
     sizes = [0, 1, 4 << 20, *range(16_350, 16_390), *(generator.randrange(70_000) for _ in range(200))]
     messages = [BatchResponse(step, memoryview(generator.randbytes(size))) for step, size in enumerate(sizes)]
-    assert worker.get_receive_time("c") == -math.inf
     for message in messages:
         coordinator.send("w", message)
     await wait_until(lambda: len(worker.received) == len(messages))
     assert worker.received == [("c", message) for message in messages]
-    assert 0 <= worker.get_time() - worker.get_receive_time("c") < 20
-    worker.send("c", BatchRequest(1, b""))
-    await wait_until(lambda: coordinator.received == [("w", BatchRequest(1, b""))])
+    worker.send("c", CommitRequest(0, 1, 1))
+    await wait_until(lambda: coordinator.received == [("w", CommitRequest(0, 1, 1))])
 
 
 @run_with_fleet
@@ -93,10 +89,10 @@ async def test_simultaneous_dials_lose_nothing(fleet, _):
     for step in range(50):
         for sender, receiver in ((first, second), (second, first)):
             sender.set_address(receiver.name, receiver.address)
-            sender.send(receiver.name, BatchRequest(step, b""))
+            sender.send(receiver.name, CommitRequest(0, step, step))
         await asyncio.sleep(0.001)
     await wait_until(lambda: len(first.received) == len(second.received) == 50)
-    assert sorted(message.step for _, message in first.received) == list(range(50))
+    assert sorted(message.first_step for _, message in first.received) == list(range(50))
 
 
 @run_with_fleet
@@ -124,9 +120,9 @@ def test_permissions_cover_every_type_and_separate_the_roles():
 async def test_types_that_a_role_may_not_send_are_dropped(fleet, _):
     receiver = fleet.add_node("receiver")
     for role, forbidden, permitted in [
-        ("worker", BatchResponse(1, memoryview(b"")), BatchRequest(1, b"")),
-        ("coordinator", CommitRequest(0, 1, 1), BatchRequest(1, b"")),
-        ("operator", BatchRequest(1, b""), PinRelease()),
+        ("worker", BatchResponse(1, memoryview(b"")), CommitRequest(0, 1, 1)),
+        ("coordinator", CommitRequest(0, 1, 1), BatchResponse(1, memoryview(b""))),
+        ("operator", CommitRequest(0, 1, 1), PinRelease()),
     ]:
         sender = fleet.add_node(role, role)
         sender.set_address("receiver", receiver.address)
@@ -143,7 +139,7 @@ async def test_types_that_a_role_may_not_send_are_dropped(fleet, _):
 async def test_a_node_at_the_address_of_another_receives_nothing(fleet, _):
     sender, other = fleet.add_node("a"), fleet.add_node("other")
     sender.set_address("b", other.address)
-    sender.send("b", BatchRequest(1, b""))
+    sender.send("b", CommitRequest(0, 1, 1))
     await wait_until(lambda: sender.get_peer_error("b"))
     assert "name = 'other'" in sender.get_peer_error("b") and not other.received
 
@@ -159,7 +155,7 @@ async def test_other_jobs_authorities_roles_and_versions_are_refused(fleet, _):
         (fleet.add_node("store", "store-client"), "connection_refused", "role = 'store-client'"),
     ]:
         sender.set_address("receiver", receiver.address)
-        sender.send("receiver", BatchRequest(1, b""))
+        sender.send("receiver", CommitRequest(0, 1, 1))
         await wait_until(lambda event=event, expected=expected: expected in receiver.get_errors(event))
     reader, writer = await open_raw_connection(fleet.issue_certificate("newer"), receiver, 99)
     await reader.read()
@@ -176,8 +172,8 @@ async def test_revocation_closes_and_refuses(fleet, _):
     receiver.received.clear()
     receiver.set_address("revoked", revoked.address)
     for _ in range(12):
-        revoked.send("receiver", BatchRequest(1, b""))
-        receiver.send("revoked", BatchRequest(1, b""))
+        revoked.send("receiver", CommitRequest(0, 1, 1))
+        receiver.send("revoked", CommitRequest(0, 1, 1))
         await asyncio.sleep(0.05)
     assert not receiver.received and not revoked.received
     await deliver_message(other, receiver)
@@ -189,11 +185,13 @@ async def test_revocation_closes_and_refuses(fleet, _):
 async def test_a_malformed_frame_closes_only_its_connection(fleet, _):
     sender, receiver = fleet.add_node("a"), fleet.add_node("b")
     reader, writer = await open_raw_connection(fleet.issue_certificate("faulty"), receiver)
-    envelope = msgspec.msgpack.encode(["BatchRequest", "seven", b""])
-    writer.write(struct.pack("<II", len(envelope), 0) + envelope + encode_frame(BatchRequest(1, b"")).head)
+    envelope = msgspec.msgpack.encode(["CommitRequest", 0, "seven", 7])
+    writer.write(struct.pack("<II", len(envelope), 0) + envelope + encode_frame(CommitRequest(0, 1, 1)).head)
     await reader.read()
     writer.close()
-    await wait_until(lambda: "BatchRequest.step = 'seven'" in receiver.get_errors("connection_refused"))
+    await wait_until(
+        lambda: "CommitRequest.first_step = 'seven'" in receiver.get_errors("connection_refused")
+    )
     assert not receiver.received
     await deliver_message(sender, receiver)
 
@@ -204,11 +202,11 @@ async def test_a_restarted_peer_gets_no_stale_backlog(fleet, monkeypatch):
     sender, receiver = fleet.add_node("a"), fleet.add_node("b")
     await deliver_message(sender, receiver)
     receiver.close()
-    await wait_until(lambda: sender.get_peer_error("b"), lambda: sender.send("b", BatchRequest(1, b"")))
+    await wait_until(lambda: sender.get_peer_error("b"), lambda: sender.send("b", CommitRequest(0, 1, 1)))
     await asyncio.sleep(0.2)
     restarted = fleet.add_node("b", port=receiver.port)
     await deliver_message(sender, restarted, 2)
-    assert {message.step for _, message in restarted.received} == {2}
+    assert {message.first_step for _, message in restarted.received} == {2}
 
 
 @run_with_fleet
@@ -216,7 +214,7 @@ async def test_a_peer_that_stops_reading_costs_bounded_memory_and_is_dropped(fle
     monkeypatch.setattr(connection, "MAX_QUEUED_BYTES", 4 << 20)
     sender = fleet.add_node("c", "coordinator")
     _, writer = await open_raw_connection(fleet.issue_certificate("frozen"), sender)
-    writer.write(encode_frame(BatchRequest(1, b"")).head)
+    writer.write(encode_frame(CommitRequest(0, 1, 1)).head)
     await wait_until(lambda: sender.received)
     writer.transport.pause_reading()
     payload = bytearray(1 << 20)
@@ -247,7 +245,9 @@ async def test_idle_connections_and_unfinished_handshakes_are_closed(fleet, monk
 async def test_bandwidth_cap_holds_in_both_directions_and_serves_live_first(fleet, _):
     payload = memoryview(bytes(500_000))
     capped, other = fleet.add_node("a", "coordinator", max_bandwidth_mbps=16), fleet.add_node("b")
-    await deliver_message(capped, other)
+    capped.set_address("b", other.address)
+    capped.send("b", BatchResponse(0, memoryview(b"")))
+    await wait_until(lambda: other.received)
     other.received.clear()
     start_time = time.monotonic()
     capped.send("b", StoreBatch(1, b"", payload))

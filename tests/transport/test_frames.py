@@ -6,7 +6,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from livestage.protocol.errors import InvalidInputError
-from livestage.protocol.messages import BatchRequest, BatchResponse, PinResponse, ReadResponse
+from livestage.protocol.messages import BatchResponse, CommitRequest, PinResponse, ReadResponse
 from livestage.protocol.state import StateDescriptor
 from livestage.transport.frames import (
     MAX_ENVELOPE_BYTES,
@@ -26,7 +26,7 @@ PAYLOADS = st.builds(
     lambda pattern, count: memoryview(pattern * count), st.binary(max_size=40), st.sampled_from([1, 2, 1000])
 )
 MESSAGES = st.one_of(
-    st.builds(BatchRequest, INTEGERS, st.binary(max_size=64)),
+    st.builds(CommitRequest, INTEGERS, INTEGERS, INTEGERS),
     st.builds(BatchResponse, INTEGERS, PAYLOADS),
     st.builds(ReadResponse, INTEGERS, st.none() | INTEGERS, PAYLOADS),
 )
@@ -67,7 +67,7 @@ def test_any_split_gives_the_same_messages(messages, piece_size, is_direct):
 def test_a_few_bytes_at_a_time(piece_size, is_direct):
     messages = [
         BatchResponse(1, memoryview(b"abc" * 50)),
-        BatchRequest(2, b""),
+        CommitRequest(0, 2, 2),
         BatchResponse(3, memoryview(b"")),
     ]
     assert parse_stream(encode_stream(messages), piece_size, is_direct) == messages
@@ -109,10 +109,10 @@ def test_any_envelope_decodes_or_raises_the_typed_error(message_type, fields, no
 @pytest.mark.parametrize(
     ("value", "payload", "message"),
     [
-        (["BatchRequest", "seven", b""], b"", "BatchRequest.step = 'seven': Expected `int`"),
+        (["CommitRequest", 0, "seven", 7], b"", "CommitRequest.first_step = 'seven': Expected `int`"),
         (["PinResponse", 0, 0, [1.5, b""], 0, 0, 0.0], b"", "PinResponse.descriptor.size = 1.5"),
         (["Unknown", 1], b"", "type = 'Unknown'"),
-        (["BatchRequest"], b"", r"BatchRequest = \['BatchRequest'\]: Expected `array` of at least length"),
+        (["CommitRequest"], b"", r"CommitRequest = \['CommitRequest'\]: Expected `array` of at least length"),
         (PinResponse(0, 0, StateDescriptor(0, b""), 0, 0, 0.0), b"xy", "payload_size = 2"),
     ],
 )
@@ -123,7 +123,7 @@ def test_errors_name_the_field_and_the_value(value, payload, message):
 
 def test_deeply_nested_envelope_is_refused():
     with pytest.raises(InvalidInputError):
-        decode_message(Frame(b"\x94\xacBatchRequest\x01\xc4\x00" + b"\x91" * 100_000, memoryview(b"")))
+        decode_message(Frame(b"\x95\xadCommitRequest\x00\x01\x01" + b"\x91" * 100_000, memoryview(b"")))
 
 
 @pytest.mark.parametrize(

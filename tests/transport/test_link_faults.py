@@ -5,7 +5,7 @@ import threading
 
 import pytest
 
-from livestage.protocol.messages import BatchRequest, BatchResponse
+from livestage.protocol.messages import BatchResponse, CommitRequest
 from livestage.protocol.replication import StoreBatch
 from livestage.testbed.namespaces import run_isolated
 from livestage.testbed.network import ShapedNetwork, find_network_problem
@@ -45,11 +45,11 @@ def test_a_silent_drop_is_noticed_and_the_link_returns(tmp_path, direction):
         await deliver_message(local, remote)
         heal = network.drop_packets(["remote"], direction)
         noticed_s = await wait_until(
-            lambda: local.get_errors("connection_lost"), lambda: local.send("remote", BatchRequest(1, b""))
+            lambda: local.get_errors("connection_lost"), lambda: local.send("remote", CommitRequest(0, 1, 1))
         )
         assert noticed_s < 2 * UNACKNOWLEDGED_TIMEOUT_S
         await wait_until(
-            lambda: local.get_errors("dial_failed"), lambda: local.send("remote", BatchRequest(1, b""))
+            lambda: local.get_errors("dial_failed"), lambda: local.send("remote", CommitRequest(0, 1, 1))
         )
         heal()
         assert await deliver_message(local, remote, 2) < UNACKNOWLEDGED_TIMEOUT_S

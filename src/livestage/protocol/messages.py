@@ -132,13 +132,6 @@ class CommitRequest(Message, frozen=True):
     last_step: int
 
 
-class BatchRequest(Message, frozen=True):
-    """From a worker of the first or last stage, or from another coordinator."""
-
-    step: int
-    batch_digest: bytes
-
-
 # Coordinator to worker.
 
 

@@ -137,10 +137,6 @@ class AsyncioEnvironment:
     def send(self, peer: str, message: Message) -> None:
         self._network.send(peer, message)
 
-    def get_receive_time(self, peer: str) -> float:
-        """Return minus infinity for a peer that has sent nothing, or nothing for over a minute."""
-        return self._network.get_receive_time(peer)
-
     def submit(
         self,
         lane: Lane,

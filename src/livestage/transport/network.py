@@ -6,13 +6,11 @@ It also adds stripes to a connection once either side sends a `Segment` on it.
 """
 
 import asyncio
-import math
 import secrets
 import socket
 import time
 from collections import deque
 from collections.abc import Callable, Coroutine, Sequence
-from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
 
@@ -21,7 +19,7 @@ from livestage.protocol.messages import PROTOCOL_VERSION, BulkMessage, Message
 from livestage.protocol.nodes import TlsConfig
 from livestage.transport import sockets, stripes
 from livestage.transport.bulk_gate import BulkGate
-from livestage.transport.connection import MAX_QUEUED_BYTES, MAX_QUEUED_FRAMES, SYSTEM_CALL_BYTES, Connection
+from livestage.transport.connection import SYSTEM_CALL_BYTES, Connection
 from livestage.transport.frames import (
     TLS_RECORD_BYTES,
     Channel,
@@ -35,10 +33,10 @@ from livestage.transport.frames import (
 )
 from livestage.transport.identity import (
     CertificateRole,
-    Identity,
     create_client_context,
     parse_identity,
 )
+from livestage.transport.links import ConnectionState, Link
 from livestage.transport.listener import Listener
 from livestage.transport.permissions import PERMITTED_TYPES
 from livestage.transport.rate_limiter import RateLimiter
@@ -55,45 +53,6 @@ MAX_UNESTABLISHED_CONNECTIONS = 4096
 MAX_CONNECTIONS_PER_LINK = 2
 
 _DIAL_ERRORS = (OSError, ValueError, InvalidInputError)
-
-
-@dataclass(eq=False, slots=True)
-class _Link:
-    peer: str
-    channel: Channel
-    connections: list[Connection] = field(default_factory=list)
-    """The first one carries outgoing messages."""
-    waiting: deque[tuple[float, EncodedFrame]] = field(default_factory=deque)
-    waiting_bytes: int = 0
-    dial_task: asyncio.Task[None] | None = None
-    dial_time: float = -math.inf
-    receive_time: float = -math.inf
-    """Of the connections that have closed."""
-
-    def drop_waiting_frames(self, before_time: float) -> None:
-        while self.waiting and (
-            self.waiting[0][0] < before_time
-            or len(self.waiting) > MAX_QUEUED_FRAMES
-            or self.waiting_bytes - self.waiting[-1][1].size > MAX_QUEUED_BYTES
-        ):
-            self.waiting_bytes -= self.waiting.popleft()[1].size
-
-
-@dataclass(eq=False, slots=True)
-class _ConnectionState:
-    label: str
-    """The peer's name or, until it is known, its host."""
-    link: _Link | None
-    open_time: float
-    handshake_ended: asyncio.Event | None = None
-    """Set on the dialing side."""
-    identity: Identity | None = None
-    issuer: object = None
-    permitted_types: frozenset[type[Message]] | None = None
-    """Set once the connection is established."""
-    connection_id: int = 0
-    is_stripe: bool = False
-    stripe_set: stripes.StripeSet | None = None
 
 
 class Network:
@@ -124,9 +83,9 @@ class Network:
         self._log_event = log_event
         self._addresses: dict[str, str] = {}
         self._revoked_names: frozenset[str] = frozenset()
-        self._live_links: dict[str, _Link] = {}
-        self._bulk_links: dict[str, _Link] = {}
-        self._states: dict[Connection, _ConnectionState] = {}
+        self._live_links: dict[str, Link] = {}
+        self._bulk_links: dict[str, Link] = {}
+        self._states: dict[Connection, ConnectionState] = {}
         self._unestablished: set[Connection] = set()
         self._errors: dict[str, str] = {}
         self._log_times: dict[tuple[str, str], float] = {}
@@ -165,12 +124,6 @@ class Network:
         for connection, state in list(self._states.items()):
             if state.identity is not None and state.identity.name in self._revoked_names:
                 connection.close(InvalidInputError(f"certificate name = {state.identity.name!r}: revoked"))
-
-    def get_receive_time(self, peer: str) -> float:
-        link = self._live_links.get(peer)
-        if link is None:
-            return -math.inf
-        return max([link.receive_time, *(connection.receive_time for connection in link.connections)])
 
     def get_peer_error(self, peer: str) -> str | None:
         return self._errors.get(peer)
@@ -246,14 +199,13 @@ class Network:
             state.handshake_ended.set()
         if state.link is not None and connection in state.link.connections:
             state.link.connections.remove(connection)
-            state.link.receive_time = max(state.link.receive_time, connection.receive_time)
         if error is not None:
             is_refusal = isinstance(error, InvalidInputError)
             self._log_problem("connection_refused" if is_refusal else "connection_lost", state.label, error)
         for other in state.stripe_set.connections if state.stripe_set is not None else ():
             other.close()
 
-    def _deliver_message(self, state: _ConnectionState, message: Message) -> None:
+    def _deliver_message(self, state: ConnectionState, message: Message) -> None:
         assert state.link is not None and state.permitted_types is not None
         if type(message) in state.permitted_types:
             self._deliver(state.link.peer, message)
@@ -267,7 +219,7 @@ class Network:
             return self._get_stripe_set(connection, state).send_frame(frame)
         return connection.send_frame(frame)
 
-    def _get_stripe_set(self, connection: Connection, state: _ConnectionState) -> stripes.StripeSet:
+    def _get_stripe_set(self, connection: Connection, state: ConnectionState) -> stripes.StripeSet:
         """The first call for a primary connection creates the set and, on the dialing side, its stripes."""
         if state.stripe_set is None:
             state.stripe_set = stripes.StripeSet(connection, self.run_callback)
@@ -276,7 +228,7 @@ class Network:
                     self._start_task(self._dial_stripe(state.link, state.connection_id))
         return state.stripe_set
 
-    def _accept_hello(self, connection: Connection, state: _ConnectionState, hello: Hello) -> None:
+    def _accept_hello(self, connection: Connection, state: ConnectionState, hello: Hello) -> None:
         assert state.identity is not None
         name, role = state.identity
         if hello.protocol_version != PROTOCOL_VERSION:
@@ -299,7 +251,7 @@ class Network:
         if state.is_stripe:
             self._attach_stripe(connection, state, state.link)
 
-    def _attach_stripe(self, stripe: Connection, state: _ConnectionState, link: _Link) -> None:
+    def _attach_stripe(self, stripe: Connection, state: ConnectionState, link: Link) -> None:
         for primary in link.connections:
             if (primary_state := self._states[primary]).connection_id == state.connection_id:
                 stripe_set = self._get_stripe_set(primary, primary_state)
@@ -309,7 +261,7 @@ class Network:
                     return
         stripe.close()
 
-    def _attach_connection(self, connection: Connection, link: _Link) -> None:
+    def _attach_connection(self, connection: Connection, link: Link) -> None:
         """Send on the newest connection, since a peer dials when it has lost the previous one.
 
         The exception is two nodes that dial each other at once, where a switch would reorder messages.
@@ -329,14 +281,14 @@ class Network:
             if link.connections:
                 self._send_frame(link.connections[0], frame)
 
-    def _get_link(self, peer: str, channel: Channel) -> _Link:
+    def _get_link(self, peer: str, channel: Channel) -> Link:
         links = self._live_links if channel is Channel.LIVE else self._bulk_links
         link = links.get(peer)
         if link is None:
-            link = links[peer] = _Link(peer, channel)
+            link = links[peer] = Link(peer, channel)
         return link
 
-    async def _dial_link(self, link: _Link) -> None:
+    async def _dial_link(self, link: Link) -> None:
         try:
             while link.waiting:
                 if (delay_s := link.dial_time + sockets.DIAL_INTERVAL_S - time.monotonic()) > 0:
@@ -363,14 +315,14 @@ class Network:
         if not task.cancelled():
             self.run_callback(task.result)
 
-    async def _dial_once(self, link: _Link) -> None:
+    async def _dial_once(self, link: Link) -> None:
         tcp_socket = await sockets.connect_socket(self._addresses[link.peer])
         if link.connections:
             tcp_socket.close()
         else:
             await self._start_handshake(tcp_socket, link, secrets.randbits(63), is_stripe=False).wait()
 
-    async def _dial_stripe(self, link: _Link, connection_id: int) -> None:
+    async def _dial_stripe(self, link: Link, connection_id: int) -> None:
         try:
             tcp_socket = await sockets.connect_socket(self._addresses[link.peer])
             self._start_handshake(tcp_socket, link, connection_id, is_stripe=True)
@@ -378,23 +330,23 @@ class Network:
             self._log_problem("dial_failed", link.peer, f"{self._addresses[link.peer]}: {error}")
 
     def _start_handshake(
-        self, tcp_socket: socket.socket, link: _Link, connection_id: int, *, is_stripe: bool
+        self, tcp_socket: socket.socket, link: Link, connection_id: int, *, is_stripe: bool
     ) -> asyncio.Event:
         sockets.tune_socket(tcp_socket, link.channel)
         handshake_ended = asyncio.Event()
-        state = _ConnectionState(link.peer, link, time.monotonic(), handshake_ended)
+        state = ConnectionState(link.peer, link, time.monotonic(), handshake_ended)
         state.connection_id, state.is_stripe = connection_id, is_stripe
         self._open_connection(TlsStream(tcp_socket, self._client_context), state).start_handshake()
         return handshake_ended
 
     def _accept_stream(self, stream: TlsStream, host: str) -> None:
         if len(self._unestablished) < MAX_UNESTABLISHED_CONNECTIONS:
-            self._open_connection(stream, _ConnectionState(host, None, time.monotonic()))
+            self._open_connection(stream, ConnectionState(host, None, time.monotonic()))
         else:
             stream.socket.close()
             self._log_problem("accept_failed", "", f"{len(self._unestablished)} pending handshakes")
 
-    def _open_connection(self, stream: TlsStream, state: _ConnectionState) -> Connection:
+    def _open_connection(self, stream: TlsStream, state: ConnectionState) -> Connection:
         connection = Connection(self, stream, Channel.LIVE if state.link is None else state.link.channel)
         self._states[connection] = state
         self._unestablished.add(connection)
@@ -422,7 +374,7 @@ class Network:
                 connection.close()
         for links in (self._live_links, self._bulk_links):
             for link in [link for link in links.values() if not link.connections and not link.dial_task]:
-                if now - max(link.receive_time, link.dial_time) > IDLE_TIMEOUT_S:
+                if now - link.dial_time > IDLE_TIMEOUT_S:
                     del links[link.peer]
         self._log_times = {key: at for key, at in self._log_times.items() if now - at < ERROR_LOG_INTERVAL_S}
 
