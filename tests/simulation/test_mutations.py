@@ -114,7 +114,10 @@ RULES = {
     "digest_check_at_promotion": Rule(
         scenarios.run_checkpoint_of_another_history,
         "P5: .* without a committed version",
-        (Substitution(promotion.is_ready, "not learner.is_verified", "False"),),
+        (
+            Substitution(promotion.is_ready, "not learner.is_verified", "False"),
+            Substitution(StageSession._obtain_state, "stepper.version == view.head", "False"),
+        ),
     ),
     "record_retention": Rule(
         scenarios.run_undisturbed,

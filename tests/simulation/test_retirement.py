@@ -1,10 +1,20 @@
 """Promotions and retirements that overlap a fault. journal/one-watermark.md has the causes."""
 
+import msgspec
+import pytest
+
 from livestage.protocol.messages import Role
 from tests.simulation.operations import Operations
-from tests.simulation.scenarios import resume_feed, stop_feed
+from tests.simulation.recovery import offer_recovered_state
+from tests.simulation.scenarios import (
+    resume_feed,
+    run_checkpoint_of_another_history,
+    stop_feed,
+    wait_for_setup,
+)
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import create_simulation
+from tests.simulation.supervision import SimulatedExecutor
 
 
 def test_leaver_returns_when_only_one_holder_confirms_its_retirement() -> None:
@@ -42,3 +52,68 @@ def test_holder_that_is_stuck_one_step_behind_does_not_block_a_promotion() -> No
         cluster.kill_node(crashed)
         resume_feed(simulation)
         simulation.require_progress("crash")
+
+
+def fail_stage_builds(monkeypatch: pytest.MonkeyPatch, names: set[str]) -> None:
+    """The stage's constructor raises on these servers, as with a missing file or a lazy import."""
+    for method_name in ("prepare", "initialize", "load"):
+        method = getattr(SimulatedExecutor, method_name)
+
+        def build_stage(executor: SimulatedExecutor, *arguments: object, method=method) -> object:
+            if executor._process.node.name in names:
+                raise ValueError("No module named 'tokenizers'")
+            return method(executor, *arguments)
+
+        monkeypatch.setattr(SimulatedExecutor, method_name, build_stage)
+
+
+@pytest.mark.parametrize("leaver_count", [1, 2])
+def test_learner_that_cannot_build_its_stage_replaces_no_holder(
+    monkeypatch: pytest.MonkeyPatch, leaver_count: int
+) -> None:
+    fail_stage_builds(monkeypatch, {"w4", "w5"})
+    with create_simulation(settings=Settings(server_count=4, holders_per_stage=2)) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        for _ in range(4):
+            cluster.start_node(cluster.add_worker())
+        simulation.scheduler.run_for(2)
+        leavers = cluster.get_holders(0)[:leaver_count]
+        simulation.service_times_s.clear()
+        for node in leavers:
+            Operations(simulation).drain_worker(node, 600, is_signal=True)
+        wait_for_setup(simulation, lambda: not any(node.process for node in leavers), "the leavers' exit")
+        simulation.require_progress("leaves")
+        assert max(simulation.service_times_s) < 5
+
+
+def test_server_that_cannot_build_its_stage_does_not_delay_the_start(monkeypatch: pytest.MonkeyPatch) -> None:
+    fail_stage_builds(monkeypatch, {"w0"})
+    with create_simulation(settings=Settings(server_count=6, holders_per_stage=2)) as simulation:
+        simulation.warm_up()
+
+
+def test_drain_before_step_one_keeps_a_seeded_stage() -> None:
+    with create_simulation(settings=Settings(server_count=6, holders_per_stage=2)) as simulation:
+        cluster, replace = simulation.cluster, msgspec.structs.replace
+        cluster.manifest = replace(
+            cluster.manifest, config=replace(cluster.manifest.config, initial_snapshot="initial.safetensors")
+        )
+        cluster.start_stopped_nodes()
+        for stage in (0, 1):
+            offer_recovered_state(simulation, stage)
+            wait_for_setup(
+                simulation, lambda stage=stage: len(cluster.get_holders(stage)) == 2, "two holders"
+            )
+            cluster.get_node("operator/recovery").kill()
+        for node in cluster.get_holders(0):
+            Operations(simulation).drain_worker(node, 600, is_signal=True)
+        simulation.scheduler.run_for(5)
+        resume_feed(simulation)
+        simulation.require_progress("leaves")
+
+
+def test_learner_with_another_state_of_the_head_does_not_block_its_stage() -> None:
+    with create_simulation(settings=Settings(server_count=4, holders_per_stage=2)) as simulation:
+        run_checkpoint_of_another_history(simulation)
+        assert simulation.scheduler.coverage["corruption"] == 1

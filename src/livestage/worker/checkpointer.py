@@ -159,6 +159,10 @@ class Checkpointer:
         self._delete_versions([other for other in self.versions if other != version])
         self.versions = [version]
 
+    def delete_checkpoints(self) -> None:
+        self.cancel_write()
+        self._delete_versions(self.versions)
+
     def prune_checkpoints(self, settled_version: int, retention_floor: int) -> None:
         if self.writing_version is None and self._context.report.get_disk_error():
             self.cancel_write()

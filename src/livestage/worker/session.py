@@ -135,7 +135,8 @@ class StageSession:
         return self._context.stage if self._keeper.checkpointer.versions else None
 
     def get_durable_version(self) -> int:
-        return self.stepper.version if self._keeper.checkpointer.versions else NO_VERSION
+        is_usable = self.stepper.has_loaded and self._keeper.checkpointer.versions
+        return self.stepper.version if is_usable else NO_VERSION
 
     def get_base_version(self) -> int:
         copy = self._catch_up.copy
@@ -250,6 +251,12 @@ class StageSession:
                 stepper.discard_state()
                 self._builder.prepare_executor()
                 checkpointer.start_read(version)
+        elif stepper.version == view.head and stepper.digest != self._commits.fetch_state_digest(
+            view, view.head
+        ):
+            self._context.report.record_corruption(f"checkpoint {view.head} differs from the commit record")
+            checkpointer.delete_checkpoints()
+            stepper.discard_state()
         elif stepper.version >= view.head:
             catch_up.finish_catch_up()
         elif self._builder.can_initialize(view):

@@ -56,6 +56,8 @@ class Stepper:
         self.digest = b""
         self.image: StateImage | None = None
         """With `version` and `digest`, the settled state. The worker can always serve or checkpoint it."""
+        self.has_loaded = False
+        """An executor has accepted a state, so this server can build the stage."""
         self.applied: StepRun | None = None
         self.run: StepRun | None = None
         self.outputs: dict[int, StepOutputs] = {}
@@ -174,7 +176,7 @@ class Stepper:
         elif isinstance(event.result, Exception):
             self._handle_error(event.result)
         elif self.run is None:
-            self.phase = StepperPhase.READY
+            self.phase, self.has_loaded = StepperPhase.READY, True
         else:
             self.run.handle_task(event)
             self._use_inputs(self.run)

@@ -95,6 +95,7 @@ class Membership:
             job.holders_per_stage,
             state.head,
             retention_floor=state.progress.retention_floor,
+            has_initial_snapshot=job.initial_snapshot is not None,
             version=state.membership_version + 1,
             unix_s=self._context.environment.get_unix_time(),
             extra_holders=self._extra_holders.counts,
@@ -170,6 +171,9 @@ class Membership:
                 start_drain(roster, server, DrainKind.SIGNAL, heartbeat.drain_remaining_s)
             if server.member.role is not Role.LEARNER:
                 continue
+            if server.is_refused:
+                roster.retire_member(server, "learner_refused")
+                continue
             if server.is_verified and (heartbeat.link_mbps or 0.0) > 1.5 * (server.member.link_mbps or 0.0):
                 roster.update_member(server, None, link_mbps=heartbeat.link_mbps)
             has_failed = self._migrations.get_phase(name) is MigrationPhase.FAILED
@@ -213,7 +217,7 @@ def _place_servers(roster: Roster) -> None:
         server = roster.servers[name]
         if not can_start_learner(roster, stage):
             continue
-        if roster.head == 0 or server.member.stage in (None, stage):
+        if server.member.stage in (None, stage) or not roster.has_state_to_keep(roster.get_stage(server)):
             roster.assign_stage(server, stage, "learner_added")
         elif not server.member.is_retiring:
             roster.retire_member(server, "member_moving")

@@ -166,7 +166,7 @@ def _take_from_largest_stage(plan: _StagePlan, plans: list[_StagePlan], roster: 
         minimum_count = plan.count + 2
     larger_plans = [other for other in plans if other.count >= minimum_count and not other.is_stuck]
     for source in sorted(larger_plans, key=lambda other: -other.count):
-        if roster.head == 0:
+        if not roster.has_state_to_keep(roster.stages[source.index]):
             servers = source.learners + source.holders
         elif len(source.holders) < QUORUM_SIZE:
             continue

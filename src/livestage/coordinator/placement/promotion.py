@@ -49,7 +49,7 @@ def demote_holders(roster: Roster, limits: VersionLimits) -> None:
     is_halted = roster.is_halted()
     for stage in roster.stages:
         for holder in list(stage.holders):
-            if (event := _find_demotion_cause(holder, stage, roster.head, limits, is_halted)) is not None:
+            if (event := _find_demotion_cause(holder, stage, roster, limits, is_halted)) is not None:
                 roster.demote_holder(holder, event)
 
 
@@ -72,13 +72,14 @@ def _list_successors(stage: StageServers, head: int) -> list[Server]:
 
 
 def _find_demotion_cause(
-    holder: Server, stage: StageServers, head: int, limits: VersionLimits, is_halted: bool
+    holder: Server, stage: StageServers, roster: Roster, limits: VersionLimits, is_halted: bool
 ) -> str | None:
     if holder.has_lost_state:
         return "holder_demoted_without_state"
     is_silent = not holder.is_live and holder.silent_s >= TIMEOUTS.demotion_s and not is_halted
     if (is_silent or holder.version < limits.blocking_version) and (
-        head == 0 or any(other is not holder for other in _list_successors(stage, head))
+        not roster.has_state_to_keep(stage)
+        or any(other is not holder for other in _list_successors(stage, roster.head))
     ):
         return "holder_demoted_for_silence" if is_silent else "holder_demoted_for_promotion"
     is_lagging = holder.is_live and holder.version < limits.demotion_version and not is_halted

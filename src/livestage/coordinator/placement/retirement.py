@@ -23,11 +23,11 @@ def retire_leavers(roster: Roster, is_step_running: bool = False) -> None:
     for server in sorted(leavers, key=lambda s: (s.is_live, s.member.drain_deadline_unix_s or 0.0)):
         stage = roster.get_stage(server)
         if server.member.role is Role.LEARNER:
-            if roster.head == 0 or not stage.is_short_of_holders():
+            if not roster.has_state_to_keep(stage) or not stage.is_short_of_holders():
                 roster.retire_member(server, "member_retiring")
             elif stage.get_live_holders() and not _may_have_state(server):
                 roster.make_spare(server, None)
-        elif roster.head == 0 or (
+        elif not roster.has_state_to_keep(stage) or (
             roster.can_retire(server) and not _should_stay(server, roster, is_step_running)
         ):
             _transfer_replica_index(server, roster)
@@ -37,7 +37,7 @@ def retire_leavers(roster: Roster, is_step_running: bool = False) -> None:
 def finish_retirements(roster: Roster) -> None:
     for index, stage in enumerate(roster.stages):
         for server in [server for server in stage.former_members if server.member.is_retiring]:
-            if roster.head == 0 or count_confirmations(server, stage) >= QUORUM_SIZE:
+            if not roster.has_state_to_keep(stage) or count_confirmations(server, stage) >= QUORUM_SIZE:
                 if server.member.drain is None:
                     roster.make_spare(server, None)
                 else:
@@ -61,7 +61,7 @@ def trim_surplus(roster: Roster, is_step_running: bool = False) -> None:
     if roster.is_halted():
         return
     for index, stage in enumerate(roster.stages):
-        if roster.head == 0 or not stage.is_short_of_holders():
+        if not roster.has_state_to_keep(stage) or not stage.is_short_of_holders():
             is_full = len(stage.get_staying_holders()) >= roster.get_target(index)
             _trim_learners(roster, stage, is_full)
             if is_full and not is_step_running:

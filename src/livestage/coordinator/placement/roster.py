@@ -84,6 +84,7 @@ class Roster:
         head: int,
         *,
         retention_floor: int = 0,
+        has_initial_snapshot: bool = False,
         version: int = 1,
         unix_s: float = 0.0,
         extra_holders: Mapping[int, int] | None = None,
@@ -92,6 +93,7 @@ class Roster:
         self.holders_per_stage = holders_per_stage
         self.head = head
         self.retention_floor = retention_floor
+        self._has_initial_snapshot = has_initial_snapshot
         self.version = version
         self.unix_s = unix_s
         self.extra_holders = extra_holders or {}
@@ -125,6 +127,12 @@ class Roster:
         """Return the seconds to the deadline of the server's drain, which can be negative or infinite."""
         deadline_unix_s = server.member.drain_deadline_unix_s
         return math.inf if deadline_unix_s is None else deadline_unix_s - self.unix_s
+
+    def has_state_to_keep(self, stage: StageServers) -> bool:
+        """Before step 1, any server can create the state, unless it came from the job's initial snapshot."""
+        others = stage.learners + stage.former_members
+        is_seeded = bool(stage.holders) or any(server.member.last_version != NO_VERSION for server in others)
+        return self.head > 0 or (self._has_initial_snapshot and is_seeded)
 
     def is_halted(self) -> bool:
         return self.head > 0 and not all(stage.get_live_holders() for stage in self.stages)
