@@ -24,12 +24,19 @@ The NAB file with a 64-minute jump now has 12 empty slots instead of 11.
 
 ## Counters
 
-Names do not tell: `bytes_total` is a counter in Prometheus and a sum per interval elsewhere. The values decide. None of the
+Names alone do not tell: `bytes_total` is a counter in Prometheus and a sum per interval elsewhere. The values must rise. None of the
 583 real series is taken for a counter, nor is any of their 80,548 windows of 48 rows, and 1 of 161,570 windows of 24 is.
 
 We first excluded only exact straight lines. A test with a ramp that was rounded to integers then came out as a counter, so the
-tolerance is now the values' last digit. A gauge that only rises, such as disk usage, cannot be told from a counter. It is
-reported, and `--counter-column` overrides the decision. A decrease is a wrap only if the implied rate is plausible beside its neighbors.
+tolerance is now the values' last digit. A gauge that only rises, such as disk usage, cannot be told from a counter. At first it was
+differenced with a notice, which is a wrong result. Refusing every rising series would refuse every SNMP export. Now a rising series with
+the name of a flow is a counter, and any other is refused. The name also admits constant rates and rare events, which were trained as levels.
+
+A stream first judged each batch by the rows up to it, so a smooth morning ramp was a counter for some batches. It now includes the rest of
+the read, up to 1 MiB, and the checkpoint stores the result. The cost: such a series' batches depend on how many rows had arrived.
+A live feed that has seen only the ramp still differences it, and reports when that ends.
+
+A decrease is a wrap only if the implied rate is plausible beside its neighbors.
 Otherwise a reset at 3 billion would be a burst of 1.3 billion.
 
 ## A second id
@@ -40,15 +47,29 @@ Otherwise a reset at 3 billion would be a burst of 1.3 billion.
 | Refuse every varying text column | Kept only for tables with no id. With an id, it would refuse correct files with a status |
 | More names, and a test on the times for the rest | Chosen |
 
-The test asks whether a column's values alternate faster than each of them recurs. A numeric column must also explain uneven
-times, because the hour of the day passes the first test. Two cases remain undecidable, and are merged: numeric ids under an unknown
-name that are polled at even offsets, and unknown ids whose time ranges do not overlap. The feed refuses and does not split by
+The test asks whether a column's values alternate faster than each of them recurs. At first a numeric column also had to explain
+uneven times, which merged numeric ids at even offsets, and all ids whose time ranges do not overlap. Both patterns are now refused.
+Cyclic and stepwise measurements have them too, so calendar and state names are exempt, and a numeric column needs one more sign: uneven
+offsets, a position before the measurements, or jumps in a measurement. A trailing numeric id with none of these is still a value.
+The feed refuses and does not split by
 itself, because a stream may have submitted batches by the time that the evidence arrives.
 
 ## Units and words
 
 For the forecaster, every column without another role is parsed for numbers, so its first rows no longer decide whether it exists. A user's
 model still receives `12 Mb/s` as text, because existing `build_batch` methods may parse it.
+
+## Exports of monitoring tools
+
+We wrote 65 files in the layouts of Grafana, Prometheus, InfluxDB, Zabbix, PRTG, Cacti, RRDtool, LibreNMS, pandas and spreadsheets.
+
+| Misread | Cause |
+|---|---|
+| `18:00 - 18:05` | The end of the range was taken for a zone offset. Offsets must now exist |
+| `1.63K io/s`, `(1627.39)` | In a column that starts with them, they were gaps, which left only the small values |
+| A status code that is present in some polls | Too few repeated times for the check, so the rows were averaged |
+
+Cacti's preamble, PRTG's sums, Zabbix's `clock`, empty Prometheus labels and an unnamed pandas index were refused, and are now read.
 
 ## Rewritten forms
 

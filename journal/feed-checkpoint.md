@@ -37,6 +37,12 @@ falls back to the rows. That also keeps a file usable after a spreadsheet saved 
 
 Two separate files of a few rows can be equal by coincidence, so below 8 rows a match also needs the same modification time or stem.
 
+A writer that rotates like logrotate, against a cluster and with kills, stopped the feed at the first rotation that reused the oldest
+name. The tests had only used new names. A file now counts as removed if a known file takes its name, or if its name has a rotation
+suffix and another first row. Reading the code found three more faults: a rename after the listing could feed a file twice, so
+the inode is checked on opening; a file with the first row of its rotated predecessor was skipped as a copy; and a truncated copy
+of a removed file was fed again.
+
 ## Corrections
 
 The log now has rows that the cluster has not acknowledged, which is what made the first byte log refuse a corrected file
@@ -56,3 +62,9 @@ counters legitimately change it.
 The successor inherits sequence numbers and names its predecessors, whose read logs the feed replays. A successor fed from
 another directory may reuse file names. Our first rule treated all files at a new path as removed, after rewinding
 them, and a test showed that it lost the old input's waiting rows. Now only a file with another first row counts as new.
+
+Before `log resubmit`, a successor knows no producer, and a feed started from row 1. Looking for the old job's read log alone would miss a
+feed on a new host, so the default producer is refused too.
+
+`--steps` briefly had a read log, only to excuse a last batch that release 0.1 had built differently. That also excused changed
+data, which shifts an own model's rows. It refuses again, as 0.1 did.

@@ -40,6 +40,11 @@ def set_limits(monkeypatch, request):
         monkeypatch.setattr(read_log, "MIN_UPDATE_BYTES", 1500)
 
 
+@pytest.fixture
+def read_whole_files(set_limits, monkeypatch):
+    monkeypatch.setattr(sources, "MAX_EXTENT_BYTES", 1 << 20)
+
+
 def run_feed(tmp_path, source, cluster, is_forecaster=False, actions=None, **options):
     """With `actions`, follow the source. Run the next one whenever it is exhausted, and then crash."""
 
@@ -254,11 +259,8 @@ def test_second_feed_of_one_producer_is_refused_after_the_log_was_replaced(tmp_p
 def test_fixed_step_count_resumes_and_never_reads_past_the_train_fraction(tmp_path, is_forecaster):
     def run_steps(text, cluster, step_count):
         (path := tmp_path / "data.csv").write_text(text)
-        with ReadLog(tmp_path / "log.jsonl") as log:
-            steps_batcher = create_test_batcher(JOB if is_forecaster else None)
-            feed_steps(
-                FileSource(path), steps_batcher, Submitter(cluster, "test", print), log, step_count, 0.8
-            )
+        steps_batcher = create_test_batcher(JOB if is_forecaster else None)
+        feed_steps(FileSource(path), steps_batcher, Submitter(cluster, "test", print), step_count, 0.8)
         return cluster.batches
 
     cluster, text = FakeCluster(), HEADER + format_rows(0, 100)
@@ -364,6 +366,119 @@ def test_random_maintenance_and_crashes_feed_each_row_once(tmp_path, seed):
     (directory / "z.csv").write_text(HEADER + format_rows(row_count, 400))
     run_feed(tmp_path, FileSource(directory), cluster)
     assert sorted(cluster.list_values()) == list(range(1000, 1400))
+
+
+def rotate_files(path, name_format, kept_count):
+    """As logrotate does: shift the numbered files, and overwrite the oldest."""
+    paths = [path, *(path.with_name(name_format.format(index + 1)) for index in range(kept_count))]
+    for index in reversed(range(kept_count)):
+        if paths[index].exists():
+            paths[index].replace(paths[index + 1])
+
+
+@pytest.mark.parametrize("kept_count", [1, 3])
+@pytest.mark.parametrize("name_format", ["a.csv.{}", "a.{}.csv"])
+def test_rotation_that_overwrites_the_oldest_file_feeds_each_row_once(
+    tmp_path, fed_file, name_format, kept_count
+):
+    path, cluster = fed_file
+    for start in range(10, 80, 10):
+        rotate_files(path, name_format, kept_count)
+        if start % 20:
+            run_feed(tmp_path, FileSource(path.parent), cluster)
+        path.write_text(HEADER + format_rows(start, start + 10))
+        run_feed(tmp_path, FileSource(path.parent), cluster)
+    assert cluster.list_values() == list(range(1000, 1080))
+
+
+def test_rotation_while_the_feed_waits_for_the_cluster_repeats_no_row(tmp_path):
+    (spool := tmp_path / "spool").mkdir()
+    for index in (1, 2):
+        (spool / f"a.{index}.csv").write_text(HEADER + format_rows(10 * index, 10 * index + 10))
+    cluster = FakeCluster()
+    submit_batch = cluster.submit_batch
+
+    def rotate_at_first_batch(batch, producer, sequence, timeout_s):
+        if not cluster.batches:
+            rotate_files(spool / "a.csv", "a.{}.csv", 3)
+        return submit_batch(batch, producer, sequence, timeout_s)
+
+    cluster.submit_batch = rotate_at_first_batch
+    run_feed(tmp_path, FileSource(spool), cluster)
+    assert cluster.list_values() == list(range(1010, 1030))
+
+
+def test_rotated_files_with_equal_first_rows_are_all_read_oldest_first(tmp_path):
+    (spool := tmp_path / "spool").mkdir()
+    for index, name in enumerate(["a.csv.2", "a.csv.1", "a.csv"], 1):
+        (spool / name).write_text("value\n0\n" + f"{index}\n" * 3)
+        os.utime(spool / name, (index, index))
+    run_feed(tmp_path, FileSource(spool), cluster := FakeCluster())
+    assert cluster.list_values() == [0, 1, 1, 1, 0, 2, 2, 2, 0, 3, 3, 3]
+
+
+@pytest.mark.usefixtures("read_whole_files")
+def test_incomplete_copy_of_a_removed_file_is_refused(tmp_path, fed_file):
+    path, cluster = fed_file
+    path.unlink()
+    path.with_name("a.csv.1").write_text(HEADER + format_rows(0, 9))
+    with pytest.raises(SourceChangedError, match="lacks some of its 10 rows"):
+        run_feed(tmp_path, FileSource(path.parent), cluster)
+    assert len(cluster.batches) == 2
+
+
+def test_edit_outside_the_verified_bytes_repeats_and_skips_no_row(tmp_path, monkeypatch):
+    monkeypatch.setattr(sources, "VERIFIED_BYTES", 30)
+    path, cluster, text = tmp_path / "a.csv", FakeCluster(), HEADER + format_rows(0, 48)
+    path.write_text(HEADER + format_rows(0, 40))
+    run_feed(tmp_path, FileSource(path), cluster)
+    for replacement in ("", "20,1020\n20,9020\n"):
+        path.write_text(text.replace("20,1020\n", replacement))
+        with pytest.raises(SourceChangedError):
+            run_feed(tmp_path, FileSource(path), cluster)
+    path.write_text(text.replace("1020", "9020"))
+    run_feed(tmp_path, FileSource(path), cluster)
+    assert cluster.list_values() == list(range(1000, 1048))
+
+
+@pytest.mark.parametrize("name", ["rx_bytes", "load"])
+@pytest.mark.usefixtures("read_whole_files")
+def test_gauge_that_rises_in_its_first_rows_is_fed_as_a_gauge(tmp_path, name):
+    path, cluster, expected = tmp_path / "a.csv", FakeCluster(0.1), FakeCluster()
+    path.write_text(f"time,{name}\n" + "".join(f"{i},{i * (160 - i)}\n" for i in range(160)))
+    follow_through_crashes(tmp_path, path, [path.touch], cluster, is_forecaster=True)
+    run_feed(tmp_path / "other", FileSource(path), expected, True, counter_columns=("none",))
+    assert cluster.batches == expected.batches
+
+
+@pytest.mark.parametrize(
+    ("row_format", "options"),
+    [
+        ("{0},b,1,{1}", {"counter_columns": ("load",)}),
+        ("{0},b,1,{1}", {"counter_columns": ("none",)}),
+        ("{0},a,2,{2}", {"id_columns": ("host",)}),
+    ],
+)
+@pytest.mark.usefixtures("read_whole_files")
+def test_feed_that_meets_an_ambiguous_column_continues_with_the_option(tmp_path, row_format, options):
+    path, cluster = tmp_path / "a.csv", FakeCluster()
+    path.write_text("time,host,lane,load\n" + "".join(f"{i},a,1,{i**3 % 97}\n" for i in range(40)))
+    run_feed(tmp_path, FileSource(path), cluster, True)
+    append_text(path, "".join(row_format.format(i, i**2, i**3 % 97) + "\n" for i in range(40, 80)))
+    with pytest.raises(InvalidInputError, match=r"pass --(counter|id)-column"):
+        run_feed(tmp_path, FileSource(path), cluster, True)
+    assert len(cluster.batches) == 5
+    for _ in range(2):
+        run_feed(tmp_path, FileSource(path), cluster, True, **options)
+        assert len(cluster.batches) == 15
+
+
+def test_counter_gives_the_same_batches_across_crashes(tmp_path):
+    path, cluster, expected = tmp_path / "a.csv", FakeCluster(0.2), FakeCluster()
+    path.write_text("time,octets\n" + "".join(f"{i},{i**2}\n" for i in range(160)))
+    follow_through_crashes(tmp_path, path, [path.touch], cluster, is_forecaster=True)
+    run_feed(tmp_path / "other", FileSource(path), expected, True, counter_columns=("octets",))
+    assert cluster.batches == expected.batches
 
 
 def test_new_small_file_with_the_rows_of_a_deleted_one_is_fed(tmp_path):

@@ -7,12 +7,10 @@ from unittest import mock
 
 import pytest
 
-from livestage.feed.read_log import ReadLog
 from livestage.feed.sources import FileSource, SourceChangedError
-from livestage.feed.submission import Submitter, feed_steps
 from livestage.forecasting.dataset import SeriesStore
 from livestage.protocol.errors import InvalidInputError
-from tests.feed.receivers import FakeCluster, create_test_batcher, feed_source
+from tests.feed.receivers import FakeCluster, feed_source
 from tests.feed.write_read_log import FED_BATCH_COUNT, FED_ROW_COUNT, JOB, ROW_FORMATS, append_rows
 
 READ_LOGS = Path(__file__).parent / "read_logs"
@@ -84,10 +82,3 @@ def test_successor_without_the_logged_batches_is_not_fed_from_the_start(tmp_path
     log_paths = [tmp_path / "successor.jsonl", Path(shutil.copy(READ_LOGS / f"v{version}.jsonl", tmp_path))]
     with pytest.raises(InvalidInputError, match="the job has only 0"):
         feed_source(FileSource(spool), FakeCluster(), log_paths, job=JOB)
-
-
-def test_fixed_step_count_of_release_0_1_continues_although_its_last_batch_differs(tmp_path, spool):
-    cluster = create_cluster(1)
-    with ReadLog(tmp_path / "log.jsonl") as log:
-        feed_steps(FileSource(spool), create_test_batcher(JOB), Submitter(cluster, "test", print), log, 10, 1)
-    assert len(cluster.batches) == 10

@@ -89,6 +89,13 @@ EQUIVALENT_FILES = {
         time_format=lambda time: f"{format_unix_time(time) / 86400 + 25569:.10f}"
     ),
     "descending": "\n".join(["time,bytes", *CLEAN.splitlines()[:0:-1]]) + "\n",
+    "pandas_time_index": pd.DataFrame({"bytes": VALUES}, TIMES).to_csv(),
+    "zabbix_clock": format_table("clock,bytes", time_format=format_unix_time),
+    "time_range": format_table(time_format=lambda t: f"{t:%d.%m.%Y %H:%M} - {t + timedelta(hours=1):%H:%M}"),
+    "prtg": format_table(time_format=lambda t: f"{t:%m/%d/%Y %r} - {t + timedelta(hours=1):%r}")
+    + "Sums (of 72 values),9\nAverages (of 72 values),1\n",
+    "cacti": "Vertical Label,bits\nStart Date,2024-01-11\nEnd Date,2024-01-14\nStep,3600\n\n" + CLEAN,
+    "grafana_multiplier": format_table(value=lambda n: f"{n / 1000:.5f}K io/s" if n >= 1000 else f"{n} io/s"),
     "pandas_index": pd.DataFrame({"time": TIMES, "bytes": VALUES}).to_csv(),
 }
 
@@ -167,6 +174,8 @@ AMBIGUOUS_NUMBERS = format_table(delimiter=";", value=lambda number: f"{int(numb
         (format_table(value="{} Mb/s".format).replace("917.25 Mb", "917.25 MB"), "line 3.* another unit"),
         (format_table(value="{} Mb/s".format).replace("1003.5 Mb/s", "1003.5"), "line 8.* another unit"),
         (gzip.compress(CLEAN.encode(), mtime=0), "A compressed file needs the suffix"),
+        (format_table(time_format="%Y-%m-%d %H:00-%H:15"), "line 14.* a time range as"),
+        (format_table(value=lambda n: f"({n})" if n < 1000 else n), "line 2.* is not a finite number"),
         ("time,bytes\n", "has no data rows"),
         ("".join(CLEAN.splitlines(True)[:3]), "has 2 observations, and 24 are needed"),
     ],
@@ -327,7 +336,17 @@ def test_second_id_column_with_a_common_name_separates_the_series(tmp_path, name
 @pytest.mark.parametrize("value_columns", [(), ("bytes",)])
 @pytest.mark.parametrize(
     ("labels", "delay_s"),
-    [("xy", 0), ("xy", 2), ("xy", 1800), (["4G", "5G"], 1800), ([1, 2], 0), ([1, 2], 60)],
+    [
+        ("xy", 0),
+        ("xy", 2),
+        ("xy", 1800),
+        (["4G", "5G"], 1800),
+        ([1, 2], 0),
+        ([1, 2], 60),
+        ([1, 2], 1800),
+        ([1, 2], 72 * 3600),
+        ("xy", 72 * 3600),
+    ],
 )
 def test_second_id_column_with_an_unknown_name_is_never_merged(tmp_path, labels, delay_s, value_columns):
     text = format_two_series("lane", labels, delay_s)
@@ -335,6 +354,42 @@ def test_second_id_column_with_an_unknown_name_is_never_merged(tmp_path, labels,
         load_text(tmp_path, text, value_columns=value_columns)
     all_series = load_text(tmp_path, text, id_columns=("host", "lane"))
     assert [series.values.tolist() for series in all_series] == [VALUES, VALUES[::-1]]
+
+
+@pytest.mark.parametrize("lanes", [[1, 2] * 36, [1] * 36 + [2] * 36])
+def test_numeric_id_after_the_values_is_recognized_by_their_jumps(tmp_path, lanes):
+    table = pd.DataFrame({"time": TIMES, "bytes": np.sin(VALUES) + 10 * np.array(lanes), "lane": lanes})
+    for name in "ab":
+        table.to_csv(tmp_path / f"{name}.csv", index=False)
+    with pytest.raises(InvalidInputError, match=r"pass --id-column lane.* add --id-column file"):
+        load_series(tmp_path)
+    names = [series.name for series in load_series(tmp_path, CsvOptions(id_columns=("lane", "file")))]
+    assert names == ["a/1/bytes", "a/2/bytes", "b/1/bytes", "b/2/bytes"]
+
+
+@pytest.mark.parametrize("is_long", [False, True])
+def test_rising_series_is_a_counter_only_by_its_name_or_an_option(tmp_path, is_long):
+    totals = np.cumsum(VALUES).tolist()
+    table = pd.DataFrame({"time": TIMES, "disk_used": totals, "ifInOctets": totals})
+    text = (table.melt("time", var_name="__name__").assign(device="") if is_long else table).to_csv(
+        index=False
+    )
+    with pytest.raises(
+        InvalidInputError, match=r"disk_used.* only rises.* pass --counter-column ifinoctets$"
+    ):
+        load_text(tmp_path, text)
+    all_series = load_text(tmp_path, text, counter_columns=("ifinoctets",))
+    assert [series.values.tolist() for series in all_series] == [totals, VALUES[1:]]
+    all_series = load_text(tmp_path, text.replace("disk_used", "bytes_recv"))
+    assert [series.values.tolist() for series in all_series] == [VALUES[1:]] * 2
+
+
+@pytest.mark.parametrize(
+    "increases", [[500] * 72, ([0] * 17 + [1]) * 4], ids=["constant_rate", "rare_events"]
+)
+def test_named_counter_needs_less_evidence(tmp_path, increases):
+    text = pd.DataFrame({"time": TIMES, "ifInErrors": np.cumsum(increases)}).to_csv(index=False)
+    assert load_text(tmp_path, text)[0].values.tolist() == increases[1:]
 
 
 @pytest.mark.parametrize("observed_share", [1, 0.9, 0.5])

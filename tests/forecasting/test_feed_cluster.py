@@ -92,6 +92,8 @@ def test_successor_trains_on_exactly_the_rows_after_its_snapshot(tmp_path, job):
     successor = msgspec.structs.replace(job, initial_snapshot=str(snapshot))
     with LocalCluster(tmp_path / "new", successor, 2 * job.stage_count) as cluster:
         run_command("recover", cluster=cluster)
+        for options in ([], ["--producer=feed-spool"], [f"--state-directory={tmp_path / 'other_host'}"]):
+            assert "log resubmit" in run_command("feed", spool, *options, cluster=cluster, exit_code=1).stderr
         run_command("log", "resubmit", *directories, "--after-snapshot", snapshot, cluster=cluster)
         for resumed_sequence in (4, 6):
             assert read_json("feed", spool, "--wait", cluster=cluster)["resumed_sequence"] == resumed_sequence

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from livestage.forecasting.counters import is_cumulative
 from livestage.forecasting.series import TimeScale, build_series
 from livestage.forecasting.synthetic import generate_traffic
 
@@ -11,10 +12,9 @@ SECONDS = TimeScale(1.0, 0.0)
 RATES = np.rint(1000 + 600 * np.sin(np.arange(500) / 20) + np.random.default_rng(0).uniform(0, 300, 500))
 
 
-def build_regular_series(values, is_counter=None):
-    return build_series(
-        "a", START_TIME + 300 * np.arange(len(values)), values.astype(float), SECONDS, is_counter
-    )
+def build_regular_series(values):
+    times, values = START_TIME + 300 * np.arange(len(values)), values.astype(float)
+    return build_series("a", times, values, SECONDS, is_cumulative(times, values))
 
 
 @pytest.mark.parametrize("seed", range(5))
@@ -90,9 +90,3 @@ GAUGES = {
 @pytest.mark.parametrize("name", GAUGES)
 def test_gauge_is_unchanged(name):
     assert build_regular_series(GAUGES[name]).values.tolist() == GAUGES[name].tolist()
-
-
-def test_rising_gauge_can_be_declared():
-    assert (
-        build_regular_series(np.cumsum(RATES), is_counter=False).values.tolist() == np.cumsum(RATES).tolist()
-    )

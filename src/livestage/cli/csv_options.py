@@ -7,7 +7,7 @@ from typing import Annotated, Any
 
 import typer
 
-from livestage.feed.csv_reader.options import NO_COLUMN, CsvOptions, DateOrder, DecimalMark
+from livestage.feed.csv_reader.options import FILE_COLUMN, NO_COLUMN, CsvOptions, DateOrder, DecimalMark
 
 DEFAULT_CSV_OPTIONS = CsvOptions()
 
@@ -18,7 +18,9 @@ def _create_csv_options(
     ] = None,
     id_column: Annotated[
         list[str] | None,
-        typer.Option(help=f"Forecaster: a column that identifies the series, or {NO_COLUMN!r}. Repeatable."),
+        typer.Option(
+            help=f"Forecaster: a column of series ids, {FILE_COLUMN!r} or {NO_COLUMN!r}. Repeatable."
+        ),
     ] = None,
     value_column: Annotated[
         list[str] | None,
@@ -27,7 +29,7 @@ def _create_csv_options(
     counter_column: Annotated[
         list[str] | None,
         typer.Option(
-            help=f"Forecaster: a cumulative counter, or {NO_COLUMN!r}. Repeatable. Default: by its values."
+            help=f"Forecaster: a column or metric that is a cumulative counter, or {NO_COLUMN!r}. Repeatable."
         ),
     ] = None,
     merge_files: Annotated[

@@ -9,6 +9,7 @@ from livestage.cli.csv_options import DEFAULT_CSV_OPTIONS, add_csv_options
 from livestage.cli.options import JsonOption
 from livestage.cli.output import print_json
 from livestage.feed.csv_reader.options import CsvOptions
+from livestage.feed.notices import Notices
 
 MAX_LISTED_SERIES = 40
 
@@ -57,8 +58,8 @@ def evaluate_snapshot(
     for score in scores:
         day_before = "-" if score.day_before is None else f"{score.day_before:.3f}"
         print(f"{score.name:<{name_width}}  {score.model:7.3f}  {score.last_value:10.3f}  {day_before:>10}")
-    if evaluation.skipped_series:
-        print(f"Skipped {len(evaluation.skipped_series)} series that are constant or too short.")
+    skipped = evaluation.skipped_series
+    Notices(print).report_names(f"Skipped {len(skipped)} series that are constant or too short", skipped)
     if evaluation.improvement is not None:
         relation = "below" if evaluation.improvement >= 0 else "above"
         print(f"The model's MAE is {abs(evaluation.improvement):.1%} {relation} the better naive forecast's.")

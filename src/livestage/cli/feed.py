@@ -22,7 +22,9 @@ from livestage.protocol.api import PRODUCER_PATTERN
 from livestage.protocol.errors import InvalidInputError
 
 if TYPE_CHECKING:
+    from livestage.client.client import Client
     from livestage.feed.submission import FeedProgress
+    from livestage.protocol.job import JobManifest
 
 PROGRESS_INTERVAL_S = 2.0
 
@@ -63,6 +65,28 @@ def get_default_producer(source: Path, is_fixed: bool) -> str:
 
 def get_default_state_directory() -> Path:
     return Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local" / "state") / "livestage" / "feed"
+
+
+def list_read_logs(
+    client: "Client", manifest: "JobManifest", state_directory: Path, producer: str, is_producer_stated: bool
+) -> list[Path]:
+    """Return the paths of the producer's read logs in this job and in its predecessors, newest first.
+
+    Until `log resubmit` has run, a successor does not know which rows its snapshot was trained on. It then
+    accepts only a stated producer that has no read log, which declares that the input is new.
+    """
+    name, predecessor_ids = f"{producer}.jsonl", client.get_predecessor_job_ids()
+    own_path = state_directory / manifest.job_id / name
+    other_paths = {path.parent.name: path for path in state_directory.glob(f"*/{name}") if path != own_path}
+    awaits_resubmission = manifest.initial_snapshot_digests and not predecessor_ids
+    is_new_input = is_producer_stated and not other_paths
+    if awaits_resubmission and not is_new_input and not client.get_last_sequence(producer):
+        raise InvalidInputError(
+            f"this job continues another job's full state, and producer {producer!r} may have fed these rows "
+            "there. Run `livestage log resubmit` first. To train on this source from its start, pass a "
+            "--producer that no earlier job had"
+        )
+    return [own_path, *(other_paths[job_id] for job_id in predecessor_ids if job_id in other_paths)]
 
 
 @app.command()
@@ -131,6 +155,7 @@ def feed_batches(
         raise InvalidInputError(
             f"--train-fraction is {train_fraction}, expected a value in (0, 1] with --steps"
         )
+    is_producer_stated = producer is not None
     producer = get_default_producer(path, bool(steps)) if producer is None else producer
     if not re.fullmatch(PRODUCER_PATTERN, producer):
         raise InvalidInputError(f"--producer is {producer!r}, expected a match of {PRODUCER_PATTERN}")
@@ -147,12 +172,11 @@ def feed_batches(
             receiver = client = resources.enter_context(create_client(config))
             manifest = client.get_manifest()
             job = manifest.config
-            # The lock precedes the query, so that no earlier feed still advances the sequence number.
-            root = state_directory or get_default_state_directory()
-            for job_id in (manifest.job_id, *client.get_predecessor_job_ids()):
-                log_path = root / job_id / f"{producer}.jsonl"
-                if job_id == manifest.job_id or log_path.exists():
-                    logs.append(resources.enter_context(ReadLog(log_path)))
+            if not steps:
+                # The lock precedes the query, so that no earlier feed still advances the sequence number.
+                root = state_directory or get_default_state_directory()
+                log_paths = list_read_logs(client, manifest, root, producer, is_producer_stated)
+                logs = [resources.enter_context(ReadLog(log_path)) for log_path in log_paths]
         batcher_factory = functools.partial(create_batcher, job, csv_options, rows_per_batch, seed, Notices())
         on_progress = ProgressPrinter().print_progress if client else lambda _: None
         submitter = Submitter(receiver, producer, print_notice, period, timeout, on_progress)
@@ -161,9 +185,7 @@ def feed_batches(
             print_notice(f"producer {producer!r} resumes after batch {progress.resumed_sequence}")
 
         if steps:
-            feed_steps(
-                opened_source, batcher_factory(), submitter, logs[0] if logs else None, steps, train_fraction
-            )
+            feed_steps(opened_source, batcher_factory(), submitter, steps, train_fraction)
         else:
             feed = resume_feed(opened_source, batcher_factory, submitter, logs, discard_removed)
             feed.run(follow)

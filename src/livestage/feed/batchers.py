@@ -1,6 +1,6 @@
 """Maps a source's rows to a sequence of batches.
 
-The sequence depends only on the order of the rows, not on how reads divided them. Batches are built on
+A batch's rows depend only on the order of the rows, not on how reads divided them. Batches are built on
 demand, so a resumed feed passes over acknowledged ones cheaply.
 """
 

@@ -3,6 +3,7 @@
 import bz2
 import gzip
 import lzma
+import math
 import re
 import zipfile
 from collections.abc import Callable
@@ -32,11 +33,24 @@ def is_csv_name(name: str) -> bool:
     return _CSV_SUFFIX.search(name) is not None
 
 
+def has_rotation_suffix(name: str) -> bool:
+    match = _CSV_SUFFIX.search(name)
+    return bool(match and match[1])
+
+
 def get_stem(name: str) -> str:
     """Return `name` without its suffixes. Rotating or compressing a file does not change it."""
     return _CSV_SUFFIX.sub("", name) if is_csv_name(name) else re.sub(r"\.\w+$", "", name)
 
 
-def get_sort_key(name: str) -> tuple[str, str]:
-    """Order names naturally: 2.csv precedes 10.csv."""
-    return re.sub(r"\d+", lambda digits: digits[0].zfill(24), name), name
+def may_be_copy(name: str, original_name: str) -> bool:
+    """Whether rotation or compression may have derived `name`. A rotation can also number the stem."""
+    pattern = rf"{re.escape(get_stem(original_name))}(\.\d+|-[-\d]{{8,}})?"
+    return re.fullmatch(pattern, get_stem(name)) is not None
+
+
+def get_sort_key(name: str, modification_time_ns: int) -> tuple[str, float, str]:
+    """Order names naturally: 2.csv precedes 10.csv. A file follows its rotated parts, oldest first."""
+    match = _CSV_SUFFIX.search(name)
+    base, time = (name[: match.start(1)], modification_time_ns) if match and match[1] else (name, math.inf)
+    return re.sub(r"\d+", lambda digits: digits[0].zfill(24), base), time, name

@@ -15,6 +15,9 @@ from livestage.feed.notices import Notices
 from livestage.feed.sources import Cursor, Signature, Source, SourceChangedError, StaleCursorError
 from livestage.protocol.errors import InvalidInputError
 
+MIN_IDENTIFYING_ROWS = 8
+"""Separate files may have fewer equal rows than this by coincidence."""
+
 
 class Anchor(Struct, frozen=True, array_like=True):
     """A point at which parsing can start."""
@@ -36,10 +39,13 @@ class Position(Struct, frozen=True, array_like=True):
     is_complete: bool = False
     """With `signature`, the file has no further row."""
     is_removed: bool = False
+    head: RowPrefix = RowPrefix()
+    """The first `MIN_IDENTIFYING_ROWS` rows, which identify a truncated or edited copy."""
 
     def append_rows(self, rows: Rows) -> "Position":
         first_row = self.first_row if self.prefix.row_count else RowPrefix().append_rows(rows[:1])
-        return structs.replace(self, prefix=self.prefix.append_rows(rows), first_row=first_row)
+        head = self.head.append_rows(rows[: max(0, MIN_IDENTIFYING_ROWS - self.prefix.row_count)])
+        return structs.replace(self, prefix=self.prefix.append_rows(rows), first_row=first_row, head=head)
 
 
 class FileReader:
@@ -81,7 +87,8 @@ class FileReader:
             # The rows to verify may include an unterminated line that a run without --follow accepted.
             return is_verified and self._is_following()
 
-        for extent in self._source.read_extents(name, anchor.cursor if anchor else None, is_following):
+        cursor = anchor.cursor if anchor else None
+        for extent in self._source.read_extents(name, self.position.signature.inode, cursor, is_following):
             try:
                 rows = table.read_rows(extent.data, extent.is_end)
             except InvalidInputError as error:

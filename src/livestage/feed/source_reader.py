@@ -4,6 +4,7 @@ A file gets an id with its first row, and is recognized by its rows under any la
 removed file is kept, so that one which returns, as after a remount, is not read twice.
 """
 
+import contextlib
 import time
 from collections.abc import Iterable, Iterator, Mapping
 from typing import NamedTuple
@@ -13,8 +14,8 @@ from msgspec import structs
 from livestage.feed.csv_reader.options import CsvOptions
 from livestage.feed.csv_reader.rows import RowPrefix, Rows
 from livestage.feed.csv_reader.tables import ColumnSelector, TableReader, TableReaderState
-from livestage.feed.file_names import get_sort_key, get_stem
-from livestage.feed.file_reader import FileReader, Position
+from livestage.feed.file_names import get_sort_key, get_stem, has_rotation_suffix, may_be_copy
+from livestage.feed.file_reader import MIN_IDENTIFYING_ROWS, FileReader, Position
 from livestage.feed.notices import Notices
 from livestage.feed.sources import Signature, Source, SourceChangedError, StaleCursorError
 from livestage.protocol.errors import InvalidInputError
@@ -22,8 +23,6 @@ from livestage.protocol.errors import InvalidInputError
 POLL_INTERVAL_S = 0.2
 MAX_REMOVED_FILES = 1024
 """Positions of removed files that remain when a new file appears."""
-MIN_IDENTIFYING_ROWS = 8
-"""Separate files may have fewer equal rows than this by coincidence."""
 
 
 class Entry(NamedTuple):
@@ -94,12 +93,14 @@ class SourceReader:
             if not (self._signatures or self.positions or self._should_follow):
                 raise InvalidInputError(f"directory {str(self.source.path)!r} has no .csv or .tsv file")
             try:
-                for name in sorted(filter(self._may_have_rows, self._signatures), key=get_sort_key):
+                for name in sorted(filter(self._may_have_rows, self._signatures), key=self._get_sort_key):
                     while entry := self.read_entry(name):
                         yield entry
-            except (StaleCursorError, SourceChangedError):
-                if self.source.list_files(self.notices) == self._signatures:
-                    raise SourceChangedError(f"{name} was rewritten while it was read") from None
+            except StaleCursorError:
+                continue
+            except SourceChangedError:
+                if self.source.list_files(self.notices).get(name) == self._signatures[name]:
+                    raise
                 continue  # The next scan decides whether the file was rotated or edited.
             yield None
             if not self._should_follow:
@@ -108,7 +109,15 @@ class SourceReader:
 
     def scan_files(self) -> dict[int, SourceChangedError]:
         """List the files, and return the error of each whose earlier rows have changed."""
-        self._signatures = self.source.list_files(self.notices)
+        while True:
+            self._signatures = self.source.list_files(self.notices)
+            # A rotation after the listing raises one of these, or looks like an edit.
+            with contextlib.suppress(FileNotFoundError, StaleCursorError):
+                errors, inodes = self._match_files(), _get_inodes(self._signatures)
+                if not errors or inodes == _get_inodes(self.source.list_files(self.notices)):
+                    return errors
+
+    def _match_files(self) -> dict[int, SourceChangedError]:
         self._exhausted = {name: item for name, item in self._exhausted.items() if name in self._signatures}
         if self.source.is_seekable:
             self._reader = None
@@ -122,25 +131,34 @@ class SourceReader:
                     self.set_positions({file_id: self._reader.position})
                 except SourceChangedError as error:
                     errors[file_id] = error
-                except (FileNotFoundError, StaleCursorError):
-                    continue  # It changed after the listing, which `read_entry` detects too.
-        if errors and self.source.is_seekable:
-            rotated = self._find_rotated_files(errors)
-            if rotated.keys() == errors.keys():
-                self.set_positions(rotated)
-                self._exhausted.clear()
-            return {file_id: error for file_id, error in errors.items() if file_id not in rotated}
+        if not (errors and self.source.is_seekable):
+            return errors
+        rotated = self._find_rotated_files([*errors, *self._removed_ids])
+        new_names = {position.name for position in rotated.values()}
+        # A rotation deletes the oldest file, and gives its name to the next.
+        replaced_ids = [
+            file_id
+            for file_id in errors.keys() - rotated.keys()
+            for name in [self.positions[file_id].name]
+            if name in new_names or (has_rotation_suffix(name) and self._has_other_first_row(file_id))
+        ]
+        errors = {i: error for i, error in errors.items() if i not in rotated and i not in replaced_ids}
+        if not errors:
+            for file_id in replaced_ids:
+                self._remove_file(file_id)
+            self.set_positions(rotated)
+            self._exhausted.clear()
         return errors
 
     def remove_replaced_files(self) -> None:
         """Take each changed file that has another first row for a new one, and not for an edited one."""
         for file_id in self.scan_files():
-            if self._peek_first_row(self.positions[file_id].name) != self.positions[file_id].first_row:
+            if self._has_other_first_row(file_id):
                 self._remove_file(file_id)
 
     def list_names(self) -> list[str]:
         """Return the files of the last scan."""
-        return sorted(self._signatures, key=get_sort_key)
+        return sorted(self._signatures, key=self._get_sort_key)
 
     def read_entry(self, name: str) -> Entry | None:
         """Return the next rows of a file of the last scan, or `None` if it has none for now."""
@@ -161,9 +179,16 @@ class SourceReader:
         except (InvalidInputError, FileNotFoundError, StaleCursorError):
             return None
 
+    def _get_sort_key(self, name: str) -> tuple[str, float, str]:
+        return get_sort_key(name, self._signatures[name].modification_time_ns)
+
     def _peek_first_row(self, name: str) -> RowPrefix:
         rows = self.peek_rows(name)
         return RowPrefix().append_rows(rows[:1]) if rows else RowPrefix()
+
+    def _has_other_first_row(self, file_id: int) -> bool:
+        position = self.positions[file_id]
+        return self._peek_first_row(position.name) != position.first_row
 
     def _may_have_rows(self, name: str) -> bool:
         position = self.positions.get(self._file_ids.get(name, -1))
@@ -197,9 +222,15 @@ class SourceReader:
                 self._reader = continued
                 self.set_positions({file_id: continued.position})
                 return self._read_known_file(name)
-        for position in candidates.values():
+        for position in (item for item in candidates.values() if may_be_copy(name, item.name)):
+            if position.is_removed:
+                if position.head == reader.position.head and position.head.row_count == MIN_IDENTIFYING_ROWS:
+                    raise SourceChangedError(
+                        f"{name} starts like {position.name}, but lacks some of its "
+                        f"{position.prefix.row_count} rows that were fed earlier"
+                    )
             # Compression and rotation write the copy before they delete or truncate the original.
-            if not position.is_removed and get_stem(position.name) == get_stem(name):
+            elif self._has_equal_start(position, rows):
                 self.notices.report_once(
                     f"{name} is not read while {position.name} exists, of which it is a copy"
                 )
@@ -209,6 +240,13 @@ class SourceReader:
         file_id = self._next_file_id
         self.set_positions({file_id: reader.position})
         return Entry(file_id, start, rows)
+
+    def _has_equal_start(self, position: Position, rows: Rows) -> bool:
+        original = self.peek_rows(position.name)
+        if original is None or RowPrefix().append_rows(original[:1]) != position.first_row:
+            return True  # It changed after the scan. The next one reads both files again.
+        row_count = min(len(original), len(rows))
+        return RowPrefix().append_rows(original[:row_count]) == RowPrefix().append_rows(rows[:row_count])
 
     def _report_when_settled(self, name: str, description: str) -> None:
         if not self._should_follow or not self._signatures[name].get_settle_delay_s():
@@ -279,6 +317,10 @@ class SourceReader:
     def _create_table_reader(self, name: str, state: TableReaderState | None) -> TableReader:
         # The indirection applies a later assignment of `select_columns` to open readers too.
         return TableReader(name, self.options, lambda *item: self.select_columns(*item), self.notices, state)
+
+
+def _get_inodes(signatures: Mapping[str, Signature]) -> dict[str, int]:
+    return {name: signature.inode for name, signature in signatures.items()}
 
 
 def read_all_rows(

@@ -57,12 +57,13 @@ class SourceChangedError(InvalidInputError):
     def __init__(self, change: str) -> None:
         super().__init__(
             f"{change}, so the feed cannot continue without repeating or skipping batches. Restore the data "
-            "and the options, or pass another --producer to train on this source from its start"
+            "and the options, give a new file a new name, or pass another --producer to train on this source "
+            "from its start"
         )
 
 
 class StaleCursorError(Exception):
-    """The bytes before a cursor have changed."""
+    """The bytes before a cursor have changed, or the name is now that of another file."""
 
 
 class Source(Protocol):
@@ -73,9 +74,9 @@ class Source(Protocol):
     def list_files(self, notices: Notices) -> dict[str, Signature]: ...
 
     def read_extents(
-        self, name: str, start: Cursor | None, is_following: Callable[[], bool]
+        self, name: str, inode: int, start: Cursor | None, is_following: Callable[[], bool]
     ) -> Iterator[Extent]:
-        """Verify `start` and yield an empty extent, then yield the data that exists now.
+        """Verify `inode` and `start`, and yield an empty extent, then yield the data that exists now.
 
         While `is_following()`, an unfinished end is left for a later call. Raises `StaleCursorError` or
         `FileNotFoundError`.
@@ -113,10 +114,12 @@ class FileSource:
         return signatures
 
     def read_extents(
-        self, name: str, start: Cursor | None, is_following: Callable[[], bool]
+        self, name: str, inode: int, start: Cursor | None, is_following: Callable[[], bool]
     ) -> Iterator[Extent]:
         path, suffix = self._get_path(name), COMPRESSION_SUFFIX.search(name)
         with open(path, "rb", buffering=0) as file:
+            if _get_signature(path).inode != inode:
+                raise StaleCursorError
             if suffix is None:
                 yield from _read_growing_file(file, start, is_following)
                 return
@@ -164,7 +167,7 @@ class StreamSource:
         return {self.path.name: self._signature}
 
     def read_extents(
-        self, name: str, start: Cursor | None, is_following: Callable[[], bool]
+        self, name: str, inode: int, start: Cursor | None, is_following: Callable[[], bool]
     ) -> Iterator[Extent]:
         data = b""
         yield Extent(data, None)

@@ -141,8 +141,11 @@ class StreamFeed:
         batcher.rows_per_batch = rows_per_batch
         self._batch_file_ids.clear()
         self._submitter.skip_batches(sequence)
-        self._can_rebuild_batch = is_own_log and (
-            checkpoint.can_rebuild_batch or sequence > checkpoint.sequence
+        # A running feed can ask for --counter-column, which changes the values of a batch but not its rows.
+        self._can_rebuild_batch = (
+            is_own_log
+            and checkpoint.options.counter_columns == batcher.options.counter_columns
+            and (checkpoint.can_rebuild_batch or sequence > checkpoint.sequence)
         )
         if self._can_rebuild_batch and sequence == progress.resumed_sequence > 0:
             self._submitter.verify_last_batch(batcher.build_batch)

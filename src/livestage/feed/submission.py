@@ -11,12 +11,9 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Protocol
 
-import msgspec
-
 from livestage.client.errors import BackpressureError, ConflictError, UnavailableError
 from livestage.feed.batchers import BatchBuilder, Batcher
 from livestage.feed.notices import Reporter
-from livestage.feed.read_log import Checkpoint, ReadLog, Update
 from livestage.feed.sources import Source, SourceChangedError
 
 SUBMIT_ATTEMPT_TIMEOUT_S = 5.0
@@ -112,35 +109,9 @@ class Submitter:
 
 
 def feed_steps(
-    source: Source,
-    batcher: Batcher,
-    submitter: Submitter,
-    read_log: ReadLog | None,
-    step_count: int,
-    train_fraction: float,
+    source: Source, batcher: Batcher, submitter: Submitter, step_count: int, train_fraction: float
 ) -> None:
-    """Submit batches from a fixed data set until the producer has `step_count` in total.
-
-    The read log has no rows. It records only that this release has built the batches, for this job. Without
-    it, the last batch may differ although the data is the same, and rows recur in any case.
-    """
+    """Submit batches from a fixed data set until the producer has `step_count` in total."""
     builders = batcher.iterate_fixed_batches(source, train_fraction)
-    resumed_sequence = submitter.progress.resumed_sequence
-    can_rebuild_batch = read_log is None or read_log.read_version() is not None
-    submitter.skip_batches(resumed_sequence)
-    if resumed_sequence:
-        try:
-            submitter.verify_last_batch(next(itertools.islice(builders, resumed_sequence - 1, None)))
-        except SourceChangedError:
-            if can_rebuild_batch:
-                raise
-            submitter.report(f"batch {resumed_sequence} was built from other data, options or code")
-    for builder in itertools.islice(builders, max(0, step_count - resumed_sequence)):
+    for builder in itertools.islice(builders, max(step_count, submitter.progress.resumed_sequence)):
         submitter.submit_next(builder)
-        if read_log is not None and not can_rebuild_batch:
-            sequence, state = submitter.progress.last_sequence, msgspec.Raw(b"[0,null]")
-            checkpoint = Checkpoint(
-                sequence, True, str(source.path.absolute()), batcher.options, batcher.rows_per_batch, state
-            )
-            read_log.write_checkpoint(checkpoint, Update({}))
-            can_rebuild_batch = True

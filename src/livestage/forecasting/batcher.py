@@ -27,7 +27,11 @@ MAX_RETAINED_OBSERVATIONS = 16_384
 
 
 class WindowBatcher(Batcher):
-    """Each batch is drawn from the series as they are after its last row."""
+    """Each batch is drawn from the series as they are after its last row.
+
+    The other rows of the same read help to classify the series, so that an ambiguous column is refused before
+    its rows are submitted, and a gauge that rises in its first rows is not taken for a counter.
+    """
 
     def __init__(
         self,
@@ -41,11 +45,14 @@ class WindowBatcher(Batcher):
         self._model_options = model_options
         self._seed = seed
         self._store = SeriesStore(options, notices, MAX_RETAINED_OBSERVATIONS)
+        self._lookahead: Rows | None = None
+        self._classified_row_count = 0
 
     def add_rows(self, rows: Rows) -> tuple[int, bool]:
         if rows.list_names(Role.TIME_INDEX):
             return len(rows), False
         row_count, is_complete = super().add_rows(rows)
+        self._lookahead = rows[row_count:]
         return row_count, is_complete and bool(self._store.trainable_keys)
 
     def check_usable(self, source_name: str) -> None:
@@ -62,6 +69,11 @@ class WindowBatcher(Batcher):
         return list_v1_layouts(header, self.options)
 
     def build_batch(self) -> bytes:
+        if self._lookahead is not None:
+            read_row_count = self.row_count + len(self._lookahead)
+            if read_row_count != self._classified_row_count:
+                self._store.classify_series(self._lookahead)
+                self._classified_row_count = read_row_count
         return self._draw_batch(self._get_series, len(self._store.trainable_keys), self.row_count)
 
     def iterate_fixed_batches(self, source: Source, train_fraction: float) -> Iterator[BatchBuilder]:

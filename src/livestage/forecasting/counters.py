@@ -1,5 +1,7 @@
 """Recognizes cumulative counters, such as SNMP's octet counts, and computes their increases."""
 
+import re
+
 import numpy as np
 
 from livestage.feed.csv_reader.cells import FloatArray
@@ -9,9 +11,23 @@ MAX_WRAP_RATE_RATIO = 2.0
 """A decrease is a wrap if it implies at most this multiple of the highest rate near it, and else a reset."""
 NEIGHBOR_COUNT = 8
 MIN_INCREASE_COUNT = 12
+MIN_NAMED_INCREASE_COUNT = 3
+"""For a series with the name of a counter."""
 MIN_INCREASES_PER_RESET = 10
 MIN_INCREASES_PER_DIP = 100
 """A dip is a decrease by less than half. Gauges have many, and counters only after two close resets."""
+
+_DIRECTION = r"(out|rx|tx|sent|recv|received?|transmit(ted)?|read|written)"
+_COUNTER_NAME = re.compile(
+    r"octets|pkts|packets|errors|discards|drops|requests|counter|cumulative|(bytes|seconds)_total|"
+    rf"(^in|(^|_){_DIRECTION})_?bytes|bytes_?(in|{_DIRECTION})$"
+)
+_RATE_NAME = re.compile(r"(^|_)(rate|ratio|percent|pct|per|s|sec|delta)(_|$)")
+
+
+def is_counter_name(name: str) -> bool:
+    """Whether the normalized `name` is that of a flow, which rises steadily only if it is accumulated."""
+    return _COUNTER_NAME.search(name) is not None and not _RATE_NAME.search(name)
 
 
 def compute_increases(times: FloatArray, values: FloatArray) -> FloatArray:
@@ -29,11 +45,17 @@ def compute_increases(times: FloatArray, values: FloatArray) -> FloatArray:
     return increases
 
 
-def is_counter(times: FloatArray, values: FloatArray) -> bool:
-    """Whether `values` only rise, by varying amounts, apart from wraps and rare resets."""
+def is_cumulative(times: FloatArray, values: FloatArray, has_counter_name: bool = False) -> bool:
+    """Whether `values` only rise, apart from wraps and rare resets. `times` are sorted.
+
+    Without `has_counter_name`, they must rise more often, and by varying amounts.
+    """
+    is_first = np.diff(times, prepend=-np.inf) > 0
+    times, values = times[is_first], values[is_first]
     is_decrease = values[1:] < values[:-1]
     increase_count = np.count_nonzero(values[1:] > values[:-1])
-    if increase_count < MIN_INCREASE_COUNT or values.min() < 0:
+    min_increase_count = MIN_NAMED_INCREASE_COUNT if has_counter_name else MIN_INCREASE_COUNT
+    if increase_count < min_increase_count or values.min() < 0:
         return False
     can_wrap = any(modulus / 2 < values.max() <= modulus for modulus in COUNTER_MODULI)
     if not can_wrap and np.count_nonzero(is_decrease) * MIN_INCREASES_PER_RESET > increase_count:
@@ -43,10 +65,12 @@ def is_counter(times: FloatArray, values: FloatArray) -> bool:
     is_reset = is_decrease & ~(increases < values[:-1] - values[1:])
     is_dip = is_reset & (values[1:] > values[:-1] / 2)
     has_wrap = (is_decrease & ~is_reset).any()
+    # A counter of rare events has few increases, also on a device that has restarted.
+    reset_count = np.count_nonzero(is_reset) - has_counter_name
     return bool(
-        np.count_nonzero(is_reset) * MIN_INCREASES_PER_RESET <= increase_count
+        reset_count * MIN_INCREASES_PER_RESET <= increase_count
         and np.count_nonzero(is_dip) * MIN_INCREASES_PER_DIP <= increase_count
-        and (has_wrap or not _is_linear(times, values))
+        and (has_counter_name or has_wrap or not _is_linear(times, values))
     )
 
 

@@ -12,14 +12,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from livestage.feed.csv_reader.cells import Column
-from livestage.feed.csv_reader.options import NO_COLUMN, CsvOptions, normalize_name
+from livestage.feed.csv_reader.options import FILE_COLUMN, NO_COLUMN, CsvOptions, normalize_name
 from livestage.feed.csv_reader.records import Header
 from livestage.feed.csv_reader.rows import AUXILIARY_PREFIX, Rows
 from livestage.feed.file_names import get_stem
 from livestage.feed.notices import Notices
 from livestage.feed.source_reader import read_all_rows
 from livestage.feed.sources import Source, open_source
-from livestage.forecasting import hidden_ids
+from livestage.forecasting.classification import RowGroup, SeriesClassifier, SeriesKey
+from livestage.forecasting.hidden_ids import SortedColumn
 from livestage.forecasting.series import FloatArray, Series, TimeScale, build_series
 from livestage.forecasting.series_columns import Role, choose_series_columns
 from livestage.forecasting.windows import MIN_OBSERVATION_COUNT
@@ -33,9 +34,6 @@ SPREADSHEET_DAY_RANGE = (20_000, 80_000)
 SPREADSHEET_DAY_OF_1970 = 25_569
 SECONDS_PER_DAY = 86_400
 
-SeriesKey = tuple[str, ...]
-"""The cells of the id columns, then the name of a column."""
-
 
 class StoredObservations(NamedTuple):
     key: SeriesKey
@@ -44,6 +42,7 @@ class StoredObservations(NamedTuple):
     time_column: str
     times: bytes
     values: bytes
+    is_counter: bool = False
 
 
 @dataclass
@@ -55,8 +54,6 @@ class _Observations:
     values: "array.array[float]" = field(default_factory=lambda: array.array("d"))
     series: Series | None = None
     """Cached until the next observation."""
-    is_checked: bool = False
-    """The column was found not to be an id. Reset by the next observation."""
 
 
 class SeriesStore:
@@ -73,6 +70,8 @@ class SeriesStore:
         self._max_observation_count = max_observation_count
         self._groups: dict[SeriesKey, dict[str, _Observations]] = {}
         """By id and column name."""
+        self._unclassified_ids: set[SeriesKey] = set()
+        self._classifier = SeriesClassifier(options, notices, max_observation_count)
         self._series_count = 0
         self._value_columns: set[str] = set()
         self._index_scales: dict[str, TimeScale] = {}
@@ -89,6 +88,7 @@ class SeriesStore:
         for rows in read_all_rows(source, self._options, self.select_columns, self._notices):
             self.add_rows(rows)
         self.check_trainable(str(source.path))
+        self.classify_series()
         self.report_unused_data()
         return [self.get_series(key) for key in self.trainable_keys]
 
@@ -101,15 +101,15 @@ class SeriesStore:
                 unit_s = float((times[-1] - times[0]) / (index[-1] - index[0]))
                 self._index_scales.setdefault(name, TimeScale(unit_s, float(times[0] - index[0] * unit_s)))
             return
-        value_names = rows.list_names(Role.VALUE)
-        names = value_names + rows.list_names(Role.TEXT_LABEL, Role.OTHER_LABEL)
+        names = rows.list_names(Role.VALUE, Role.TEXT_LABEL, Role.OTHER_LABEL)
+        is_value = [rows.roles[name] == Role.VALUE for name in names]
         matrix = np.array([_convert_labels(rows.columns[name]) for name in names])
         is_present = ~np.isnan(matrix)
-        has_value = is_present[: len(value_names)].any(axis=0)
+        has_value = is_present[is_value].any(axis=0)
         _check_rows(rows, np.isnan(times) & has_value, f"column {time_column!r} is empty")
-        is_too_large = (np.abs(matrix[: len(value_names)]) > MAX_MAGNITUDE).any(axis=0)
+        is_too_large = (np.abs(matrix[is_value]) > MAX_MAGNITUDE).any(axis=0)
         _check_rows(rows, is_too_large, f"a value exceeds the limit of {MAX_MAGNITUDE}")
-        self._value_columns.update(value_names)
+        self._value_columns.update(rows.list_names(Role.VALUE))
         id_columns = sorted(rows.list_names(Role.ID, Role.TAG))
         for identifier, indices in self._group_rows(rows, id_columns, has_value).items():
             group_times = times[indices]
@@ -122,24 +122,27 @@ class SeriesStore:
                         )
                     )
 
+    def classify_series(self, lookahead: Rows | None = None) -> None:
+        """Decide which series are counters, and refuse ambiguous columns. Call it before `get_series`.
+
+        `lookahead` has the rows that will be added next, which count as evidence.
+        """
+        preview = SeriesStore(self._options, self._notices)
+        if lookahead:
+            preview.add_rows(lookahead)
+        identifiers = sorted(self._unclassified_ids | preview._unclassified_ids)
+        self._classifier.classify_groups(self._merge_group(identifier, preview) for identifier in identifiers)
+        self._unclassified_ids.clear()
+
     def get_series(self, key: SeriesKey) -> Series:
         observations = self._groups[key[:-1]][key[-1]]
-        if observations.series is None:
+        is_counter = key in self._classifier.counter_names
+        if observations.series is None or observations.series.is_counter != is_counter:
             times, values = self._get_retained(observations)
-            if not self._options.id_columns:
-                self._check_hidden_ids(key, times)
             scale = self._index_scales.get(observations.time_column) or _infer_time_scale(
                 observations.time_column, times
             )
-            counter_names = set(map(normalize_name, self._options.counter_columns))
-            is_counter = key[-1] in counter_names if counter_names else None
             observations.series = build_series("/".join(key), times, values, scale, is_counter)
-            if observations.series.is_counter and is_counter is None:
-                self._notices.report_once(
-                    f"column {key[-1]!r} has cumulative counters such as {'/'.join(key)}, "
-                    "so their increases per interval are used",
-                    ("counter", key[-1]),
-                )
         return observations.series
 
     def check_trainable(self, source_name: str) -> None:
@@ -164,21 +167,23 @@ class SeriesStore:
         self._notices.report_names(
             "columns that are not used, because they have no number", sorted(empty_names)
         )
+        if stated_names := set(map(normalize_name, self._options.counter_columns)) - {NO_COLUMN}:
+            stated_names -= {normalize_name(part) for key in lengths for part in key}
+            self._notices.report_names("--counter-column matches no series", sorted(stated_names))
 
     def export_observations(self) -> list[StoredObservations]:
         stored = []
         for key, item in self._list_observations():
             times, values = self._get_retained(item)
-            stored.append(
-                StoredObservations(
-                    key, item.role, item.id_columns, item.time_column, times.tobytes(), values.tobytes()
-                )
-            )
+            fields = (item.role, item.id_columns, item.time_column, times.tobytes(), values.tobytes())
+            stored.append(StoredObservations(key, *fields, key in self._classifier.counter_names))
         return stored
 
     def import_observations(self, stored: Iterable[StoredObservations]) -> None:
         for observations in stored:
             self._append_observations(observations)
+            if observations.is_counter:
+                self._classifier.add_counter(observations.key, observations.id_columns)
 
     def _get_series_lengths(self) -> dict[SeriesKey, int]:
         return {key: len(item.values) for key, item in self._list_observations() if item.role == Role.VALUE}
@@ -190,37 +195,25 @@ class SeriesStore:
         start = -(self._max_observation_count or 0)
         return np.frombuffer(observations.times[start:]), np.frombuffer(observations.values[start:])
 
-    def _check_hidden_ids(self, key: SeriesKey, times: FloatArray) -> None:
-        """Refuse to merge rows that another column shows to be of several series."""
-        group = self._groups[key[:-1]]
-        is_uneven = len(group) > 1 and hidden_ids.has_uneven_times(times)
-        for name, item in group.items():
-            name = name.removeprefix(AUXILIARY_PREFIX)
-            is_text = item.role == Role.TEXT_LABEL and name not in group
-            if item.is_checked or not (is_text or is_uneven):
-                continue
-            label_times, labels = self._get_retained(item)
-            if not is_text:
-                is_id = hidden_ids.explains_uneven_times(label_times, labels)
-            elif item.id_columns or self._options.merge_files:
-                is_id = hidden_ids.has_interleaved_labels(label_times, labels)
-            else:
-                is_id = bool(labels.min() != labels.max())
-            if is_id:
-                known = "".join(f" --id-column {column}" for column in item.id_columns)
-                raise InvalidInputError(
-                    f"series {'/'.join(key)}: column {name!r} divides its rows into {len(np.unique(labels))} "
-                    f"groups. If these are separate series, pass{known} --id-column {name}. "
-                    f"Otherwise pass{known or f' --id-column {NO_COLUMN}'}"
-                )
-            item.is_checked = True
+    def _merge_group(self, identifier: SeriesKey, preview: "SeriesStore") -> RowGroup:
+        groups = [(store, store._groups.get(identifier, {})) for store in (self, preview)]
+        columns = []
+        for name, item in (groups[0][1] | groups[1][1]).items():
+            parts = [store._get_retained(group[name]) for store, group in groups if name in group]
+            times, values = map(np.concatenate, zip(*parts, strict=True))
+            order = np.argsort(times, kind="stable")
+            columns.append(
+                SortedColumn(name.removeprefix(AUXILIARY_PREFIX), item.role, times[order], values[order])
+            )
+        return RowGroup(identifier, item.id_columns, columns)
 
     def _group_rows(
         self, rows: Rows, id_columns: list[str], has_value: NDArray[np.bool_]
     ) -> Mapping[SeriesKey, list[int]]:
         # Tags alone, such as a port, do not tell one device's file from another's.
         is_global = self._options.merge_files or rows.list_names(Role.ID)
-        file_id = () if is_global else (get_stem(rows.source_name),)
+        is_file_stated = FILE_COLUMN in self._options.id_columns and FILE_COLUMN not in rows.columns
+        file_id = () if is_global and not is_file_stated else (get_stem(rows.source_name),)
         indices = np.flatnonzero(has_value).tolist()
         if not id_columns:
             return {file_id: indices}
@@ -254,7 +247,8 @@ class SeriesStore:
         old_count = len(observations.values)
         observations.times.frombytes(added.times)
         observations.values.frombytes(added.values)
-        observations.series, observations.is_checked = None, False
+        observations.series = None
+        self._unclassified_ids.add(added.key[:-1])
         if is_value and old_count < MIN_OBSERVATION_COUNT <= len(observations.values):
             bisect.insort(self.trainable_keys, added.key)
         limit = self._max_observation_count

@@ -68,12 +68,9 @@ class Series:
 
 
 def build_series(
-    name: str, times: FloatArray, values: FloatArray, scale: TimeScale | None, is_counter: bool | None = None
+    name: str, times: FloatArray, values: FloatArray, scale: TimeScale | None, is_counter: bool = False
 ) -> Series:
-    """Lay observations, in any order, on a grid. Those of one slot are averaged.
-
-    If `is_counter` is `None`, the values decide it.
-    """
+    """Lay observations, in any order, on a grid. Those of one slot are averaged."""
     order = np.argsort(times, kind="stable")
     times, values = times[order], values[order]
     differences = np.diff(times)
@@ -88,8 +85,6 @@ def build_series(
         )
     starts = np.flatnonzero(np.diff(offsets, prepend=-1))
     slots, slot_times = offsets[starts].astype(np.int64), times[starts]
-    if is_counter is None:
-        is_counter = counters.is_counter(slot_times, values[starts])
     if is_counter:
         increases = counters.compute_increases(slot_times, values[starts]) * (interval / np.diff(slot_times))
         # After missed polls, the increase is the mean over the gap.

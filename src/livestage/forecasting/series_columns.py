@@ -7,7 +7,7 @@ from dataclasses import replace
 from livestage.feed.csv_reader import influx
 from livestage.feed.csv_reader.cells import ANY_TEXT, Column, ColumnKind
 from livestage.feed.csv_reader.numbers import split_quantity
-from livestage.feed.csv_reader.options import NO_COLUMN, CsvOptions
+from livestage.feed.csv_reader.options import FILE_COLUMN, NO_COLUMN, CsvOptions
 from livestage.feed.csv_reader.records import Header
 from livestage.feed.csv_reader.rows import AUXILIARY_PREFIX
 from livestage.feed.csv_reader.tables import (
@@ -17,7 +17,7 @@ from livestage.feed.csv_reader.tables import (
     get_sample_cells,
     infer_columns,
 )
-from livestage.feed.csv_reader.times import has_zone, is_clock_time
+from livestage.feed.csv_reader.times import has_zone, is_clock_time, is_date
 from livestage.feed.csv_reader.zones import find_zone
 from livestage.protocol.errors import InvalidInputError
 
@@ -25,6 +25,8 @@ ID_NAME = re.compile(
     r".*_(id|name)|id_.*|id|name|metric|direction|interface|location|region|ip|address|"
     r"(series|cell|square|site|station|sensor|host|server|node|device|link|router|cabinet|item)(id|name)?"
 )
+METRIC_NAME = re.compile(r"name|(metric|field|series|variable|kpi|oid|item|key|counter|sensor)(_?(id|name))?")
+"""Id columns whose cells say what is measured."""
 ROW_NUMBER_NAME = re.compile(r"index|row|row_(id|number)|no|unnamed_\d+")
 _TAG_NAME = re.compile(
     r"((src|dst|source|destination|switch)_?)?(port|vlan|sector|asn|pci|shard|partition|if_?index)"
@@ -41,6 +43,9 @@ _PORT_NAME = re.compile(r"(.*_)?(port|interface)(_.*)?")
 _ZONE_NAME = re.compile(r"tz|(time_?)?zone|(utc|tz|gmt)_?offset")
 _PREFERRED_TIME_NAMES = ("timestamp", "datetime", "time", "date", "start_time")
 _WORDS = re.compile(r"\D*")
+_NOT_A_QUANTITY = re.compile(r"(?![(<>~]? ?[-+$]?\d[\d,]*(\.\d+)?(\)| \D*)?$).*", re.DOTALL)
+_UNIX_TIME_NAME = re.compile(r"clock|.*(time|timestamp|_ts|_at)")
+_UNIX_TIME = re.compile(r"1\d{9}(\d{3}){0,3}(\.\d*)?")
 
 
 class Role(enum.StrEnum):
@@ -64,14 +69,16 @@ def choose_series_columns(header: Header, options: CsvOptions) -> tuple[list[Col
     candidates = list_time_candidates(header, [c for c in columns if not _PORT_NAME.fullmatch(c.name)])
     if len(columns) == 2 and [column.kind for column in candidates] == [ColumnKind.TIME, ColumnKind.NUMBER]:
         return [replace(candidates[0], role=Role.TIME), replace(candidates[1], role=Role.TIME_INDEX)], []
+    candidates = candidates or _list_implicit_times(header)
     time = _join_time_cells(header, columns, choose_time_column(columns, candidates, options))
     others = [_recognize_units(header, column) for column in columns if column.indices[0] not in time.indices]
-    stated = {
-        find_column(others, name, "--id-column"): Role.ID for name in options.id_columns if name != NO_COLUMN
-    }
+    reserved_names = {NO_COLUMN} | ({FILE_COLUMN} - set(header.names))
+    id_names = [name for name in options.id_columns if name not in reserved_names]
+    stated = {find_column(others, name, "--id-column"): Role.ID for name in id_names}
     stated |= {find_column(others, name, "--value-column"): Role.VALUE for name in options.value_columns}
-    for name in set(options.counter_columns) - {NO_COLUMN}:
-        find_column(others, name, "--counter-column")
+    if not any(METRIC_NAME.fullmatch(column.name) for column in others):
+        for name in set(options.counter_columns) - {NO_COLUMN}:
+            find_column(others, name, "--counter-column")
 
     selected, unused = [replace(time, role=Role.TIME)], []
     is_influx, has_values = influx.is_influx_header(header.titles), False
@@ -92,7 +99,9 @@ def choose_series_columns(header: Header, options: CsvOptions) -> tuple[list[Col
                 selected.append(Column(AUXILIARY_PREFIX + column.name, ColumnKind.TEXT, column.indices, role))
             if role is Role.TEXT_LABEL and not options.value_columns:
                 # Its first cells may be words for a missing value.
-                selected.append(Column(column.name, ColumnKind.NUMBER, column.indices, Role.VALUE, ANY_TEXT))
+                selected.append(
+                    Column(column.name, ColumnKind.NUMBER, column.indices, Role.VALUE, _NOT_A_QUANTITY)
+                )
                 has_values = True
             elif column.kind is not ColumnKind.NUMBER or not options.value_columns:
                 unused.append(column.name)
@@ -111,6 +120,18 @@ def list_time_candidates(header: Header, columns: list[Column]) -> list[Column]:
         and TIME_NAME.fullmatch(column.name)
         and get_sample_cells(header, column.indices[0])
     ]
+
+
+def _list_implicit_times(header: Header) -> list[Column]:
+    """Return an unnamed column of dates, as pandas writes its index, and the columns of Unix times."""
+    columns = []
+    for index, name in enumerate(header.names):
+        sample = get_sample_cells(header, index) or [""]
+        if not name and all(map(is_date, sample)):
+            columns.append(Column(f"column {index + 1}", ColumnKind.TIME, (index,)))
+        elif _UNIX_TIME_NAME.fullmatch(name) and all(map(_UNIX_TIME.fullmatch, sample)):
+            columns.append(Column(name, ColumnKind.NUMBER, (index,)))
+    return columns
 
 
 def choose_time_column(columns: list[Column], candidates: list[Column], options: CsvOptions) -> Column:
@@ -162,7 +183,10 @@ def _infer_role(header: Header, column: Column, options: CsvOptions) -> Role | N
             return None
         if name != "value" and ("_value" in header.titles or not is_number):
             return None if options.id_columns else Role.ID if name in ("field", "measurement") else Role.TAG
-    if TIME_NAME.fullmatch(name) or ROW_NUMBER_NAME.fullmatch(name):
+    if {"__name__", "value"} <= set(header.titles) and name != "value" and not TIME_NAME.fullmatch(name):
+        # A Prometheus label is empty for the metrics that lack it.
+        return None if options.id_columns else Role.ID if name == "name" else Role.TAG
+    if TIME_NAME.fullmatch(name.removesuffix("_raw")) or ROW_NUMBER_NAME.fullmatch(name):
         # These may also number the parts of a device.
         return Role.OTHER_LABEL if name in ("slot", "index", "no") else None
     if ID_NAME.fullmatch(name):

@@ -105,7 +105,8 @@ class NumberConverter:
         elif is_missing(cell):
             return math.nan
         if column.missing_pattern is None or not column.missing_pattern.fullmatch(cell):
-            raise CellError(cell, reason)
+            option = "--value-column for the other columns" if column.role else "--text-column"
+            raise CellError(cell, f"{reason}. If the column is not numeric, pass {option}")
         self._on_word(column, cell)
         return math.nan
 

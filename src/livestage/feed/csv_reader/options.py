@@ -9,6 +9,8 @@ from msgspec import Struct
 from livestage.protocol.errors import InvalidInputError
 
 NO_COLUMN = "none"
+FILE_COLUMN = "file"
+"""As an id column that the table lacks, the name of the file."""
 
 
 class DateOrder(enum.Enum):
@@ -33,7 +35,7 @@ class CsvOptions(Struct, frozen=True, kw_only=True):
     id_columns: tuple[str, ...] = ()
     value_columns: tuple[str, ...] = ()
     counter_columns: tuple[str, ...] = ()
-    """The cumulative counters. If it is empty, they are recognized by their values."""
+    """The cumulative counters. If it is empty, they are recognized by their names and values."""
     merge_files: bool = False
     """Files without an id column are parts of the same series, not one series each.
 

@@ -28,7 +28,7 @@ MAX_RECORD_CHARACTERS = 1 << 20
 MAX_PREAMBLE_CHARACTERS = 1 << 21
 """The header and its sample records count too."""
 
-_SUMMARY_LABEL = re.compile(r"(grand |sub)?(totals?|sum|average|mean):?", re.IGNORECASE)
+_SUMMARY_LABEL = re.compile(r"(grand |sub)?(totals?|sums?|averages?|mean)( \(.*\))?:?", re.IGNORECASE)
 
 
 class Record(NamedTuple):
@@ -143,7 +143,10 @@ class RecordReader:
                 self._notices.report_once(f"{self._source_name}: {message}", message)
             del self._lines[: self._consumed_line_count]
             if repeated := [name for name, count in Counter(self.header.names).items() if name and count > 1]:
-                raise InvalidInputError(f"{self._source_name}: the header repeats the columns {repeated}")
+                raise InvalidInputError(
+                    f"{self._source_name}: the header repeats the columns {repeated}; "
+                    "give them names that differ in a letter or digit"
+                )
             return
         lines = [line.strip() for line in self._lines if line.strip()]
         if len(self._lines) >= max_line_count or (is_end and len(lines) > 1):
@@ -213,6 +216,7 @@ class RecordReader:
             if _SUMMARY_LABEL.fullmatch(label) and any(
                 map(_is_data, header.list_sample_cells(label_index)[:1])
             ):
+                self._notices.report_once(f"{self._source_name}: the summary row {label!r} is skipped", label)
                 return False
             if influx.is_influx_header(cells):
                 self._block_titles = None if cells == header.titles else cells
@@ -272,9 +276,11 @@ def _is_header_of(names: Sequence[str], sample: Sequence[Record]) -> bool:
             return False
     if any(map(is_date, names)):
         return False
-    return any(
-        not is_missing(name)
-        and not _is_data(name)
-        and all(index < len(record.cells) and _is_data(record.cells[index]) for record in sample)
-        for index, name in enumerate(names)
-    )
+    for index, name in enumerate(names):
+        cells = [record.cells[index] if index < len(record.cells) else "" for record in sample]
+        is_title = not is_missing(name) and not _is_data(name)
+        if is_title and all(map(is_number, cells)):
+            return True
+        if (is_title or (index, name) == (0, "")) and all(map(is_date, cells)):
+            return True
+    return False

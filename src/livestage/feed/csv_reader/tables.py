@@ -130,7 +130,7 @@ class TableReader:
         except InvalidInputError as error:
             raise InvalidInputError(f"{self._source_name}: {error}") from error
         fields = list(zip(*(record.cells for record in self._records), strict=True))
-        self._report_unnamed_columns(header, fields)
+        self._report_unnamed_columns(header, columns, fields)
         cells = {column: _join_fields([fields[index] for index in column.indices]) for column in columns}
         try:
             values = self._parse_cells(header, cells)
@@ -181,9 +181,12 @@ class TableReader:
                 ("text", column.name),
             )
 
-    def _report_unnamed_columns(self, header: Header, fields: Sequence[Sequence[str]]) -> None:
+    def _report_unnamed_columns(
+        self, header: Header, columns: Sequence[Column], fields: Sequence[Sequence[str]]
+    ) -> None:
+        used_indices = {index for column in columns for index in column.indices}
         for index, name in enumerate(header.names):
-            if not name and any(fields[index]):
+            if not name and index not in used_indices and any(fields[index]):
                 message = f"column {index + 1} has no name, and is not used"
                 self._notices.report_once(f"{self._source_name}: {message}", message)
 

@@ -55,7 +55,8 @@ _CLOCK_AND_ZONE = re.compile(
     r"(?:(?:[-T_:,@\s]|at)*(?P<hour>\d\d?)"
     r"(?:(?P<separator>[-:._h]?)(?P<minute>\d\d|(?<=:)\d)"
     r"(?:(?:(?P=separator)|m)(?P<second>\d\d|(?<=:)\d)(?:[.,](?P<fraction>\d+))?s?)?|h)?"
-    r"(?:\s?(?P<half>[ap])\.?m\b\.?)?)?"
+    r"(?:\s?(?P<half>[ap])\.?m\b\.?)?"
+    r"(?: [-\u2013] (?:[-/.\d]{8,10} )?\d\d?:\d\d(?::\d\d)?(?: ?[ap]m)?)?)?"  # The end of a time range.
     rf"(?:,? {_WEEKDAY})?\s*(?P<zone>.*)",
     re.IGNORECASE | re.DOTALL,
 )
@@ -94,8 +95,8 @@ def has_zone(cell: str) -> bool:
 
 
 def is_clock_time(cell: str) -> bool:
-    match = CLOCK_TIME.match(cell)
-    return match is not None and (match[0] == cell or find_zone(cell[match.end() :].strip()) is not None)
+    clock = CLOCK_TIME.match(cell) and _CLOCK_AND_ZONE.fullmatch(cell)
+    return bool(clock and (clock["zone"][:1] in "+-" or find_zone(clock["zone"])))
 
 
 def split_date(cell: str, order: DateOrder | None, is_order_stated: bool) -> DateParts | None:
@@ -161,7 +162,7 @@ def _convert_time(cell: str, order: DateOrder | None, is_order_stated: bool, def
         raise CellError(
             cell,
             f"ends with {clock['zone'][:40]!r}, which is neither a clock time nor one definite time zone; "
-            "write the zone as an offset such as +02:00, or as a name such as Europe/London",
+            "write a zone as +02:00 or Europe/London, and a time range as 18:00 - 18:05",
         )
     try:
         time = datetime(date.year, date.month, date.day, tzinfo=zone) + _convert_clock(clock)

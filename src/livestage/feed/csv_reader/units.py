@@ -17,7 +17,9 @@ _COUNT_EXPONENTS = {"": 0, "k": 3, "K": 3, "M": 6, "Mil": 6, "G": 9, "Bil": 9, "
 _DURATIONS_S = {"sec": 1, "second": 1, "min": 60, "minute": 60, "h": 3600, "hour": 3600, "day": 86_400}
 _DATA_UNIT = re.compile(r"(?:([kmgtp])(i)?)? ?(b|bits?|bytes?|p|pkts?|packets?)(ps|/s|/sec)?", re.IGNORECASE)
 _SI_UNIT = re.compile(rf"([{''.join(_DECIMAL_EXPONENTS)}]?) ?(s|Hz|W|Wh|V|(?:req|ops)/s)")
-_UNSCALED_UNIT = re.compile(r"[%\u2030$\u20ac\u00a3\u00a5]|dB[a-zA-Z]?|\u00b0[CF]?|Erl|rpm")
+_UNSCALED_UNIT = re.compile(
+    r"[%\u2030$\u20ac\u00a3\u00a5]|dB[a-zA-Z]?|\u00b0[CF]?|Erl|rpm|ppm|[a-z]+(ps|/s|/min)"
+)
 
 
 @functools.lru_cache(maxsize=1024)
@@ -36,4 +38,7 @@ def find_unit(text: str) -> Unit | None:
         return Unit(match[2], Decimal(10) ** _DECIMAL_EXPONENTS[match[1]])
     if duration_s := _DURATIONS_S.get(text.removesuffix("s")):
         return Unit("s", Decimal(duration_s))
+    multiplier, _, name = text.partition(" ")
+    if name and multiplier in _COUNT_EXPONENTS and (unit := find_unit(name)):
+        return Unit(unit.base, unit.factor * 10 ** _COUNT_EXPONENTS[multiplier])
     return Unit(text) if _UNSCALED_UNIT.fullmatch(text) else None

@@ -47,7 +47,10 @@ def find_zone(text: str) -> tzinfo | None:
         text = text[1:-1]
     if match := _OFFSET.fullmatch(text):
         offset = timedelta(hours=int(match[2]), minutes=int(match[3] or 0))
-        return timezone(offset if match[1] == "+" else -offset)
+        offset = offset if match[1] == "+" else -offset
+        # The end of a time range such as 18:00-18:05 has the form of an offset.
+        exists = timedelta(hours=-12) <= offset <= timedelta(hours=14) and not offset % timedelta(minutes=15)
+        return timezone(offset) if exists else None
     if _DATABASE_NAME.fullmatch(text):
         try:
             return zoneinfo.ZoneInfo(text)
