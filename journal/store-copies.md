@@ -43,6 +43,8 @@ A witness comes from a server in a street cabinet, and stops the job, so it carr
 - Reads that confirm the term queued behind writes. A write can now wait for a majority indefinitely, so they no longer do.
 - A starting coordinator that missed a peer counted as soon as it had heard most workers. In 1 of 3,000 seeds (1145), a power
   loss left the last witness on one worker, which returned 0.4 s after most others. It now waits 2.5 s for the rest.
+- A candidate checked for a peer with a newer copy only before its takeover. If such a peer returned during it, and was needed for the
+  majority, the term never started and never ended. The sweeps missed that, since they healed every fault before requiring progress.
 - After the old image had led etcd, the member with the newer log stayed out in six of seven runs, and the job continued on
   the other two. One that rejoins may serve other contents, so the leader sends its whole copy to a follower that stays behind.
 - A job without members first waited for every coordinator or a worker, since two emptied hosts look like a new job. A new job then

@@ -15,9 +15,10 @@ from livestage.coordinator.store_copy import StoreCopy
 from livestage.protocol.metadata import Transaction
 from livestage.protocol.witness import Position, Witness
 from tests.simulation import profiles
+from tests.simulation.network import LinkFault
 from tests.simulation.node import Node
 from tests.simulation.scheduler import Violation
-from tests.simulation.simulation import CONVERGENCE_LIMIT_S, Simulation
+from tests.simulation.simulation import CONVERGENCE_LIMIT_S, RESUME_LIMIT_S, Simulation
 
 
 class _Write(NamedTuple):
@@ -162,6 +163,25 @@ def run_rollbacks(simulation: Simulation) -> None:
                 simulation.scheduler.call_later(generator.uniform(0, 4), cluster.start_node, node)
             profiles.disturb_cluster(simulation, generator.uniform(0.1, 4))
 
+    def lose_store_and_one_coordinator() -> None:
+        """The leader crashes with a write in flight. Another one crashes in the takeover, for good."""
+        simulation.heal()
+        wait_for_complete_coordinators(simulation)
+        scheduler, leader, count = simulation.scheduler, cluster.get_leader(), len(store.backups)
+        peers = frozenset(node.name for node in cluster.coordinators)
+        scheduler.run_until(lambda: len(store.backups) > count, 5, poll_s=0.001)
+        fault = cluster.network.add_fault(LinkFault(frozenset([leader.name]), peers, loss_probability=0.8))
+        scheduler.run_for(generator.uniform(0, 0.03))
+        cluster.kill_node(leader, is_power_loss=True)
+        cluster.network.remove_fault(fault)
+        store.restore_random_backup()
+        term = simulation.history.term
+        scheduler.run_until(lambda: simulation.history.term > term, 5, poll_s=0.001)
+        scheduler.run_for(generator.expovariate(100))
+        cluster.kill_node(generator.choice([node for node in cluster.coordinators if node is not leader]))
+        cluster.start_node(leader)
+        simulation.wait_until(cluster.get_leader, RESUME_LIMIT_S, "P4", "a leader of two coordinators")
+
     def run_with_old_host_image() -> None:
         wait_for_complete_coordinators(simulation)
         newest = restore_old_host_image(simulation, store, generator.random() * generator.choice((0.5, 8)))
@@ -172,7 +192,11 @@ def run_rollbacks(simulation: Simulation) -> None:
         simulation.warm_up()
         actions = [lose_store_among_faults]
         if len(cluster.coordinators) > 1:
-            actions += [run_with_old_host_image, lambda: empty_disks_in_turn(simulation)]
+            actions += [
+                lose_store_and_one_coordinator,
+                run_with_old_host_image,
+                lambda: empty_disks_in_turn(simulation),
+            ]
         for action in generator.choices(actions, k=generator.randint(1, 2)):
             simulation.faults.heal()
             action()

@@ -24,7 +24,7 @@ from tests.simulation.mutation import Substitution, mutate
 from tests.simulation.network import LinkFault
 from tests.simulation.profiles import heal_and_require_progress, run_seed
 from tests.simulation.rollbacks import ForgetfulStore
-from tests.simulation.scenarios import stop_feed, wait_for_setup
+from tests.simulation.scenarios import resume_feed, stop_feed, wait_for_setup
 from tests.simulation.scheduler import Violation
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import Simulation, create_simulation
@@ -108,6 +108,30 @@ def test_follower_that_cannot_catch_up_from_the_store_gets_the_leaders_copy() ->
         cluster.kill_node(other)
         simulation.require_progress("missed_update")
         assert simulation.scheduler.coverage["store_contents_sent"] == 1
+
+
+def test_term_that_no_majority_accepts_ends() -> None:
+    with start_job() as (simulation, store):
+        cluster, network, history = simulation.cluster, simulation.cluster.network, simulation.history
+        stop_feed(simulation)
+        old_leader, term, backup = cluster.get_leader(), history.term, dict(cluster.store.values)
+        others = frozenset(node.name for node in cluster.coordinators if node is not old_leader)
+        updates = drop_messages(simulation, StoreUpdate)
+        copy = old_leader.process.machine.node.copy
+        position = copy.position
+        resume_feed(simulation)
+        assert simulation.scheduler.run_until(lambda: copy.position > position, 30, poll_s=0.0005)
+        partition = network.add_fault(LinkFault(frozenset([old_leader.name]), others, loss_probability=1.0))
+        simulation.scheduler.run_for(0.05)  # Only the old leader's copy has its last write.
+        cluster.kill_node(old_leader)
+        store.restore_backup(backup)
+        assert simulation.scheduler.run_until(lambda: history.term > term, 30, poll_s=0.0005)
+        (crashed,) = others - {history.leader}
+        cluster.kill_node(cluster.get_node(crashed))
+        network.remove_fault(partition)
+        network.remove_fault(updates)
+        cluster.start_node(old_leader)
+        simulation.require_progress("crash")
 
 
 def test_coordinators_remember_a_missing_transaction_without_the_workers() -> None:

@@ -86,6 +86,8 @@ class Election:
         copy_term, copy_incarnation = heartbeat.copy_leadership
         if copy_term == self.term and copy_incarnation != self._context.incarnation:
             self.step_down()  # A store that was rolled back has granted the term twice.
+        if heartbeat.copy_position > self._copy.position and heartbeat.copy_position.term < self.term:
+            self.step_down()  # That peer cannot accept this term, whose contents lack one of its writes.
         if heartbeat.term != self.term or self._leadership is not None or self._is_vacant:
             return
         if heartbeat.lease_count is not None:
