@@ -22,6 +22,7 @@ BBR_RESTART_INTERVAL_S = 7.0
 LISTEN_BACKLOG = 4096
 _ALL_INTERFACES = ["::", "0.0.0.0"]
 
+_TCP_NOTSENT_LOWAT = 25  # conda-forge's Python has no name for it.
 # Linux 6.15 added these options, and the `socket` module has no names for them.
 _TCP_RTO_MAX_MS = 44
 _TCP_RTO_MIN_US = 45
@@ -57,6 +58,10 @@ def tune_socket(tcp_socket: socket.socket, channel: Channel) -> None:
     for option, value in OPTIONAL_TCP_OPTIONS[channel]:
         with contextlib.suppress(OSError):
             tcp_socket.setsockopt(socket.IPPROTO_TCP, option, value)
+
+
+def limit_unsent_bytes(tcp_socket: socket.socket, size: int) -> None:
+    tcp_socket.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, size)
 
 
 def has_bbr(tcp_socket: socket.socket) -> bool:

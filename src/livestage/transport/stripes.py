@@ -7,7 +7,6 @@ measurements.
 """
 
 import asyncio
-import socket
 from collections import deque
 from collections.abc import Callable, Iterator
 
@@ -62,7 +61,7 @@ class StripeSet:
         self.connections.append(connection)
         connection.gate_key = self.connections[0].gate_key
         # Otherwise a slow connection accepts megabytes, and the whole stream waits for them.
-        connection.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, SEGMENT_BYTES)
+        sockets.limit_unsent_bytes(connection.socket, SEGMENT_BYTES)
         self.schedule_segments()
 
     def send_frame(self, frame: EncodedFrame) -> bool:
