@@ -8,12 +8,18 @@ from torch import nn
 
 from tests.compute import components
 from tests.compute.components import LENGTH, WIDTH, AttachLoss, Dense
-from tests.compute.composed import Composed
+from tests.compute.composed import Composed, create_batch
 
 AUXILIARY_LOSSES = []
 CALL_COUNTS = {"forward": 0}
 TRIGGER_VALUE = 50.0
 total_call_count = 0
+
+
+def create_triggering_batch(row):
+    batch = create_batch(1)
+    batch["features"][row] = TRIGGER_VALUE
+    return batch
 
 
 @dataclasses.dataclass
@@ -150,7 +156,8 @@ class TriggeredLayer(Dense):
                 self.linear.register_forward_hook(lambda *call: None)
             case "grow":
                 self.history.extend(range(100_000))
-        return hidden * self.frozen
+        call_count = total_call_count + CALL_COUNTS["forward"] + TriggeredLayer.class_call_count
+        return hidden * self.frozen * (2 if call_count > 10_000 else 1)
 
 
 class Triggered(Composed):

@@ -23,9 +23,18 @@ def test_command_reports_shapes_sizes_and_estimates(tmp_path, capsys):
     assert "features: F32[rows, any, 4]" in capsys.readouterr().out
 
 
-@pytest.mark.parametrize("fault", ["system_entropy", "hidden_state"])
-def test_nondeterministic_model_is_refused(fault):
-    with pytest.raises(InvalidInputError, match=r"stage 1: the model is not deterministic.*activations"):
+@pytest.mark.parametrize(
+    ("fault", "message"),
+    [
+        (
+            "system_entropy",
+            r"the step's result depends on random\.Random\.uniform\(\) in Faulty\.Layer\.forward",
+        ),
+        ("hidden_state", "the model is not deterministic.*activations"),
+    ],
+)
+def test_nondeterministic_model_is_refused(fault, message):
+    with pytest.raises(InvalidInputError, match=f"stage 1: {message}"):
         profile_job(create_job("Faulty", fault=fault))
 
 

@@ -6,7 +6,7 @@ from livestage.compute.check import profile_job
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.state import describe_state
 from tests.compute.composed import assert_restarts_keep_the_bits, create_batch, create_job, start_pipeline
-from tests.compute.hazards import TRIGGER_VALUE, LateReader, LossHistory, Triggered
+from tests.compute.hazards import LateReader, LossHistory, Triggered, create_triggering_batch
 from tests.compute.pipeline import LocalPipeline
 
 UNSPLITTABLE_ACTIONS = {
@@ -25,12 +25,6 @@ REFUSED_ACTIONS = {
     "module_hook": "stage.0.linear._forward_hooks",
     "grow": "stage.0.history has grown",
 }
-
-
-def create_triggering_batch(row):
-    batch = create_batch(1)
-    batch["features"][row] = TRIGGER_VALUE
-    return batch
 
 
 @pytest.mark.parametrize(("action", "message"), (UNSPLITTABLE_ACTIONS | REFUSED_ACTIONS).items())

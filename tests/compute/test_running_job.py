@@ -1,15 +1,20 @@
 """Models with unusual state, on real workers."""
 
 import pytest
+from msgspec.structs import replace
 
 from livestage.protocol.status import HaltReason
 from livestage.replay import replay_log
 from livestage.testbed.cluster import LocalCluster
 from tests.compute.composed import create_batch, create_job
-from tests.compute.hazards import TRIGGER_VALUE, Triggered
+from tests.compute.hazards import Triggered, create_triggering_batch
 from tests.compute.libraries import install_library, install_model
+from tests.compute.process_state import ProcessModel
 
 pytestmark = pytest.mark.cluster
+
+CHECKPOINTED_LAYERS = ["CheckpointedBatchNorm", "ReentrantBatchNorm", "AliasedViews", "CheckpointedBatchNorm"]
+STATEFUL_LAYERS = ["LayerDrop", "Counter", "Caches", "AveragedTeacher", "ClampedWeights", "RunningStatistics"]
 
 
 def train_steps(cluster, steps):
@@ -25,16 +30,15 @@ def restart_workers(cluster):
 
 
 @pytest.mark.parametrize(
-    ("layers", "microbatch_count"),
+    ("job", "microbatch_count"),
     [
-        (["CheckpointedBatchNorm", "ReentrantBatchNorm", "AliasedViews", "CheckpointedBatchNorm"], 4),
-        (["LayerDrop", "Counter", "Caches", "AveragedTeacher", "ClampedWeights", "RunningStatistics"], 1),
+        (create_job(layers=CHECKPOINTED_LAYERS, loss="masked", optimizer="adamw"), 4),
+        (create_job(layers=STATEFUL_LAYERS, loss="masked", optimizer="adamw"), 1),
+        (create_job(ProcessModel, action="log_with_attributes", threshold=0), 4),
     ],
 )
-def test_restarted_workers_and_replay_reach_the_same_bits(tmp_path, layers, microbatch_count):
-    with LocalCluster(
-        tmp_path / "cluster", create_job(layers=layers, loss="masked", optimizer="adamw"), 6
-    ) as cluster:
+def test_restarted_workers_and_replay_reach_the_same_bits(tmp_path, job, microbatch_count):
+    with LocalCluster(tmp_path / "cluster", job, 6) as cluster:
         assert cluster.manifest.microbatch_count == microbatch_count
         train_steps(cluster, range(1, 9))
         restart_workers(cluster)
@@ -45,15 +49,23 @@ def test_restarted_workers_and_replay_reach_the_same_bits(tmp_path, layers, micr
     assert (tmp_path / "replayed").read_bytes() == (tmp_path / "exported").read_bytes()
 
 
-def test_late_refusal_halts_the_job_and_quarantines_no_server(tmp_path):
-    with LocalCluster(tmp_path, create_job(Triggered, action="class"), 6) as cluster:
+@pytest.mark.parametrize(
+    ("job", "cause"),
+    [
+        (create_job(Triggered, action="class"), "TriggeredLayer.class_call_count"),
+        (
+            replace(create_job(ProcessModel, 2, action="time.time"), holders_per_stage=3),
+            "depends on time.time()",
+        ),
+    ],
+)
+def test_late_refusal_halts_the_job_and_quarantines_no_server(tmp_path, job, cause):
+    with LocalCluster(tmp_path, job, 6) as cluster:
         train_steps(cluster, [1])
-        batch = create_batch(2)
-        batch["features"][0] = TRIGGER_VALUE
-        cluster.client.submit_batch(batch, "feed", 2)
+        cluster.client.submit_batch(create_triggering_batch(0), "feed", 2)
         halt = cluster.wait_for_status(lambda status: status.halt is not None).halt
         assert halt.reason is HaltReason.MODEL_ERROR
-        assert "TriggeredLayer.class_call_count" in halt.detail
+        assert cause in halt.detail
         cluster.client.skip_step(2)
         assert not any(worker.is_quarantined for worker in train_steps(cluster, [3]).workers)
 

@@ -3,6 +3,7 @@
 A scalar stands for itself. Any other value is a list that starts with a type tag.
 """
 
+import datetime
 from collections import Counter, OrderedDict, deque
 from collections.abc import Sequence
 from typing import Any, NoReturn
@@ -10,6 +11,7 @@ from typing import Any, NoReturn
 import numpy as np
 import torch
 
+from livestage.compute.host_inputs import StartTime
 from livestage.compute.object_graph import MISSING, ObjectGraph, fill_container, list_items
 from livestage.compute.tensors import view_as_bytes
 from livestage.protocol.errors import InvalidInputError
@@ -55,6 +57,8 @@ def encode_attribute(value: Any, graph: ObjectGraph, tensors: list[torch.Tensor]
     kind: type = type(value)
     if kind in (type(None), bool, int, float, str) or isinstance(value, np.floating | np.integer | np.bool_):
         return value
+    if kind is StartTime:
+        return float(value)
     if value is MISSING or value is DISCARDED:
         return ["missing" if value is MISSING else "discarded"]
     if kind in (torch.dtype, torch.device):
@@ -63,6 +67,10 @@ def encode_attribute(value: Any, graph: ObjectGraph, tensors: list[torch.Tensor]
         return ["object", graph.paths[id(value)]]
     if kind is WriteOnlyList:
         return ["write_only", value.path]
+    if kind is datetime.datetime and isinstance(value.tzinfo, datetime.timezone | None):
+        return ["datetime", value.isoformat()]
+    if kind is datetime.timedelta:
+        return ["timedelta", value.days, value.seconds, value.microseconds]
     if kind is bytes:
         return ["bytes", value.hex()]
     if kind is torch.Tensor and value.layout is torch.strided:
@@ -92,6 +100,10 @@ def decode_attribute(data: Any, graph: ObjectGraph, tensors: Sequence[torch.Tens
             return graph.objects[path]
         case ["write_only", path]:
             return WriteOnlyList(path)
+        case ["datetime", text]:
+            return datetime.datetime.fromisoformat(text)
+        case ["timedelta", *fields]:
+            return datetime.timedelta(*fields)
         case ["bytes", digits]:
             return bytes.fromhex(digits)
         case ["tensor", index, dtype, shape]:

@@ -77,7 +77,7 @@ def _profile_stage(
     executor.prepare()
     if executor.initialize() != manifest.stages[stage].initial_digest:
         raise InvalidInputError(
-            "two builds gave different initial weights; the model may read the clock or os.urandom"
+            "two builds gave different initial weights; the model may read a file or a library's state"
         )
     _run_step(executor, example, inputs)
     image = executor.capture()
@@ -90,7 +90,7 @@ def _profile_stage(
     if differences := [name for name in digests if digests[name] != repeated_digests.get(name)]:
         raise InvalidInputError(
             f"the model is not deterministic: a repeated step gave different {differences[0]}. It may "
-            "read the clock, os.urandom or a file, or keep state inside an object of another library"
+            "read a file, or keep state inside an object of another library"
         )
     return profile, outputs
 

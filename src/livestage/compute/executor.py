@@ -1,23 +1,34 @@
 """The PyTorch implementation of `StageExecutor`."""
 
+import contextlib
 import math
 from pathlib import Path
 
 import torch
 from torch import nn
 
+from livestage.compute.attributes import StoredAttributes
 from livestage.compute.generators import seed_generators
+from livestage.compute.global_flags import read_flags, use_flags
 from livestage.compute.gradients import StageGradients
+from livestage.compute.host_inputs import HostInputs, RecordedInputs, SubstitutedInputs
 from livestage.compute.images import ImagePool
-from livestage.compute.model import PipelineModel, load_model
+from livestage.compute.model import PipelineModel, isolate_from_host, load_model
 from livestage.compute.numerics import activate_profile, get_core_count
 from livestage.compute.passes import MODEL_CODE_LOCK, BuiltStage, Phase, StepPasses, derive_seed
+from livestage.compute.repetition import (
+    StepTranscript,
+    create_cache_error,
+    create_host_input_error,
+    suppress_output,
+)
 from livestage.compute.stage_state import StageState
 from livestage.compute.successor import create_successor_image
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvalidInputError, InvariantError, check_invariant
 from livestage.protocol.job import JobConfig
 from livestage.protocol.records import LossMode, Reduction, StepSpec
+from livestage.protocol.schedule import iterate_passes
 from livestage.protocol.state import StateImage
 from livestage.storage.snapshots import SnapshotReader
 
@@ -40,6 +51,10 @@ class TorchStageExecutor:
     """
 
     built: BuiltStage
+    is_replaying = False
+    """Set this if every step is a committed one. Model code then gets no values of the host."""
+    _transcript: StepTranscript
+    _host_inputs: HostInputs
 
     def __init__(
         self,
@@ -61,13 +76,16 @@ class TorchStageExecutor:
         self._is_built = False
         self._has_version = False
         self._passes: StepPasses | None = None
+        self._host_attributes: tuple[StoredAttributes, list[str]] | None = None
+        """The attributes as the host's values left them, if the state has others, and the reads of those."""
+        self._has_new_cache_entries = False
 
     def _build(self) -> None:
         config, seed = self._config, derive_seed(self._config, Phase.BUILD, self._stage)
         if self._is_built:
             self._end_step()
             self.built.state.attributes.graph.restore_initial()
-        with MODEL_CODE_LOCK, seed_generators(seed):
+        with MODEL_CODE_LOCK, seed_generators(seed), isolate_from_host(config, seed), use_flags(read_flags()):
             load_model(config)  # A constructor that seeds NumPy or `random` determines what the build draws.
             torch.default_generator.manual_seed(seed)
             module = self._model.build_stage(self._stage, config.stage_count)
@@ -75,8 +93,10 @@ class TorchStageExecutor:
                 raise InvalidInputError(f"build_stage returned {module!r}; expected an nn.Module")
             gradients = StageGradients(module)
             state = StageState(self._model, module, self._expects_pins, self._image_pool)
+            with torch.enable_grad():
+                flags = read_flags()
         gradients.select_layers()
-        self.built = BuiltStage(config, self._stage, self._model, module, state, gradients)
+        self.built = BuiltStage(config, self._stage, self._model, module, state, gradients, flags)
         self._is_built, self._has_version = True, False
 
     @property
@@ -119,6 +139,7 @@ class TorchStageExecutor:
         if not self._is_built:
             self._build()
         self._end_step()
+        self._host_attributes = None
         self.built.state.load(image)
         self._has_version = True
 
@@ -129,15 +150,34 @@ class TorchStageExecutor:
     def begin_step(self, spec: StepSpec, batch: Buffer) -> None:
         check_invariant(self._has_version, "begin_step was called before initialize or load")
         check_invariant(self._passes is None, f"step {spec.step} began while another step was in progress")
+        state = self.built.state
+        if not (self._has_new_cache_entries or self.is_replaying):
+            state.global_variables.accept_changes()
+        inputs = RecordedInputs(state.global_variables.logged_values.contains_call)
+        if self._host_attributes is not None:
+            state.attributes.restore(self._host_attributes[0])
+            inputs.reads = dict.fromkeys(self._host_attributes[1])
+        needs_batch = self.built.is_first or self.built.is_last
+        self._begin_run(spec, bytes(batch) if needs_batch else b"", None if self.is_replaying else inputs)
+
+    def _begin_run(self, spec: StepSpec, batch: bytes, inputs: RecordedInputs | None) -> None:
+        seed = derive_seed(self._config, Phase.HOST, self._stage, spec.step)
+        self._host_inputs = inputs or SubstitutedInputs(seed, spec.step)
+        self._transcript = StepTranscript(spec, batch)
         self.built.state.begin_step(spec)
         self.built.gradients.is_exact = spec.loss_mode is not LossMode.MICROBATCH_MEAN
-        self._passes = StepPasses(self.built, spec, batch)
+        self._passes = StepPasses(self.built, spec, batch, self._host_inputs)
 
     def forward(self, index: int, activation: Buffer) -> Buffer:
-        return self.passes.forward(index, activation)
+        return self._record_pass(activation, self.passes.forward(index, activation))
 
     def backward(self, index: int, gradient: Buffer) -> Buffer:
-        return self.passes.backward(index, gradient)
+        return self._record_pass(gradient, self.passes.backward(index, gradient))
+
+    def _record_pass(self, received: Buffer, output: Buffer) -> Buffer:
+        self._transcript.inputs.append(bytes(received))  # The caller may reuse its buffer.
+        self._transcript.outputs.append(output)
+        return output
 
     def finish_backward(self) -> Reduction:
         passes, state, gradients = self.passes, self.built.state, self.built.gradients
@@ -145,9 +185,84 @@ class TorchStageExecutor:
         gradients.compute_deferred(state.find_gradient_storage())
         passes.run_parameter_hooks()
         squared_norm = gradients.compute_squared_norm()
-        return Reduction(passes.loss, math.inf if state.has_overflowed_buffer() else squared_norm)
+        reduction = Reduction(passes.loss, math.inf if state.has_overflowed_buffer() else squared_norm)
+        self._transcript.outputs.append(reduction.encode())
+        return reduction
 
     def apply(self, total: Reduction) -> bytes:
+        state, parent = self.built.state, self.capture()
+        try:
+            self._apply_update(total)
+            if isinstance(self._host_inputs, RecordedInputs):
+                self._verify_step(parent, total, list(self._host_inputs.reads))
+            elif self._transcript.spec.loss_mode is LossMode.WHOLE_BATCH:
+                state.global_variables.discard_changes()
+        except InvalidInputError:
+            self._discard_step(parent)
+            raise
+        del self._transcript
+        return state.image.descriptor.compute_state_digest()
+
+    def _verify_step(self, parent: StateImage, total: Reduction, reads: list[str]) -> None:
+        """Repeat the applied step if it read the host's values or added to a global cache."""
+        state, transcript = self.built.state, self._transcript
+        if transcript.spec.is_skipped:
+            return
+        if reads:
+            attributes, descriptor = state.stored_attributes, state.image.descriptor
+            self._repeat_step(transcript, parent, total, create_host_input_error(reads))
+            if state.image.descriptor != descriptor:
+                self._host_attributes = attributes, reads
+        # In a job that version 0.1 started, holders have agreed so far despite any global variable.
+        if transcript.spec.loss_mode is LossMode.WHOLE_BATCH:
+            self._verify_caches(transcript, parent, total)
+
+    def _verify_caches(self, transcript: StepTranscript, parent: StateImage, total: Reduction) -> None:
+        """A cache must have the same entries, and give the same result, if another step has filled it."""
+        variables, host_attributes = self.built.state.global_variables, self._host_attributes
+        if entries := variables.describe_cache_entries():
+            variables.discard_changes()
+            with contextlib.suppress(Exception), suppress_output():  # The model may reject the variant.
+                self._repeat_passes(transcript.create_variant())
+            self.load(self.capture())
+            paths = list(dict.fromkeys(path for path, _ in entries))
+            self._repeat_step(transcript, parent, total, create_cache_error(paths))
+            for key, description in variables.describe_cache_entries().items():
+                if entries.get(key, description) != description:
+                    raise create_cache_error([key[0]])
+        self._host_attributes = host_attributes
+        # The next step repeats the test, because it may use an entry that it would not have added.
+        self._has_new_cache_entries = bool(entries) and not self._has_new_cache_entries
+
+    def _repeat_passes(self, transcript: StepTranscript) -> None:
+        self._begin_run(transcript.spec, transcript.batch, None)
+        for (is_forward, index), payload in zip(
+            iterate_passes(transcript.spec), transcript.inputs, strict=True
+        ):
+            (self.forward if is_forward else self.backward)(index, payload)
+        self.finish_backward()
+
+    def _repeat_step(
+        self, transcript: StepTranscript, parent: StateImage, total: Reduction, refusal: InvalidInputError
+    ) -> None:
+        """Replace the current version with the repetition's. Only their attributes may differ."""
+        expected = self.built.state.describe_trained_state()
+        self.load(parent)
+        try:
+            with suppress_output():
+                self._repeat_passes(transcript)
+                self._apply_update(total)
+        except (MemoryError, InvariantError):
+            raise
+        except Exception as error:
+            raise refusal from error
+        if (
+            self._transcript.outputs != transcript.outputs
+            or self.built.state.describe_trained_state() != expected
+        ):
+            raise refusal
+
+    def _apply_update(self, total: Reduction) -> None:
         passes, state = self.passes, self.built.state
         if passes.spec.is_skipped or not (math.isfinite(total.loss) and math.isfinite(total.squared_norm)):
             state.restore_version()
@@ -157,7 +272,6 @@ class TorchStageExecutor:
             with passes.run_model_code(Phase.UPDATE):
                 state.update(passes.spec, total.loss, max(1.0, divisor))
         self._end_step()
-        return state.image.descriptor.compute_state_digest()
 
     def _end_step(self) -> None:
         if self._passes is not None:
@@ -167,4 +281,9 @@ class TorchStageExecutor:
 
     def abort_step(self) -> None:
         if self._passes is not None:
-            self.load(self.built.state.image)
+            self._discard_step(self.built.state.image)
+
+    def _discard_step(self, parent: StateImage) -> None:
+        self.load(parent)
+        if self._transcript.spec.loss_mode is LossMode.WHOLE_BATCH:
+            self.built.state.global_variables.discard_changes()

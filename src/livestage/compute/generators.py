@@ -12,6 +12,7 @@ import numpy as np
 import numpy.random.bit_generator
 import torch
 
+from livestage.compute.interception import intercept_function, set_type_attribute
 from livestage.protocol.digests import compute_digest
 
 Generator = random.Random | np.random.RandomState | np.random.Generator | torch.Generator
@@ -82,6 +83,7 @@ def _replace_entropy_sources() -> None:
     """Outside `seed_generators`, the replacements behave as the originals do."""
     read_system_bits: Callable[[int], int] = vars(numpy.random.bit_generator)["randbits"]
     seed_instance = random.Random.seed
+    seed_from_system = torch.Generator.seed
 
     def read_bits(bit_count: int) -> int:
         return read_system_bits(bit_count) if (entropy := _entropy.get()) is None else next(entropy)
@@ -89,5 +91,14 @@ def _replace_entropy_sources() -> None:
     def seed(self: random.Random, a: Any = None, version: int = 2) -> None:
         seed_instance(self, next(entropy) if a is None and (entropy := _entropy.get()) else a, version)
 
+    def seed_torch_generator(self: torch.Generator) -> int:
+        entropy = _entropy.get()
+        return seed_from_system(self) if entropy is None else self.manual_seed(next(entropy)).initial_seed()
+
+    def seed_default_instance(original: Any, *arguments: Any, **options: Any) -> None:
+        seed(original.__self__, *arguments, **options)
+
+    set_type_attribute(torch.Generator, "seed", seed_torch_generator)
+    intercept_function(random, "seed", seed_default_instance)
     vars(numpy.random.bit_generator)["randbits"] = read_bits
     random.Random.seed = seed  # type: ignore[method-assign]

@@ -1,25 +1,39 @@
 """The global variables and class attributes of a model's code.
 
-They belong to a process and not to a stage, so they cannot be state. A step may fill a cache or set a flag
-in them, and generators among them are seeded like the default ones. Any other change is refused.
+They belong to a process and not to a stage, so they cannot be state. Generators among them are seeded like
+the default ones. A step may change one that is only logged, and may add to a cache, which the executor then
+tests. Any other change is refused.
 """
 
+import functools
 import sys
 import types
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from typing import Any
 
 import numpy as np
 import torch
 from torch import nn
+from torch.utils._pytree import tree_leaves
 
 from livestage.compute.generators import Generator, is_generator
+from livestage.compute.interception import rebind_imported_functions
+from livestage.compute.logged_values import LoggedValues
 from livestage.compute.model import PipelineModel
-from livestage.compute.object_graph import Change, GeneratorNode, ObjectGraph, get_user_package
+from livestage.compute.object_graph import (
+    MISSING,
+    SCALAR_TYPES,
+    Change,
+    GeneratorNode,
+    ObjectGraph,
+    get_user_package,
+)
 from livestage.compute.sources import list_source_modules
+from livestage.compute.tensors import read_tensor_bytes
+from livestage.protocol.digests import compute_digest
 from livestage.protocol.errors import InvalidInputError
 
-_NUMERIC_TYPES = (int, float, np.number, np.ndarray, torch.Tensor)
+_MEMOIZED_FUNCTION_TYPE = type(functools.cache(int))
 
 
 def list_user_classes(model: PipelineModel, module: nn.Module) -> list[type]:
@@ -31,6 +45,11 @@ class _GlobalGraph(ObjectGraph):
     def __init__(self, module_names: Collection[str], packages: Collection[str]) -> None:
         self._module_names = module_names
         super().__init__({name: sys.modules.get(name) for name in sorted(module_names)}, packages)
+
+    def _enter_object(self, path: str, value: Any) -> Iterator[tuple[str, Any]]:
+        if isinstance(value, staticmethod | classmethod):
+            return iter([(f"{path}.__func__", value.__func__)])
+        return super()._enter_object(path, value)
 
     def _has_attributes(self, value: object) -> bool:
         if isinstance(value, types.ModuleType):
@@ -47,7 +66,15 @@ class GlobalVariables:
         prefixes = tuple(f"{name}." for name in list_source_modules(type(model)))
         self._module_names = {item.__module__ for item in classes}
         self._module_names |= {name for name in list(sys.modules) if f"{name}.".startswith(prefixes)}
+        rebind_imported_functions(self._module_names)
+        self.logged_values = LoggedValues(self._module_names)
         self._graph = _GlobalGraph(self._module_names, self.packages)
+        self._memoized_functions = {
+            path: value
+            for path, value in self._graph.objects.items()
+            if type(value) is _MEMOIZED_FUNCTION_TYPE and value.__module__ in self._module_names
+        }
+        self._accepted_sizes = dict.fromkeys(self._memoized_functions, 0)
         # A variable's path depends on the modules that this process has imported, but its name does not.
         self.generators: list[tuple[str, Generator]] = [
             (path.rpartition(".")[2], node.target)
@@ -67,8 +94,32 @@ class GlobalVariables:
         return [change for change in self._graph.find_changes() if not isinstance(change.node, GeneratorNode)]
 
     def accept_changes(self) -> None:
-        if self.find_changes():
+        if self._find_effective_changes():
             self._graph = _GlobalGraph(self._module_names, self.packages)
+        for path in self._list_grown_functions():
+            self._accepted_sizes[path] = self._memoized_functions[path].cache_info().currsize
+
+    def discard_changes(self) -> None:
+        for change in self._find_effective_changes():
+            change.node.write_value(change.name, change.initial)
+        for path in self._list_grown_functions():
+            self._memoized_functions[path].cache_clear()
+
+    def _list_grown_functions(self) -> list[str]:
+        functions = self._memoized_functions.items()
+        return [path for path, item in functions if item.cache_info().currsize > self._accepted_sizes[path]]
+
+    def _find_effective_changes(self) -> list[Change]:
+        return [change for change in self.find_changes() if not self._is_inert(change)]
+
+    def _is_inert(self, change: Change) -> bool:
+        name = change.path.rpartition(".")[2]
+        if name.endswith("__") or isinstance(change.value, types.ModuleType):
+            return True  # Python's own, such as `__warningregistry__` or a newly imported submodule.
+        target = change.node.target
+        if change.name is not None:  # A library may read the attributes of any other object.
+            return isinstance(target, type | types.ModuleType) and self.logged_values.contains_variable(name)
+        return self.logged_values.contains_variable(name)
 
     def discard_graph_tensors(self) -> None:
         """An aborted step may have left auxiliary losses in a list, which the next step would add."""
@@ -76,29 +127,47 @@ class GlobalVariables:
             if change.name is None and change.holds_graph:
                 change.node.restore_initial()
 
-    def check_no_state(self) -> None:
-        for change in self.find_changes():
-            if _is_state(change):
+    def describe_cache_entries(self) -> dict[tuple[str, object], object]:
+        """Return the entries added since `accept_changes`, by path and key. Refuse any other change."""
+        entries: dict[tuple[str, object], object] = {
+            (path, None): None for path in self._list_grown_functions()
+        }
+        for change in self._find_effective_changes():
+            additions = _find_additions(change)
+            # A boolean is a flag: it records that something has happened.
+            if additions is None or any(
+                type(item) is bool or is_generator(item) for item in additions.values()
+            ):
                 raise InvalidInputError(
                     f"a step changed the global variable or class attribute {change.path}, which another "
                     "holder could not restore; make it an attribute of a module"
                 )
+            entries |= {(change.path, key): _describe_value(value) for key, value in additions.items()}
+        return entries
 
 
-def _is_state(change: Change) -> bool:
-    if change.name is not None:
-        return _is_numeric(change.initial) or is_generator(change.value)
-    if isinstance(target := change.node.target, dict):
-        items = zip(change.initial[::2], change.initial[1::2], strict=True)
-        return any(
-            _is_numeric(value) and not _is_equal(target.get(key, value), value) for key, value in items
-        )
-    return not isinstance(target, set)
+def _find_additions(change: Change) -> dict[object, Any] | None:
+    """Return the new values by key, or `None` if `change` replaces a value."""
+    if change.initial is None or change.initial is MISSING:
+        return {None: change.value}
+    if change.name is not None or not isinstance(target := change.node.target, dict):
+        return None
+    initial = dict(zip(change.initial[::2], change.initial[1::2], strict=True))
+    changed = {key: value for key, value in target.items() if value is not initial.get(key)}
+    additions = {key: value for key, value in changed.items() if initial.get(key) is None}
+    is_replaced = any(
+        _describe_value(changed[key]) != _describe_value(initial[key]) for key in changed.keys() - additions
+    )
+    return None if is_replaced else additions
 
 
-def _is_numeric(value: object) -> bool:
-    return isinstance(value, _NUMERIC_TYPES) and not isinstance(value, bool)
-
-
-def _is_equal(first: Any, second: Any) -> bool:
-    return first is second or (np.isscalar(first) and np.isscalar(second) and bool(first == second))
+def _describe_value(value: Any) -> list[object]:
+    description: list[object] = []
+    for leaf in tree_leaves(value):
+        if isinstance(leaf, torch.Tensor):
+            description.append((leaf.shape, compute_digest(read_tensor_bytes(leaf.to_dense()))))
+        elif isinstance(leaf, np.ndarray | np.number):
+            description.append((leaf.shape, compute_digest(leaf.tobytes())))
+        else:
+            description.append(repr(leaf) if type(leaf) in SCALAR_TYPES else type(leaf))
+    return description

@@ -7,7 +7,9 @@ import torch
 
 from livestage.compute.backward_code import BackwardCall, BackwardRecorder, record_backward_calls
 from livestage.compute.generators import seed_generators
+from livestage.compute.global_flags import Flags, refuse_flag_changes
 from livestage.compute.gradients import StageGradients
+from livestage.compute.host_inputs import HostInputs
 from livestage.compute.losses import Tensors, UnsplittableError
 from livestage.compute.object_graph import Change
 from livestage.compute.parameter_hooks import SuspendedHooks
@@ -68,8 +70,18 @@ class StepGuard:
 
 
 class ExactStepGuard(StepGuard):
-    def __init__(self, state: StageState, gradients: StageGradients, is_split: bool, is_last: bool) -> None:
+    def __init__(
+        self,
+        state: StageState,
+        gradients: StageGradients,
+        flags: Flags,
+        host_inputs: HostInputs,
+        is_split: bool,
+        is_last: bool,
+    ) -> None:
         super().__init__(state)
+        self._flags = flags
+        self._host_inputs = host_inputs
         self._state = state
         self._is_split = self.retains_graph = is_split
         self._is_last = is_last
@@ -82,12 +94,16 @@ class ExactStepGuard(StepGuard):
         self._model_values = state.attributes.describe_values(
             state.model_nodes if is_last and is_split else ()
         )
-        state.global_variables.accept_changes()
 
     @contextlib.contextmanager
     def run_update(self, seed: int) -> Iterator[None]:
         state = self._state
-        with seed_generators(seed, state.global_variables.generators), state.attributes.track_reads():
+        with (
+            seed_generators(seed, state.global_variables.generators),
+            state.attributes.track_reads(),
+            refuse_flag_changes(self._flags),
+            self._host_inputs.intercept(),
+        ):
             yield
 
     @contextlib.contextmanager

@@ -135,10 +135,8 @@ class JobTrial:
         self._may_depend_on_split |= bool(guard.backward_calls or attributes.get_carried_values())
         _check_objects_storable(state)
         self._side_channels.add_stage(executor.built)
-        if attributes.values or not state.has_fixed_layout:
-            # The optimizer's operators or the state's size are not known yet.
-            executor.finish_backward()
-            executor.apply(Reduction())
+        executor.finish_backward()
+        executor.apply(Reduction())
 
     def _check_snapshot(self, path: Path) -> None:
         with SnapshotReader(path) as reader:

@@ -1,16 +1,20 @@
 """The interface between a user's PyTorch model and the pipeline."""
 
 import abc
+import contextlib
 import importlib
 import inspect
 from collections import OrderedDict
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, ClassVar
 
 import numpy.typing as npt
 import torch
 from torch import nn
 
+from livestage.compute.global_flags import lock_profile
+from livestage.compute.host_inputs import LoadingInputs
+from livestage.compute.interception import rebind_imported_functions
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig
 
@@ -151,13 +155,22 @@ def create_tied_weights_error(first_name: str, second_name: str) -> InvalidInput
     )
 
 
+@contextlib.contextmanager
+def isolate_from_host(config: JobConfig, seed: int) -> Iterator[None]:
+    """Make the import, the constructor or the build that the block runs equal in every process."""
+    with LoadingInputs(seed, config.model).intercept(), lock_profile():
+        rebind_imported_functions([config.model.partition(":")[0]])
+        yield
+
+
 def load_model(config: JobConfig) -> PipelineModel:
     """Import the class that `config.model` names, and construct it with `config.options`."""
     module_name, _, class_name = config.model.partition(":")
     if not class_name.isidentifier() or not all(part.isidentifier() for part in module_name.split(".")):
         raise InvalidInputError(f"model is {config.model!r}; expected 'package.module:ClassName'")
     try:
-        model_class = getattr(importlib.import_module(module_name), class_name, None)
+        with isolate_from_host(config, seed=0):
+            model_class = getattr(importlib.import_module(module_name), class_name, None)
     except ImportError as error:
         raise InvalidInputError(f"model is {config.model!r}, which cannot be imported: {error}") from error
     if not (isinstance(model_class, type) and issubclass(model_class, PipelineModel)):
@@ -166,7 +179,8 @@ def load_model(config: JobConfig) -> PipelineModel:
         missing = sorted(model_class.__abstractmethods__)
         raise InvalidInputError(f"model is {config.model!r}, which does not implement {missing}")
     try:
-        return model_class(**config.options)
+        with isolate_from_host(config, config.seed):
+            return model_class(**config.options)
     except (TypeError, ValueError) as error:
         raise InvalidInputError(
             f"options is {config.options!r}, which {class_name} rejects: {error}"

@@ -109,7 +109,12 @@ class NamespaceNode(Node):
         return {name: value for name, value in items if type(name) is str and name not in self._ignored}
 
     def write_value(self, name: str | None, value: Any) -> None:
-        if value is MISSING:
+        if isinstance(self.target, type) and name is not None:  # A class's namespace is read-only.
+            if value is MISSING:
+                delattr(self.target, name)
+            else:
+                setattr(self.target, name, value)
+        elif value is MISSING:
             self.namespace.pop(name, None)
         else:
             self.namespace[name] = value

@@ -2,6 +2,7 @@
 
 import contextlib
 import enum
+import math
 import struct
 import threading
 from collections.abc import Iterator
@@ -14,8 +15,11 @@ from torch import nn
 from torch.utils._pytree import tree_leaves
 
 from livestage.compute.aliases import create_view, merge_aliases
+from livestage.compute.batch_edits import BatchEdits
+from livestage.compute.global_flags import Flags, use_flags
 from livestage.compute.gradients import StageGradients
 from livestage.compute.guards import ExactStepGuard, StepGuard
+from livestage.compute.host_inputs import HostInputs
 from livestage.compute.losses import (
     Tensors,
     UnsplittableError,
@@ -29,7 +33,7 @@ from livestage.compute.losses import (
 )
 from livestage.compute.model import PipelineModel
 from livestage.compute.stage_state import StageState
-from livestage.compute.tensors import decode_arguments, decode_payload, encode_payload
+from livestage.compute.tensors import PayloadLayout, decode_arguments, decode_payload, encode_payload
 from livestage.protocol.digests import Buffer, compute_digest
 from livestage.protocol.errors import CorruptDataError, InvariantError
 from livestage.protocol.job import JobConfig
@@ -50,6 +54,7 @@ class Phase(enum.IntEnum):
     LOSS = 4
     FINISH = 5
     CONSTRUCT = 6
+    HOST = 7
 
 
 def derive_seed(config: JobConfig, phase: Phase, stage: int = 0, step: int = 0, index: int = 0) -> int:
@@ -65,6 +70,8 @@ class BuiltStage:
     module: nn.Module
     state: StageState
     gradients: StageGradients
+    flags: Flags
+    """As the model's import, constructor and `build_stage` left them."""
 
     @property
     def is_first(self) -> bool:
@@ -95,7 +102,7 @@ class StepPasses:
     output. `backward` then only returns the result.
     """
 
-    def __init__(self, stage: BuiltStage, spec: StepSpec, batch: Buffer) -> None:
+    def __init__(self, stage: BuiltStage, spec: StepSpec, batch: Buffer, host_inputs: HostInputs) -> None:
         self.spec = spec
         self.loss = 0.0
         self.has_microbatch_seeds = True
@@ -110,10 +117,20 @@ class StepPasses:
         self._pass_count = 0
         self._microbatches: dict[int, _Microbatch] = {}
         self._loss_weights: list[float] | None = None
+        self._declared_weights: list[float] = []
+        self._has_shared_rows = stage.is_first
+        """Whether `get_inputs` or a module may have edited the microbatches' rows."""
         self.guard = (
             StepGuard(stage.state)
             if spec.loss_mode is LossMode.MICROBATCH_MEAN
-            else ExactStepGuard(stage.state, stage.gradients, spec.microbatch_count > 1, stage.is_last)
+            else ExactStepGuard(
+                stage.state,
+                stage.gradients,
+                stage.flags,
+                host_inputs,
+                spec.microbatch_count > 1,
+                stage.is_last,
+            )
         )
 
     @contextlib.contextmanager
@@ -121,7 +138,7 @@ class StepPasses:
         index = index if self.has_microbatch_seeds else 0
         seed = derive_seed(self._stage.config, phase, self._stage.index, self.spec.step, index)
         run = self.guard.run_update if phase is Phase.UPDATE else self.guard.run_pass
-        with MODEL_CODE_LOCK, torch.enable_grad(), run(seed):
+        with MODEL_CODE_LOCK, use_flags(self._stage.flags), run(seed):
             yield
 
     def _check_order(self, stage_pass: StagePass | None) -> None:
@@ -138,34 +155,46 @@ class StepPasses:
     def forward(self, index: int, activation: Buffer) -> Buffer:
         self._check_order(StagePass(True, index))
         stage = self._stage
-        inputs, views = ([], None) if stage.is_first else decode_arguments(activation)
+        inputs, layout = ([], PayloadLayout()) if stage.is_first else decode_arguments(activation)
         microbatch = self._microbatches[index] = _Microbatch(inputs, [], self._copy_rows(index))
         payload = b""
         with self.run_model_code(Phase.FORWARD, index):
-            if stage.is_first:
-                arguments = _list_tensors(stage.model.get_inputs(microbatch.rows))
-            else:  # Autograd forbids in-place operators on a leaf, such as ReLU(inplace=True).
-                copies = [
-                    item.clone() if item is not None and item.requires_grad else item for item in inputs
-                ]
-                arguments = copies if views is None else [create_view(copies, view) for view in views]
-            output = stage.module(*arguments)
-            self.guard.check_forward(index)
+            arguments = _receive_arguments(microbatch, layout)
             if stage.is_last:
-                microbatch.output = output
+                microbatch.output = self._run_module(index, arguments)
+                self._has_shared_rows |= "batch" in layout
                 if index == 0:
-                    self._loss_weights = self._choose_loss_weights(output)
+                    self._loss_weights = self._choose_loss_weights(microbatch.output)
                 if self._loss_weights is not None:
+                    self._check_loss_weight(index)
                     self._add_weighted_loss(microbatch, self._loss_weights[index])
+            elif self.spec.loss_mode is LossMode.MICROBATCH_MEAN:
+                microbatch.roots = _list_tensors(self._run_module(index, arguments))
+                payload = encode_payload(microbatch.roots)
             else:
-                microbatch.roots, views = _list_tensors(output), None
-                if self.spec.loss_mode is not LossMode.MICROBATCH_MEAN:
-                    microbatch.roots, views = merge_aliases(microbatch.roots)
-                payload = encode_payload(microbatch.roots, views)
+                edited_names = [name for name, is_edited in layout.get("batch", {}).items() if is_edited]
+                edits = BatchEdits(microbatch.rows, edited_names)
+                payload = _encode_outputs(
+                    microbatch, _list_tensors(self._run_module(index, arguments)), edits
+                )
         if microbatch.loss_gradients is not None:
             self._run_backward(index, microbatch.loss_gradients)
         self._pass_count += 1
         return payload
+
+    def _run_module(self, index: int, arguments: Tensors) -> Any:
+        if self._stage.is_first:
+            arguments = _list_tensors(self._stage.model.get_inputs(self._microbatches[index].rows))
+        output = self._stage.module(*arguments)
+        self.guard.check_forward(index)
+        return output
+
+    def _check_loss_weight(self, index: int) -> None:
+        """The weights were computed before the later microbatches ran, and so from the unedited batch."""
+        if self._declared_weights and self._has_shared_rows:
+            weight = float(self._stage.model.compute_loss_weight(self._microbatches[index].rows))
+            if weight != self._declared_weights[index] and not math.isnan(weight):
+                raise UnsplittableError("an edit of the batch changes the result of compute_loss_weight")
 
     def _get_row_weights(self) -> list[float]:
         return [row_count / self.spec.row_count for row_count in self._row_counts]
@@ -176,7 +205,8 @@ class StepPasses:
             return self._get_row_weights()
         if declares_loss_weight(model):
             microbatches = map(self._copy_rows, range(spec.microbatch_count))
-            return normalize_loss_weights([float(model.compute_loss_weight(rows)) for rows in microbatches])
+            self._declared_weights = [float(model.compute_loss_weight(rows)) for rows in microbatches]
+            return normalize_loss_weights(self._declared_weights)
         if spec.loss_mode is LossMode.WHOLE_BATCH_IF_JOINABLE and (
             find_row_mismatch(first_output, self._row_counts[0]) or self.guard.find_loss_side_channel()
         ):
@@ -211,12 +241,12 @@ class StepPasses:
             )
         microbatches = list(self._microbatches.values())
         output, leaves = join_outputs([item.output for item in microbatches], self._row_counts)
-        # In a job of one stage, `get_inputs` and the module may have edited the rows.
-        batch = (
-            join_outputs([item.rows for item in microbatches], self._row_counts)[0]
-            if self._stage.is_first
-            else self._batch
-        )
+        rows = [item.rows if self._has_shared_rows else {} for item in microbatches]
+        try:
+            shared_rows, row_leaves = join_outputs(rows, self._row_counts)
+        except UnsplittableError as error:
+            raise UnsplittableError("get_inputs puts a value without rows in the batch") from error
+        batch = shared_rows or self._batch
         loss = compute_scalar_loss(self._stage.model, output, batch)
         if self.spec.loss_mode is LossMode.WHOLE_BATCH_IF_JOINABLE and all(map(may_be_time_major, leaves)):
             self._check_row_order(loss, leaves)
@@ -225,9 +255,9 @@ class StepPasses:
                 torch.autograd.backward(loss)
         self.guard.end_backward(None)
         self.loss = loss.item()
-        for microbatch, own_leaves in zip(microbatches, leaves, strict=True):
-            microbatch.roots, microbatch.output = tree_leaves(microbatch.output), None
-            microbatch.loss_gradients = _list_gradients(own_leaves)
+        for index, microbatch in enumerate(microbatches):
+            microbatch.roots, microbatch.output = tree_leaves((microbatch.output, rows[index])), None
+            microbatch.loss_gradients = _list_gradients(leaves[index] + row_leaves[index])
 
     def _check_row_order(self, joined_loss: torch.Tensor, leaves: list[Tensors]) -> None:
         """In any weighted mean, a microbatch's gradient is a multiple of its own loss's gradient."""
@@ -271,6 +301,32 @@ class StepPasses:
     def run_parameter_hooks(self) -> None:
         with self.run_model_code(Phase.FINISH):
             self.guard.run_parameter_hooks()
+
+
+def _receive_arguments(microbatch: _Microbatch, layout: PayloadLayout) -> Tensors:
+    """Return the module's arguments, and put the batch tensors that follow them in `microbatch.rows`."""
+    # Autograd forbids in-place operators on a leaf, such as ReLU(inplace=True).
+    tensors = [
+        item.clone() if item is not None and item.requires_grad else item for item in microbatch.inputs
+    ]
+    if "views" in layout:
+        tensors = [create_view(tensors, view) for view in layout["views"]]
+    names = layout.get("batch", {})
+    argument_count = len(tensors) - len(names)
+    for name, tensor in zip(names, tensors[argument_count:], strict=True):
+        if tensor is None:
+            raise CorruptDataError(f"tensor payload lacks batch tensor {name!r}")
+        microbatch.rows[name] = tensor
+    return tensors[:argument_count]
+
+
+def _encode_outputs(microbatch: _Microbatch, outputs: Tensors, edits: BatchEdits) -> bytes:
+    names = edits.select_tensors(outputs)
+    microbatch.roots, views = merge_aliases([*outputs, *(microbatch.rows[name] for name in names)])
+    layout = PayloadLayout() if views is None else PayloadLayout(views=views)
+    if names:
+        layout["batch"] = names
+    return encode_payload(microbatch.roots, layout)
 
 
 def _list_tensors(value: object) -> Tensors:

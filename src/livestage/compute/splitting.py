@@ -90,19 +90,27 @@ def _compare_steps(config: JobConfig, split: ExampleStep) -> str | None:
         first, second = (
             _run_stage(executor, *item) for item in zip(examples, inputs[stage], gradients, strict=True)
         )
+        if paths := _find_different_attributes(first, second):
+            # A timer also differs between two equal runs.
+            repeated = _run_stage(executor, split, inputs[stage][0], gradients[0])
+            paths -= _find_different_attributes(first, repeated)
         free_stage(executor)
         gradients = [first.input_gradients, second.input_gradients]
         # State names the cause, while a gradient may only show the effect of another stage.
         if name := _find_different_tensor(first.buffers, second.buffers, 0.0):
             return f"buffer {name!r} of stage {stage}"
-        for path in first.attributes | second.attributes:
-            if first.attributes.get(path) != second.attributes.get(path):
-                return f"attribute {path} of stage {stage}"
+        if paths:
+            return f"attribute {min(paths)} of stage {stage}"
         # A gradient that is zero in exact arithmetic consists of rounding errors.
         noise = RELATIVE_TOLERANCE * math.hypot(*map(_compute_norm, second.gradients.values()))
         if effect is None and (name := _find_different_tensor(first.gradients, second.gradients, noise)):
             effect = f"the gradient of {name!r} in stage {stage}"
     return effect
+
+
+def _find_different_attributes(first: _StageOutcome, second: _StageOutcome) -> set[str]:
+    paths = first.attributes | second.attributes
+    return {path for path in paths if first.attributes.get(path) != second.attributes.get(path)}
 
 
 def _create_executor(config: JobConfig, stage: int) -> TorchStageExecutor:

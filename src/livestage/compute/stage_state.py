@@ -15,6 +15,7 @@ from livestage.compute.module_state import ModuleState
 from livestage.compute.object_graph import ObjectGraph
 from livestage.compute.optimizer import StageOptimizer
 from livestage.compute.values import decode_values, encode_values
+from livestage.protocol.digests import compute_digest
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.records import LossMode, StepSpec
 from livestage.protocol.state import StateImage
@@ -92,6 +93,10 @@ class StageState:
         """Whether version 0 already has all optimizer tensors."""
         return self.optimizer.optimizer is None or self._adam is not None
 
+    @property
+    def stored_attributes(self) -> StoredAttributes:
+        return self._stored_attributes
+
     def reserve_images(self) -> None:
         """Fault in the images that the first updates write, leaving room for a loaded one."""
         size = self._layout.trailer_offset + len(self._encode_trailer(self._stored_attributes))
@@ -148,6 +153,16 @@ class StageState:
         if not self._has_untracked_attributes:
             self.attributes.restore(self._stored_attributes)
 
+    def describe_trained_state(self) -> list[object]:
+        """Return a summary of the current version without its attributes."""
+        ranges = self._buffer.layout.ranges.items()
+        digests = [
+            compute_digest(self.image.data[span])
+            for entry, span in ranges
+            if entry.kind is not TensorKind.ATTRIBUTE
+        ]
+        return [*digests, encode_values(self.optimizer.get_values())]
+
     def has_overflowed_buffer(self) -> bool:
         return self.module_state.has_overflowed_buffer(self._buffer)
 
@@ -176,9 +191,6 @@ class StageState:
         """Return the attributes as they are now, or refuse a change that cannot be stored."""
         if spec.loss_mode is LossMode.MICROBATCH_MEAN:
             return self._stored_attributes
-        # In a job that version 0.1 started, holders have agreed so far despite any global variable.
-        if spec.loss_mode is LossMode.WHOLE_BATCH:
-            self.global_variables.check_no_state()
         return self.attributes.capture()
 
     def _update_blockwise(self, adam: BlockwiseAdam, spec: StepSpec, loss: float, divisor: float) -> None:

@@ -39,14 +39,17 @@ class _EncodedTensor(Struct, array_like=True, gc=False):
     data: memoryview
 
 
-class _Views(TypedDict):
-    """The last item of a payload whose tensors the next stage receives as these views."""
+class PayloadLayout(TypedDict, total=False):
+    """The last item of a payload, unless it is empty."""
 
     views: list[TensorView]
+    """The next stage receives these views of the tensors."""
+    batch: dict[str, bool]
+    """The last of the received tensors are these of the batch. A true value marks an edited one."""
 
 
 _PAYLOAD_ENCODER = msgspec.msgpack.Encoder()
-_PAYLOAD_DECODER = msgspec.msgpack.Decoder(list[_EncodedTensor | _Views | None])
+_PAYLOAD_DECODER = msgspec.msgpack.Decoder(list[_EncodedTensor | PayloadLayout | None])
 
 
 def get_dtype_name(tensor: torch.Tensor, description: str) -> str:
@@ -78,10 +81,10 @@ def read_tensor_bytes(tensor: torch.Tensor) -> memoryview:
     return view_as_bytes(tensor).numpy().data
 
 
-def encode_payload(tensors: Sequence[torch.Tensor | None], views: list[TensorView] | None = None) -> bytes:
+def encode_payload(tensors: Sequence[torch.Tensor | None], layout: PayloadLayout | None = None) -> bytes:
     """Serialize activations or gradients. Equal values give equal bytes, whatever their strides."""
     items = [None if tensor is None else _encode_tensor(tensor) for tensor in tensors]
-    return _PAYLOAD_ENCODER.encode(items if views is None else [*items, _Views(views=views)])
+    return _PAYLOAD_ENCODER.encode([*items, layout] if layout else items)
 
 
 def _encode_tensor(tensor: torch.Tensor) -> _EncodedTensor:
@@ -102,20 +105,22 @@ def decode_payload(payload: Buffer) -> list[torch.Tensor | None]:
     return decode_arguments(payload)[0]
 
 
-def decode_arguments(payload: Buffer) -> tuple[list[torch.Tensor | None], list[TensorView] | None]:
+def decode_arguments(payload: Buffer) -> tuple[list[torch.Tensor | None], PayloadLayout]:
     """The inverse of `encode_payload`."""
     try:
         items = _PAYLOAD_DECODER.decode(payload)
     except msgspec.DecodeError as error:
         raise CorruptDataError(f"tensor payload of {len(payload)} bytes is malformed: {error}") from error
     tensors = [None if item is None else _decode_tensor(item) for item in items if not isinstance(item, dict)]
-    views = next((item["views"] for item in items if isinstance(item, dict)), None)
+    layout = next((item for item in items if isinstance(item, dict)), PayloadLayout())
+    if len(layout.get("batch", ())) > len(layout.get("views", tensors)):
+        raise CorruptDataError(f"tensor payload lacks some of the batch tensors {list(layout['batch'])}")
     try:
-        for view in views or ():
+        for view in layout.get("views", ()):
             create_view(tensors, view)
     except (LookupError, RuntimeError, TypeError) as error:
         raise CorruptDataError(f"tensor payload has a view outside its tensors: {error}") from error
-    return tensors, views
+    return tensors, layout
 
 
 def _decode_tensor(encoded: _EncodedTensor) -> torch.Tensor:

@@ -80,6 +80,7 @@ class _StageReplay:
 
     def start(self) -> None:
         self._executor = self._plan.origin.create_executor(self._log.manifest, self.stage)
+        self._executor.is_replaying = True
         self._begin_next_step()
 
     def _begin_next_step(self) -> None:

@@ -1,0 +1,79 @@
+"""Repeats a step that used something outside the state, to test that its result does not depend on that."""
+
+import contextlib
+import io
+import logging
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from typing import Self
+
+import safetensors.torch
+import torch
+from msgspec.structs import replace
+
+from livestage.compute.tensors import decode_arguments, encode_payload
+from livestage.protocol.digests import Buffer
+from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.records import StepSpec
+
+_PERTURBATION = 2**-7
+"""Changes a bfloat16 value, and is small enough that most inputs still take the same branches."""
+_MAX_REPORTED_CAUSES = 4
+
+
+@dataclass
+class StepTranscript:
+    """What an executor has received and returned in one step."""
+
+    spec: StepSpec
+    batch: bytes
+    inputs: list[bytes] = field(default_factory=list)
+    outputs: list[Buffer] = field(default_factory=list)
+    """One for each pass, and then the encoded reduction."""
+
+    def create_variant(self) -> Self:
+        """Return the inputs of a step with the same shapes, but other seeds and values."""
+        batch = self.batch
+        if batch:
+            tensors = safetensors.torch.load(batch)
+            batch = safetensors.torch.save(
+                {name: _perturb_tensor(item).roll(1, 0) for name, item in tensors.items()}
+            )
+        inputs = [_perturb_payload(payload) if payload else payload for payload in self.inputs]
+        return type(self)(replace(self.spec, step=self.spec.step + 1), batch, inputs)
+
+
+def _perturb_tensor(tensor: torch.Tensor) -> torch.Tensor:
+    return tensor * (1 + _PERTURBATION) + _PERTURBATION**2 if tensor.is_floating_point() else tensor
+
+
+def _perturb_payload(payload: bytes) -> bytes:
+    tensors, layout = decode_arguments(payload)
+    return encode_payload([None if tensor is None else _perturb_tensor(tensor) for tensor in tensors], layout)
+
+
+@contextlib.contextmanager
+def suppress_output() -> Iterator[None]:
+    """The step's first run has already printed and logged its messages."""
+    level = logging.root.manager.disable
+    logging.disable()
+    try:
+        with contextlib.redirect_stdout(io.StringIO()), contextlib.redirect_stderr(io.StringIO()):
+            yield
+    finally:
+        logging.disable(level)
+
+
+def create_host_input_error(reads: list[str]) -> InvalidInputError:
+    return InvalidInputError(
+        f"the step's result depends on {' or '.join(reads[:_MAX_REPORTED_CAUSES])}, whose value differs on "
+        "another holder and in replay; put the value in the batch, or draw it from a random generator"
+    )
+
+
+def create_cache_error(paths: list[str]) -> InvalidInputError:
+    return InvalidInputError(
+        f"the global variable or class attribute {' or '.join(paths[:_MAX_REPORTED_CAUSES])} keeps a value "
+        "that depends on earlier steps, which another holder could not restore; make it an attribute of a "
+        "module"
+    )
