@@ -45,6 +45,8 @@ A witness comes from a server in a street cabinet, and stops the job, so it carr
   loss left the last witness on one worker, which returned 0.4 s after most others. It now waits 2.5 s for the rest.
 - A candidate checked for a peer with a newer copy only before its takeover. If such a peer returned during it, and was needed for the
   majority, the term never started and never ended. The sweeps missed that, since they healed every fault before requiring progress.
+- A forgetful majority took a term that no worker witnessed. Its empty write then outranked the complete copy for good (seed 2001).
+  A copy now gives up writes without effect for one that it misses.
 - After the old image had led etcd, the member with the newer log stayed out in six of seven runs, and the job continued on
   the other two. One that rejoins may serve other contents, so the leader sends its whole copy to a follower that stays behind.
 - A job without members first waited for every coordinator or a worker, since two emptied hosts look like a new job. A new job then

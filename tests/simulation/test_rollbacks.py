@@ -134,6 +134,19 @@ def test_term_that_no_majority_accepts_ends() -> None:
         simulation.require_progress("crash")
 
 
+def test_term_that_started_without_the_newest_host_and_had_no_effect_is_undone() -> None:
+    with start_job() as (simulation, store):
+        cluster, term = simulation.cluster, simulation.history.term
+        cluster.kill_node(stale := cluster.get_holders(0)[0])
+        newest = rollbacks.restore_old_host_image(simulation, store, absence_s=5)
+        rollbacks.start_all_but(simulation, newest, worker_delay_s=20)
+        cluster.start_node(stale)
+        simulation.scheduler.call_later(1, cluster.kill_node, stale)
+        simulation.scheduler.run_for(15)
+        assert schema.decode_lineage(cluster.store.values).term > term
+        heal_and_require_progress(simulation, "old_image")
+
+
 def test_coordinators_remember_a_missing_transaction_without_the_workers() -> None:
     with start_job() as (simulation, store):
         cluster = simulation.cluster

@@ -86,7 +86,7 @@ class Election:
         copy_term, copy_incarnation = heartbeat.copy_leadership
         if copy_term == self.term and copy_incarnation != self._context.incarnation:
             self.step_down()  # A store that was rolled back has granted the term twice.
-        if heartbeat.copy_position > self._copy.position and heartbeat.copy_position.term < self.term:
+        if self._has_newer_copy(heartbeat) and heartbeat.copy_position.term < self.term:
             self.step_down()  # That peer cannot accept this term, whose contents lack one of its writes.
         if heartbeat.term != self.term or self._leadership is not None or self._is_vacant:
             return
@@ -217,7 +217,11 @@ class Election:
             self._take_over(values)
 
     def _has_peer_with_newer_copy(self) -> bool:
-        return any(peer.copy_position > self._copy.position for peer in self._peers.get_live_peers().values())
+        return any(map(self._has_newer_copy, self._peers.get_live_peers().values()))
+
+    def _has_newer_copy(self, peer: CoordinatorHeartbeat) -> bool:
+        """A copy that lacks a witnessed transaction does not count, whatever its position."""
+        return peer.copy_position > self._copy.position and len(peer.witnesses) == 1
 
     def _get_candidate_delay(self) -> float:
         """Let a coordinator go first that hears more workers, has more of the log or did not just resign."""

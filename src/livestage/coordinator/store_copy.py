@@ -5,7 +5,8 @@ A transaction takes effect only when a majority of the copies has it. Invariants
 - Its values are ones that the store has held.
 - Neither its term nor its position decreases, and a term has one leader. So a majority accepts a new term
   only if its contents include every transaction that took effect, and then refuses the old leader.
-- It contains `confirmed`, and does not contain `missing`.
+- It contains `confirmed`, and does not contain `missing`. Only to get `missing` does its position decrease,
+  which drops writes that have not taken effect.
 """
 
 from collections.abc import Callable
@@ -105,7 +106,10 @@ class StoreCopy:
     def _replace_values(self, values: dict[str, bytes]) -> bool:
         leadership, lineage = schema.decode_leadership(values), schema.decode_lineage(values)
         is_term_valid = leadership == self.leadership or leadership.term > self.leadership.term
-        is_complete = lineage.position >= self.position and lineage.contains(self.confirmed.position)
+        is_newer = lineage.position >= self.position or (
+            self.missing is not None and lineage.contains(self.missing.position)
+        )
+        is_complete = is_newer and lineage.contains(self.confirmed.position)
         if not (is_term_valid and is_complete) or lineage.is_partial:
             return False
         if (leadership, lineage) != (self.leadership, self.lineage):
