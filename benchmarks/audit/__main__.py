@@ -1,6 +1,7 @@
 """Audits the promises on real processes. Each command exits with 1 after a violation.
 
     python -m benchmarks.audit run OUTPUT --seed 1            # own cluster on etcd, own faults
+    python -m benchmarks.audit run OUTPUT --episode operator  # only the operator's actions
     python -m benchmarks.audit record CLIENT_TOML OUTPUT      # an existing fleet, faults from elsewhere
     python -m benchmarks.audit check OUTPUT                   # check a saved record again
 
@@ -14,6 +15,7 @@ import time
 from collections import Counter
 from pathlib import Path
 
+import msgspec
 import typer
 
 from benchmarks.audit.checker import CHECKS, compute_longest_stall
@@ -40,10 +42,13 @@ def run_local_audit(
     step_period_s: float = 0.05,
     state_mb: float = 0.6,
     link_mbps: float = 20.0,
+    episode: list[str] | None = None,
 ) -> None:
+    """`--episode` selects the group `faults` or `operator`, or one episode. The default is all."""
     isolate_process()  # Before NumPy starts threads.
-    from benchmarks.audit.faults import FaultSchedule
+    from benchmarks.audit.model import FAULTY_MODEL
     from benchmarks.audit.recorder import Recorder
+    from benchmarks.audit.schedule import run_episodes
     from livestage.forecasting.jobs import create_sized_job
     from livestage.testbed.cluster import LocalCluster
 
@@ -52,7 +57,7 @@ def run_local_audit(
     history = History(seed)
     with LocalCluster(
         output_directory / "cluster",
-        job,
+        msgspec.structs.replace(job, model=FAULTY_MODEL),
         worker_count=12,
         store="etcd",
         link_mbps=link_mbps,
@@ -61,7 +66,7 @@ def run_local_audit(
         recorder = Recorder(cluster.client_config_path, output_directory, history, step_period_s, 3.0, False)
         recorder.start_clients()
         try:
-            FaultSchedule(cluster, recorder).run_episodes(duration_s)
+            run_episodes(cluster, recorder, episode or [], duration_s)
         except Exception as error:
             history.failures.append(f"the fault schedule ended early: {error!r}")
             print(history.failures[-1], flush=True)
@@ -92,10 +97,10 @@ def record_existing_fleet(
     history = History(seed)
     recorder = Recorder(config_path, output_directory, history, step_period_s, export_interval_s, True)
     recorder.start_clients()
-    start_s = time.time()
+    start_time = time.time()
     print("recording", flush=True)
     time.sleep(duration_s)
-    history.windows.append(ProgressWindow("whole run", max_stall_s, start_s, time.time()))
+    history.windows.append(ProgressWindow("whole run", max_stall_s, start_time, time.time()))
     try:
         recorder.stop_clients()
         recorder.record_final_state()

@@ -4,14 +4,25 @@ import bisect
 import itertools
 import math
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
 
-from benchmarks.audit.history import Evidence, History, Operation, ProgressWindow
+from benchmarks.audit.history import (
+    Evidence,
+    History,
+    Operation,
+    ProgressWindow,
+    Violations,
+    get_commit_times,
+)
+from benchmarks.audit.operator_checks import OPERATOR_CHECKS, is_given_before
 
-Violations = Iterator[str]
 EXPECTED_ERRORS = {
     "submit": {"BackpressureError", "ConflictError"},
     "skip": {"ConflictError", "InvalidInputError"},
+    "scale": {"ConflictError"},
+    "pause": {"ConflictError"},
+    "resume": {"ConflictError"},
+    "uncordon": {"ConflictError"},
     "export": {"LivestageError"},
     "release": {"WaitTimeoutError"},
 }
@@ -23,24 +34,15 @@ class RunningMaximum:
 
     def __init__(self, reports: Iterable[tuple[float, int]]) -> None:
         ordered = sorted(reports)
-        self._times = [time_s for time_s, _ in ordered]
+        self._times = [unix_time for unix_time, _ in ordered]
         self._maxima = list(itertools.accumulate((value for _, value in ordered), max, initial=0))
 
-    def get_maximum(self, time_s: float) -> int:
-        return self._maxima[bisect.bisect_left(self._times, time_s)]
-
-
-def get_commit_times(history: History) -> dict[int, float]:
-    """Return when a client first saw each step."""
-    times: dict[int, float] = {}
-    for read in history.list_successes("commits"):
-        for commit in read.result:
-            times[commit["step"]] = min(read.end_s, times.get(commit["step"], math.inf))
-    return times
+    def get_maximum(self, unix_time: float) -> int:
+        return self._maxima[bisect.bisect_left(self._times, unix_time)]
 
 
 def create_head_tracker(history: History) -> RunningMaximum:
-    return RunningMaximum((time_s, step) for step, time_s in get_commit_times(history).items())
+    return RunningMaximum((unix_time, step) for step, unix_time in get_commit_times(history).items())
 
 
 def group_submissions(history: History) -> dict[tuple[str, int], list[Operation]]:
@@ -51,8 +53,8 @@ def group_submissions(history: History) -> dict[tuple[str, int], list[Operation]
 
 
 def compute_longest_stall(history: History, window: ProgressWindow) -> float:
-    times = sorted(t for t in get_commit_times(history).values() if window.start_s < t < window.end_s)
-    return max(b - a for a, b in itertools.pairwise([window.start_s, *times, window.end_s]))
+    times = sorted(t for t in get_commit_times(history).values() if window.start_time < t < window.end_time)
+    return max(b - a for a, b in itertools.pairwise([window.start_time, *times, window.end_time]))
 
 
 def check_two_copies(history: History, evidence: Evidence) -> Violations:
@@ -63,9 +65,11 @@ def check_two_copies(history: History, evidence: Evidence) -> Violations:
         if min(map(len, entry.voters)) < 2 or len(set(names)) != len(names):
             yield f"step {entry.step} has voters {entry.voters}"
         if attempts := submissions.get((entry.producer, entry.sequence)):
-            start_s = min(attempt.start_s for attempt in attempts)
+            start_time = min(attempt.start_time for attempt in attempts)
             for kill in kills:
-                is_within = kill.start_s < start_s and commit_times.get(entry.step, math.inf) < kill.end_s
+                is_within = (
+                    kill.start_time < start_time and commit_times.get(entry.step, math.inf) < kill.end_time
+                )
                 if is_within and (dead := set(kill.nodes) & set(names)):
                     yield f"step {entry.step} has voters {dead} that were dead since before its batch"
     for census in history.censuses:
@@ -125,19 +129,17 @@ def check_halts(history: History, evidence: Evidence) -> Violations:
     halted = [status for status in history.list_successes("status") if status.result["state"] == "halted"]
     for status in halted:
         halt = status.result["halt"]
-        if halt["reason"] in ("model_error", "votes_disagree"):
-            yield f"no fault explains {halt}"
-        if not heads.get_maximum(status.start_s) <= halt["last_committed_step"] == status.result["head"]:
+        if not heads.get_maximum(status.start_time) <= halt["last_committed_step"] == status.result["head"]:
             yield f"{halt} does not name the last committed step"
     for loss in history.stage_losses:
         has_halt = any(
-            loss.start_s < status.end_s < loss.end_s
+            loss.start_time < status.end_time < loss.end_time
             and status.result["halt"]["reason"] == "stage_lost"
             and loss.stage in status.result["halt"]["stages"]
             and status.result["halt"]["last_holders"]
             for status in halted
         )
-        if not has_halt and heads.get_maximum(loss.end_s) - heads.get_maximum(loss.start_s) <= 3:
+        if not has_halt and heads.get_maximum(loss.end_time) - heads.get_maximum(loss.start_time) <= 3:
             yield f"training stopped during {loss}, but no status reported that stage as lost"
 
 
@@ -154,7 +156,7 @@ def check_batches(history: History, evidence: Evidence) -> Violations:
         digests = {s.request["digest"] for s in submissions.get(key, ()) if s.error != "ConflictError"}
         if entry.producer in producers and entry.batch_digest not in digests:
             yield f"step {entry.step} has a batch that was refused or never submitted as {key}"
-    acknowledged = RunningMaximum((s.end_s, s.result) for s in history.list_successes("submit"))
+    acknowledged = RunningMaximum((s.end_time, s.result) for s in history.list_successes("submit"))
     for key, attempts in submissions.items():
         entry = logged.get(key)
         for attempt in attempts:
@@ -163,7 +165,7 @@ def check_batches(history: History, evidence: Evidence) -> Violations:
                 yield f"{key} was acknowledged as step {attempt.result}, but the log has {entry}"
             if attempt.error == "ConflictError" and (entry is None or is_logged):
                 yield f"{key} was refused without a conflict: {attempt.error_message}"
-        earlier_step = acknowledged.get_maximum(min(attempt.start_s for attempt in attempts))
+        earlier_step = acknowledged.get_maximum(min(attempt.start_time for attempt in attempts))
         if entry is not None and entry.step <= earlier_step:
             yield f"{key} has step {entry.step}, but step {earlier_step} was acknowledged before it was sent"
 
@@ -179,24 +181,23 @@ def check_last_sequences(history: History, evidence: Evidence) -> Violations:
     submissions, reads = history.list_operations("submit"), history.list_successes("last_sequence")
     for producer in {read.request["producer"] for read in reads}:
         own = [submission for submission in submissions if submission.request["producer"] == producer]
-        lower = RunningMaximum((s.end_s, s.request["sequence"]) for s in own if s.error is None)
-        upper = RunningMaximum((s.start_s, s.request["sequence"]) for s in own)
+        lower = RunningMaximum((s.end_time, s.request["sequence"]) for s in own if s.error is None)
+        upper = RunningMaximum((s.start_time, s.request["sequence"]) for s in own)
         logged_count = sum(entry.producer == producer for entry in evidence.log)
         for read in (read for read in reads if read.request["producer"] == producer):
-            low, high = lower.get_maximum(read.start_s), min(logged_count, upper.get_maximum(read.end_s))
+            low, high = (
+                lower.get_maximum(read.start_time),
+                min(logged_count, upper.get_maximum(read.end_time)),
+            )
             if not low <= read.result <= high:
                 yield f"get_last_sequence({producer!r}) returned {read.result}, expected {low} to {high}"
 
 
 def check_commands(history: History, evidence: Evidence) -> Violations:
-    scales = history.list_successes("scale")
-    # A repeated request can take effect before the step that its last attempt returns.
-    for scale, following in itertools.zip_longest(scales, scales[1:]):
-        entries = evidence.log[scale.result - 1 : following and following.result - 1]
-        actual = [value for value, _ in itertools.groupby(entry.learning_rate_scale for entry in entries)]
-        expected = [operation.request["scale"] for operation in (scale, following) if operation]
-        if actual not in ([], expected[:1], expected[1:], expected):
-            yield f"{scale} was followed by the scales {actual}"
+    for previous, entry in itertools.pairwise(evidence.log):
+        scales = [value for kind, value in entry.controls if kind == "scale_learning_rate"]
+        if entry.learning_rate_scale != (expected := [previous.learning_rate_scale, *scales][-1]):
+            yield f"step {entry.step} has the scale {entry.learning_rate_scale}, expected {expected}"
     skips = history.list_operations("skip")
     first_step = min(get_commit_times(history), default=1)
     possible = {skip.request["step"] for skip in skips if skip.error in (None, "UnavailableError")}
@@ -207,8 +208,10 @@ def check_commands(history: History, evidence: Evidence) -> Violations:
         yield f"the skip of step {step} was acknowledged, but the step was applied"
     heads, resumes = create_head_tracker(history), history.list_operations("resume")
     for pause in history.list_successes("pause"):
-        end_s = min((resume.start_s for resume in resumes if resume.start_s > pause.end_s), default=math.inf)
-        if heads.get_maximum(end_s) >= pause.result:
+        end_time = min(
+            (resume.start_time for resume in resumes if is_given_before(pause, resume)), default=math.inf
+        )
+        if heads.get_maximum(end_time) >= pause.result:
             yield f"step {pause.result} committed although training was paused before it"
 
 
@@ -216,18 +219,18 @@ def check_read_recency(history: History, evidence: Evidence) -> Violations:
     """A read from the leader reflects every commit that a client saw before the read began."""
     heads = create_head_tracker(history)
     for read in (*history.list_successes("export"), *history.list_successes("copy_log")):
-        if read.result < (head := heads.get_maximum(read.start_s)):
+        if read.result < (head := heads.get_maximum(read.start_time)):
             yield f"{read.kind} returned step {read.result} after step {head} had committed"
-    tails = RunningMaximum((s.end_s, s.result) for s in history.list_successes("submit"))
+    tails = RunningMaximum((s.end_time, s.result) for s in history.list_successes("submit"))
     for read in history.list_successes("status"):
         for field, tracker in (("head", heads), ("tail", tails)):
-            if read.result[field] < (expected := tracker.get_maximum(read.start_s)):
+            if read.result[field] < (expected := tracker.get_maximum(read.start_time)):
                 yield f"a status has {field} {read.result[field]} after a client saw {expected}"
     for read in history.list_successes("commits"):
-        if not read.result and read.request["first_step"] <= heads.get_maximum(read.start_s):
+        if not read.result and read.request["first_step"] <= heads.get_maximum(read.start_time):
             yield f"{read.request} returned nothing for a committed step"
     for read in history.list_successes("record"):
-        if read.result is None and read.request["step"] <= heads.get_maximum(read.start_s):
+        if read.result is None and read.request["step"] <= heads.get_maximum(read.start_time):
             yield f"{read.request} returned no record for a committed step"
 
 
@@ -262,6 +265,7 @@ CHECKS: dict[str, Callable[[History, Evidence], Violations]] = {
     "P6 updates": check_updates,
     "P6 last sequence": check_last_sequences,
     "commands": check_commands,
+    **OPERATOR_CHECKS,
     "read recency": check_read_recency,
     "leadership": check_leadership,
     "errors": check_errors,

@@ -65,6 +65,7 @@ def collect_evidence(directory: Path, history: History) -> Evidence:
                 state_digests=[result.state_digest.hex() for result in record.results],
                 learning_rate_scale=record.spec.learning_rate_scale,
                 is_skipped=record.spec.is_skipped,
+                controls=[(control.kind.value, control.value) for control in record.controls],
             )
         )
         old_digest = compute_parameter_digest(executors)

@@ -1,64 +1,33 @@
-"""A seeded schedule of fault episodes on a local cluster. The fleet regains all holders after each.
-
-The seed fixes the order of episodes and every draw. The targets also depend on the placement at that time.
-"""
+"""Episodes of crashes, partitions, damaged disks and planned changes."""
 
 import contextlib
-import random
-import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from benchmarks.audit.disks import take_disk_census
-from benchmarks.audit.history import Fault, ProgressWindow, StageLoss
-from benchmarks.audit.recorder import Recorder
-from livestage.client import UnavailableError
-from livestage.protocol.status import ClusterStatus, JobState
-from livestage.testbed.cluster import LocalCluster
+from benchmarks.audit.history import StageLoss
+from benchmarks.audit.injector import (
+    MAX_CRASH_STALL_S,
+    MAX_PLANNED_STALL_S,
+    PROGRESS_STEP_COUNT,
+    RECOVERY_TIMEOUT_S,
+    FaultInjector,
+)
+from benchmarks.audit.operator_checks import CRASH_KINDS
+from livestage.protocol.status import JobState
 from livestage.testbed.disks import DiskMode
 from livestage.testbed.network import CLIENT_HOST
 
-MAX_PLANNED_STALL_S = 5.0
-MAX_CRASH_STALL_S = 30.0
-RECOVERY_TIMEOUT_S = 60.0
-PROGRESS_STEP_COUNT = 6
-"""More than can commit from votes that were sent before a fault."""
-CRASH_KINDS = ("kill", "pause", "drop_both", "drop_in", "drop_out", "partition")
 DAMAGED_DISKS: tuple[DiskMode, ...] = ("empty", "stale", "corrupt")
 
 
-class FaultSchedule:
-    def __init__(self, cluster: LocalCluster, recorder: Recorder) -> None:
-        self._cluster = cluster
-        self._recorder = recorder
-        self._history = recorder.history
-        self._random = random.Random()
-        self._lock = threading.Lock()
-
-    def run_episodes(self, duration_s: float) -> None:
-        """Run every kind of episode in a shuffled order, and repeat until `duration_s` has passed."""
+class FaultEpisodes(FaultInjector):
+    def list_episodes(self) -> list[tuple[str, Callable[[], None]]]:
         episodes = [self._crash_holders, self._crash_leader, self._change_fleet, self._lose_stage]
         episodes += [self._keep_one_holder, self._isolate_leader_with_clients, *[self._overlap_faults] * 3]
-        self._wait_for_recovery("start", RECOVERY_TIMEOUT_S)
-        for name in self._cluster.node_names:
-            self._cluster.save_disk_image(name)
-        start_s, index = time.monotonic(), 0
-        order = random.Random(f"{self._history.seed}/order")
-        while True:
-            for episode in order.sample(episodes, len(episodes)):
-                self._random.seed(f"{self._history.seed}/episode/{(index := index + 1)}")
-                name = episode.__name__.lstrip("_")
-                print(f"{time.monotonic() - start_s:6.1f} s  step {self._recorder.head}  {name}", flush=True)
-                episode()
-                self._wait_for_recovery(f"after {name}", MAX_CRASH_STALL_S)
-                for node in self._random.sample(self._cluster.node_names, 3):
-                    self._cluster.save_disk_image(node)
-                if time.monotonic() - start_s > duration_s and index >= len(episodes):
-                    return
-
-    # Episodes.
+        return [(episode.__name__.lstrip("_"), episode) for episode in episodes]
 
     def _crash_holders(self) -> None:
         """Leave some stages one holder each, and require progress while the others stay down."""
@@ -105,12 +74,12 @@ class FaultSchedule:
             self._cluster.wait_for_exit(leader)
             self._cluster.kill_node(leader)  # Its etcd member.
             self._cluster.start_node(leader)
-            self._wait_for_recovery("rejoin", MAX_PLANNED_STALL_S)
+            self.wait_for_recovery("rejoin", MAX_PLANNED_STALL_S)
 
     def _lose_stage(self) -> None:
         """A recent stale disk can roll forward without a halt. In that case, repeat with empty disks."""
         if not self._damage_stage(self._random.choice(DAMAGED_DISKS)):
-            self._wait_for_recovery("after lose_stage", MAX_CRASH_STALL_S)
+            self.wait_for_recovery("after lose_stage", MAX_CRASH_STALL_S)
             self._damage_stage("empty")
 
     def _damage_stage(self, disk: DiskMode) -> bool:
@@ -120,7 +89,7 @@ class FaultSchedule:
         others = [name for name in (*stage.holders, *stage.learners) if name != survivor]
         with self._hold_fault("kill", [survivor]):
             with self._hold_fault("kill", others, disk):
-                start_s = time.time()
+                start_time = time.time()
                 head = self._get_status().head
 
             def is_resolved() -> bool:
@@ -129,7 +98,7 @@ class FaultSchedule:
 
             self._poll_until(is_resolved, MAX_CRASH_STALL_S)
             time.sleep(2.0)
-            self._history.stage_losses.append(StageLoss(stage.stage, start_s, time.time()))
+            self._history.stage_losses.append(StageLoss(stage.stage, start_time, time.time()))
             return self._get_status().state is JobState.HALTED
 
     def _keep_one_holder(self) -> None:
@@ -178,98 +147,3 @@ class FaultSchedule:
             ]
         for future in futures:
             future.result()
-
-    # Faults.
-
-    @contextlib.contextmanager
-    def _record_fault(self, kind: str, names: Sequence[str], detail: str = "") -> Iterator[None]:
-        fault = Fault(kind, list(names), time.time(), detail=detail)
-        self._history.faults.append(fault)
-        try:
-            yield
-        finally:
-            fault.end_s = time.time()
-
-    @contextlib.contextmanager
-    def _hold_fault(self, kind: str, names: Sequence[str], disk: DiskMode = "keep") -> Iterator[None]:
-        cluster = self._cluster
-        undo: list[Callable[[], None]]
-        with self._lock:
-            if kind == "kill":
-                cluster.kill_nodes(names)
-                undo = [partial(cluster.start_node, name, disk) for name in names]
-            elif kind == "pause":
-                for name in names:
-                    cluster.pause_node(name)
-                undo = [partial(cluster.resume_node, name) for name in names]
-            elif kind == "partition":
-                undo = [cluster.network.partition(names)]
-            else:
-                undo = [cluster.network.drop_packets(names, kind.removeprefix("drop_"))]
-        with self._record_fault(kind, names, disk if kind == "kill" else ""):
-            yield
-        with self._lock:
-            for function in undo:
-                function()
-
-    @contextlib.contextmanager
-    def _block_routes(self, sources: Sequence[str], destinations: Sequence[str]) -> Iterator[None]:
-        heal = self._cluster.network.block_routes(sources, destinations)
-        with self._record_fault("block_routes", sources, " ".join(destinations)):
-            yield
-        heal()
-
-    @contextlib.contextmanager
-    def _hold_drain(self, names: Sequence[str]) -> Iterator[None]:
-        client = self._cluster.client
-        self._recorder.record_call("drain", partial(client.drain_workers, names), workers=names)
-        yield
-        self._recorder.record_call("uncordon", partial(client.uncordon_workers, names), workers=names)
-
-    # Waiting.
-
-    def _get_status(self) -> ClusterStatus:
-        return self._cluster.client.get_status()
-
-    def _poll_until(self, condition: Callable[[], bool], timeout_s: float) -> bool:
-        deadline_s = time.monotonic() + timeout_s
-        while time.monotonic() < deadline_s:
-            with contextlib.suppress(UnavailableError):
-                if condition():
-                    return True
-            time.sleep(0.1)
-        return False
-
-    @contextlib.contextmanager
-    def _require_progress(self, name: str, max_stall_s: float) -> Iterator[None]:
-        start_s = time.time()
-        try:
-            yield
-        finally:
-            self._history.windows.append(ProgressWindow(name, max_stall_s, start_s, time.time()))
-
-    def _wait_for_commits(self) -> None:
-        step = self._get_status().head + PROGRESS_STEP_COUNT
-        if not self._poll_until(lambda: self._recorder.head >= step, RECOVERY_TIMEOUT_S):
-            raise TimeoutError(f"step {step} did not commit: {self._get_status().summary}")
-
-    def _wait_for_recovery(self, name: str, max_stall_s: float) -> None:
-        cluster = self._cluster
-
-        def has_recovered() -> bool:
-            status = self._get_status()
-            return (
-                len(status.live_coordinators) == len(cluster.coordinator_names)
-                and sum(w.is_live and not w.is_draining for w in status.workers) == len(cluster.worker_names)
-                and all(
-                    len(stage.holders) >= cluster.manifest.config.holders_per_stage and not stage.learners
-                    for stage in status.stages
-                )
-            )
-
-        with self._require_progress(name, max_stall_s):
-            self._wait_for_commits()
-            if not self._poll_until(has_recovered, RECOVERY_TIMEOUT_S):
-                raise TimeoutError(f"{name}: the fleet did not recover: {self._get_status()}")
-            self._wait_for_commits()
-        cluster.check_processes()

@@ -1,5 +1,7 @@
 """What the audit records during a run, and what it reads from the fleet afterwards. Times are Unix times."""
 
+import math
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -7,8 +9,9 @@ import msgspec
 from msgspec import Struct
 
 T = TypeVar("T")
+Violations = Iterator[str]
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 HISTORY_FILE = "history.json"
 EVIDENCE_FILE = "evidence.json"
 
@@ -18,8 +21,8 @@ class Operation(Struct):
 
     kind: str
     request: dict[str, Any]
-    start_s: float
-    end_s: float = 0.0
+    start_time: float
+    end_time: float = 0.0
     result: Any = None
     error: str | None = None
     error_message: str = ""
@@ -28,8 +31,8 @@ class Operation(Struct):
 class Fault(Struct):
     kind: str
     nodes: list[str]
-    start_s: float
-    end_s: float = 0.0
+    start_time: float
+    end_time: float = 0.0
     detail: str = ""
 
 
@@ -38,16 +41,16 @@ class ProgressWindow(Struct):
 
     name: str
     max_stall_s: float
-    start_s: float
-    end_s: float
+    start_time: float
+    end_time: float
 
 
 class StageLoss(Struct):
     """An interval in which no member of `stage` runs with its own disk."""
 
     stage: int
-    start_s: float
-    end_s: float
+    start_time: float
+    end_time: float
 
 
 class DiskCensus(Struct):
@@ -57,6 +60,23 @@ class DiskCensus(Struct):
     workers_by_stage: list[list[str]]
 
 
+class Removal(Struct):
+    """A node destroyed as soon as `command` allowed it, and the nodes whose files had `step` then."""
+
+    node: str
+    command: str
+    step: int
+    remaining_copies: list[str]
+
+
+class FaultyBatch(Struct):
+    """A batch on which the model code of `stage` raises, hangs or kills its process."""
+
+    kind: str
+    stage: int
+    step: int
+
+
 class History(Struct):
     seed: int
     operations: list[Operation] = []
@@ -64,6 +84,10 @@ class History(Struct):
     windows: list[ProgressWindow] = []
     stage_losses: list[StageLoss] = []
     censuses: list[DiskCensus] = []
+    removals: list[Removal] = []
+    faulty_batches: list[FaultyBatch] = []
+    store_digests: list[dict[str, str]] = []
+    """After each recovery, the digest of each etcd member's contents at one revision."""
     failures: list[str] = []
     """Unexpected process exits, exceptions in clients, and recoveries that timed out."""
     format_version: int = FORMAT_VERSION
@@ -87,6 +111,8 @@ class LoggedStep(Struct):
     state_digests: list[str]
     learning_rate_scale: float
     is_skipped: bool
+    controls: list[tuple[str, float | None]]
+    """The kind and value of each command that takes effect at this step, in the order applied."""
 
 
 class Evidence(Struct):
@@ -102,6 +128,15 @@ class Evidence(Struct):
     non_finite_steps: list[int] = []
     """The steps of the replay whose loss or gradient norm was not finite."""
     format_version: int = FORMAT_VERSION
+
+
+def get_commit_times(history: History) -> dict[int, float]:
+    """Return when a client first saw each step."""
+    times: dict[int, float] = {}
+    for read in history.list_successes("commits"):
+        for commit in read.result:
+            times[commit["step"]] = min(read.end_time, times.get(commit["step"], math.inf))
+    return times
 
 
 def save_json(path: Path, value: object) -> None:

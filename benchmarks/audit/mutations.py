@@ -1,17 +1,32 @@
 """Shows that each check can fail: one change to a real record must add a violation of the named check."""
 
 import copy
+import math
+import pickle
 from collections.abc import Callable, Iterator
+from functools import partial
 
-from benchmarks.audit.checker import CHECKS, get_commit_times
-from benchmarks.audit.history import DiskCensus, Evidence, Fault, History, Operation, StageLoss
+from benchmarks.audit.checker import CHECKS
+from benchmarks.audit.history import (
+    DiskCensus,
+    Evidence,
+    Fault,
+    FaultyBatch,
+    History,
+    LoggedStep,
+    Operation,
+    Removal,
+    StageLoss,
+    get_commit_times,
+)
+from benchmarks.audit.operator_checks import DETECTION_S, ETCD_SUFFIX, HEALTHY_SEVERITIES, STUCK_DETECTION_S
 
 Mutation = Callable[[History, Evidence], object]
 
 
 def _append_call(history: History, kind: str, result: object, **request: object) -> None:
-    end_s = history.operations[-1].end_s
-    history.operations.append(Operation(kind, request, end_s + 1, end_s + 2, result))
+    end_time = history.operations[-1].end_time
+    history.operations.append(Operation(kind, request, end_time + 1, end_time + 2, result))
 
 
 def _get_last_submission(history: History) -> Operation:
@@ -20,11 +35,11 @@ def _get_last_submission(history: History) -> Operation:
 
 def _insert_stall(history: History, _: Evidence) -> None:
     window = history.windows[-1]
-    middle_s, stall_s = (window.start_s + window.end_s) / 2, window.max_stall_s + 0.01
-    window.end_s += stall_s
+    middle_time, stall_s = (window.start_time + window.end_time) / 2, window.max_stall_s + 0.01
+    window.end_time += stall_s
     for operation in history.operations:
-        if operation.end_s > middle_s:
-            operation.end_s += stall_s
+        if operation.end_time > middle_time:
+            operation.end_time += stall_s
 
 
 def _kill_voter(history: History, evidence: Evidence) -> None:
@@ -43,6 +58,96 @@ def _add_second_leader(history: History, _: Evidence) -> None:
 
 def _forget_acknowledgement(history: History, _: Evidence) -> None:
     _append_call(history, "last_sequence", 0, producer=_get_last_submission(history).request["producer"])
+
+
+def _get_healthy_status(history: History) -> Operation:
+    return next(
+        status
+        for status in history.list_successes("status")
+        if status.result["severity"] in HEALTHY_SEVERITIES and status.result["state"] == "running"
+    )
+
+
+def _list_scaled_steps(evidence: Evidence) -> list[LoggedStep]:
+    return [entry for entry in evidence.log if any(value is not None for _, value in entry.controls)]
+
+
+def _repeat_scale(_: History, evidence: Evidence) -> None:
+    evidence.log[-1].controls += _list_scaled_steps(evidence)[-1].controls
+
+
+def _change_repeated_reply(history: History, _: Evidence) -> None:
+    repeat = copy.copy(history.list_successes("scale")[0])
+    repeat.result, repeat.error = None, "ConflictError"
+    history.operations.append(repeat)
+
+
+def _refuse_applied_scales(history: History, _: Evidence) -> None:
+    for scale in history.list_successes("scale"):
+        scale.result, scale.error = None, "ConflictError"
+
+
+def _backdate_last_scale(history: History, evidence: Evidence) -> None:
+    values = {value for _, value in _list_scaled_steps(evidence)[-1].controls}
+    for scale in history.list_operations("scale"):
+        if scale.request["scale"] in values:
+            scale.request["given_times"] = [0.0, 1.0]
+
+
+def _refuse_latest_scale(history: History, _: Evidence) -> None:
+    _append_call(history, "scale", None, scale=9.0)
+    history.operations[-1].error = "ConflictError"
+
+
+def _accept_overtaken_command(kind: str, later_kind: str, history: History, _: Evidence) -> None:
+    _append_call(history, later_kind, 1)
+    _append_call(history, kind, 1, given_times=[0.0, 1.0])
+
+
+def _revoke_live_worker(history: History, _: Evidence) -> None:
+    name = _get_healthy_status(history).result["live_workers"][0]
+    history.operations.append(Operation("revoke", {"name": name}, 0.0, 1.0))
+
+
+def _add_faulty_batch(omitted: str, history: History, evidence: Evidence) -> None:
+    """Record a faulty batch with its halt, its export and its skip, except for the one that is `omitted`."""
+    evidence.log.append(entry := copy.copy(evidence.log[-1]))
+    entry.step, entry.is_skipped = entry.step + 2, omitted != "skip"
+    history.faulty_batches.append(FaultyBatch("raise", 0, entry.step))
+    _append_call(history, "submit", entry.step)
+    if omitted != "halt":
+        halt = {"reason": "model_error", "stages": [0]}
+        _append_call(history, "status", {"head": entry.step - 1, "halt": halt})
+    if omitted != "export":
+        _append_call(history, "export", entry.step - 1)
+
+
+def _add_false_halt(reason: str, history: History, _: Evidence) -> None:
+    status = _get_healthy_status(history)
+    status.result["halt"] = {"reason": reason, "last_committed_step": 0}
+    if reason == "stage_lost":
+        history.faults.append(Fault("cut_leader", [], status.start_time, status.end_time + 1))
+
+
+def _hide_outage(role: str, history: History, _: Evidence) -> None:
+    status = _get_healthy_status(history)
+    leader, holder = status.result["leader"], status.result["stages"][0]["holders"][0]
+    name = {"coordinator": leader, "etcd": leader + ETCD_SUFFIX, "holder": holder}[role]
+    history.faults.append(
+        Fault("kill", [name], status.start_time - DETECTION_S - 0.01, status.end_time + 0.01)
+    )
+
+
+def _hide_stuck_step(history: History, _: Evidence) -> None:
+    for delay_s in (0, STUCK_DETECTION_S):
+        _append_call(history, "status", _get_healthy_status(history).result | {"term": 0, "tail": 10**9})
+        history.operations[-1].start_time += delay_s
+
+
+def _allow_unsafe_stop(history: History, evidence: Evidence) -> None:
+    names = list(evidence.coordinator_hashes)
+    history.faults.append(Fault("kill", [names[0] + ETCD_SUFFIX], history.operations[-1].end_time, math.inf))
+    _append_call(history, "safe_to_stop", {"is_safe": True}, nodes=names[-1:])
 
 
 MUTATIONS: list[tuple[str, str, Mutation]] = [
@@ -65,9 +170,32 @@ MUTATIONS: list[tuple[str, str, Mutation]] = [
     ("P6 batches", "another step", lambda h, e: setattr(_get_last_submission(h), "result", 1)),
     ("P6 updates", "an applied non-finite step", lambda h, e: e.non_finite_steps.append(0)),
     ("P6 last sequence", "a forgotten batch", _forget_acknowledgement),
-    ("commands", "an ignored scale", lambda h, e: _append_call(h, "scale", 1, scale=9.0)),
+    ("commands", "a wrong scale", lambda h, e: setattr(e.log[-1], "learning_rate_scale", 9.0)),
     ("commands", "an ignored pause", lambda h, e: _append_call(h, "pause", 1)),
     ("commands", "an ignored skip", lambda h, e: _append_call(h, "skip", 0, step=0)),
+    ("command replies", "an ignored scale", lambda h, e: _append_call(h, "scale", 1, scale=9.0)),
+    ("command replies", "a scale applied twice", _repeat_scale),
+    ("command replies", "two answers to one command", _change_repeated_reply),
+    ("command replies", "an applied scale that was refused", _refuse_applied_scales),
+    ("command replies", "a pause without a request", lambda h, e: e.log[-1].controls.append(("pause", None))),
+    ("command order", "a scale that undoes a later one", _backdate_last_scale),
+    ("command order", "a refusal of the latest scale", _refuse_latest_scale),
+    ("command order", "a late pause", partial(_accept_overtaken_command, "pause", "resume")),
+    ("command order", "a late uncordon", partial(_accept_overtaken_command, "uncordon", "drain")),
+    ("removals", "one remaining copy", lambda h, e: h.removals.append(Removal("a", "drain", 1, ["b"]))),
+    ("revocations", "a revoked worker that is live", _revoke_live_worker),
+    ("faulty batches", "no halt", partial(_add_faulty_batch, "halt")),
+    ("faulty batches", "no export", partial(_add_faulty_batch, "export")),
+    ("faulty batches", "no skip", partial(_add_faulty_batch, "skip")),
+    ("faulty batches", "a skipped good batch", lambda h, e: setattr(e.log[-1], "is_skipped", True)),
+    ("false halts", "a halt by a cut-off leader", partial(_add_false_halt, "stage_lost")),
+    ("false halts", "a model error on a good batch", partial(_add_false_halt, "model_error")),
+    ("health", "a dead coordinator", partial(_hide_outage, "coordinator")),
+    ("health", "a dead etcd member", partial(_hide_outage, "etcd")),
+    ("health", "a dead holder", partial(_hide_outage, "holder")),
+    ("health", "a diverged etcd member", lambda h, e: h.store_digests.append({"a": "00", "b": "01"})),
+    ("health", "a stuck step", _hide_stuck_step),
+    ("safe to stop", "the loss of etcd's majority", _allow_unsafe_stop),
     ("read recency", "an old export", lambda h, e: _append_call(h, "export", 0, file="x")),
     ("read recency", "a missing record", lambda h, e: _append_call(h, "record", None, step=1)),
     ("read recency", "an old status", lambda h, e: _append_call(h, "status", {"head": 0, "tail": 0})),
@@ -77,9 +205,10 @@ MUTATIONS: list[tuple[str, str, Mutation]] = [
 
 
 def find_undetected_mutations(history: History, evidence: Evidence) -> Iterator[str]:
+    record = pickle.dumps((history, evidence))
     for check_name, description, mutate in MUTATIONS:
         check = CHECKS[check_name]
-        mutant = copy.deepcopy((history, evidence))
+        mutant = pickle.loads(record)
         mutate(*mutant)
         if not set(check(*mutant)) - set(check(history, evidence)):
             yield f"{check_name} does not detect {description}"

@@ -13,9 +13,11 @@ from typing import Any
 import blake3
 import msgspec
 
+from benchmarks.audit.delayed_commands import PAUSE_S, SCALE_RANGE, DelayedCommands
 from benchmarks.audit.history import History, Operation
 from livestage.client import Client
 from livestage.forecasting.jobs import iterate_batches
+from livestage.forecasting.options import FORECASTER_MODEL
 from livestage.protocol.batches import decode_batch, encode_batch
 from livestage.protocol.errors import LivestageError
 from livestage.protocol.status import ClusterStatus
@@ -53,6 +55,8 @@ class Recorder:
         self._run_id = secrets.token_hex(4)
         self._tail = 0
         self._is_stopped = threading.Event()
+        self._delayed_commands = DelayedCommands(self.record_call, self._is_stopped)
+        self._extra_batches: Iterator[bytes] = iter(())
         self._threads: list[threading.Thread] = []
 
     def create_client(self, timeout_s: float = REQUEST_TIMEOUT_S) -> Client:
@@ -64,7 +68,7 @@ class Recorder:
             operation.result = msgspec.json.decode(msgspec.json.encode(function()))
         except LivestageError as error:
             operation.error, operation.error_message = type(error).__name__, str(error)
-        operation.end_s = time.time()
+        operation.end_time = time.time()
         self.history.operations.append(operation)
         if operation.error is not None:
             time.sleep(RETRY_DELAY_S)
@@ -72,8 +76,9 @@ class Recorder:
 
     def start_clients(self) -> None:
         with self.create_client(FINAL_TIMEOUT_S) as client:
-            job = client.get_manifest().config
+            job = msgspec.structs.replace(client.get_manifest().config, model=FORECASTER_MODEL)
             self.head = client.get_status().head
+        self._extra_batches = iterate_batches(job, None, self.history.seed)
         actors: list[Callable[[Client, random.Random], None]] = [
             partial(
                 self._run_producer,
@@ -83,17 +88,28 @@ class Recorder:
             for index, name in enumerate(PRODUCER_NAMES)
         ]
         actors += [self._follow_commits, self._follow_commits, self._read_old_records, self._poll_status]
-        actors += [self._export_snapshots, self._send_commands]
+        actors += [self._export_snapshots, self._send_commands, self._assess_stops]
+        actors += [self._delayed_commands.send_scales, self._delayed_commands.send_scales_without_tickets]
         actors += [self._drain_workers] if self._has_drains else []
         for index, actor in enumerate(actors):
             self._threads.append(threading.Thread(target=self._run_actor, args=(actor, index), daemon=True))
             self._threads[-1].start()
 
+    def submit_extra_batch(self, transform: Callable[[bytes], bytes]) -> int:
+        """Submit one transformed batch under a new producer name, and return its step."""
+        producer, payload = f"audit-{secrets.token_hex(4)}", transform(next(self._extra_batches))
+        with self.create_client() as client:
+            call, digest = (
+                partial(client.submit_batch, payload, producer, 1),
+                blake3.blake3(payload).hexdigest(),
+            )
+            return self._repeat_call("submit", call, producer=producer, sequence=1, digest=digest).result
+
     def stop_clients(self) -> None:
         self._is_stopped.set()
-        deadline_s = time.monotonic() + FINAL_TIMEOUT_S
+        deadline = time.monotonic() + FINAL_TIMEOUT_S
         for thread in self._threads:
-            thread.join(max(0.0, deadline_s - time.monotonic()))
+            thread.join(max(0.0, deadline - time.monotonic()))
         if any(thread.is_alive() for thread in self._threads):
             self.history.failures.append(f"a client did not stop within {FINAL_TIMEOUT_S} s")
 
@@ -106,7 +122,7 @@ class Recorder:
                 client.wait_for_commit(tail, FINAL_TIMEOUT_S)
             except LivestageError as error:
                 self.history.failures.append(f"the backlog did not commit: {error}")
-            self._export_snapshot(client, FINAL_SNAPSHOT_FILE, is_full_state=True)
+            self.export_snapshot(client, FINAL_SNAPSHOT_FILE, is_full_state=True)
             path = self._output_directory / LOG_DIRECTORY
             head = self.record_call("copy_log", partial(client.copy_log, path)).result or 0
             for endpoint in client.config.coordinators:
@@ -186,8 +202,9 @@ class Recorder:
     def _poll_status(self, client: Client, _: random.Random) -> None:
         def read_status() -> dict[str, Any]:
             status = self.status = client.get_status()
-            fields = ("state", "halt", "leader", "term", "head", "tail", "stages", "summary")
-            return {field: getattr(status, field) for field in fields}
+            fields = ("state", "halt", "leader", "term", "head", "tail", "stages", "severity", "summary")
+            live_workers = [worker.name for worker in status.workers if worker.is_live]
+            return {field: getattr(status, field) for field in fields} | {"live_workers": live_workers}
 
         while not self._is_stopped.wait(0.2):
             self.record_call("status", read_status)
@@ -196,9 +213,9 @@ class Recorder:
         for index in itertools.count():
             if self._is_stopped.wait(generator.uniform(0, 2 * self._export_interval_s)):
                 return
-            self._export_snapshot(client, f"export-{index}.safetensors", generator.random() < 0.5)
+            self.export_snapshot(client, f"export-{index}.safetensors", generator.random() < 0.5)
 
-    def _export_snapshot(self, client: Client, name: str, is_full_state: bool) -> None:
+    def export_snapshot(self, client: Client, name: str, is_full_state: bool) -> None:
         path = self._output_directory / name
         call = partial(client.export_snapshot, path, full_state=is_full_state)
         path.write_bytes(OLD_FILE_CONTENTS)
@@ -208,22 +225,32 @@ class Recorder:
         if leftovers := list(self._output_directory.glob(f".{name}.*")):
             self.history.failures.append(f"the export of {name} left the temporary files {leftovers}")
 
-    def _repeat_call(self, kind: str, function: Callable[[], Any], **request: Any) -> None:
-        while self.record_call(kind, function, **request).error == "UnavailableError":
+    def _repeat_call(self, kind: str, function: Callable[[], Any], **request: Any) -> Operation:
+        while (operation := self.record_call(kind, function, **request)).error == "UnavailableError":
             pass
+        return operation
+
+    def _assess_stops(self, _: Client, generator: random.Random) -> None:
+        with self.create_client(2 * REQUEST_TIMEOUT_S) as client:
+            while not self._is_stopped.is_set():
+                nodes = [generator.choice(client.config.coordinators).name]
+                self.record_call("safe_to_stop", partial(client.assess_stop, nodes), nodes=nodes)
 
     def _send_commands(self, client: Client, generator: random.Random) -> None:
         while not self._is_stopped.wait(generator.uniform(0.5, 3.0) + 4 * self._step_period_s):
-            draw = generator.random()
+            draw, step = generator.random(), self.head + 1
             if draw < 0.4:
-                scale = generator.uniform(0.5, 1.5)
-                self._repeat_call("scale", partial(client.scale_learning_rate, scale), scale=scale)
+                scale = generator.uniform(*SCALE_RANGE)
+                self.record_call("scale", partial(client.scale_learning_rate, scale), scale=scale)
+            elif draw < 0.5:
+                self._delayed_commands.pause_and_resume(client)
             elif draw < 0.6:
-                self._repeat_call("pause", client.pause_training)
-                time.sleep(0.5)
-                self._repeat_call("resume", client.resume_training)
-            else:
-                self.record_call("skip", partial(client.skip_step, step := self.head + 1), step=step)
+                with self.create_client(FINAL_TIMEOUT_S) as blocking_client:
+                    self._repeat_call("pause", blocking_client.pause_training)
+                    time.sleep(PAUSE_S)
+                    self._repeat_call("resume", blocking_client.resume_training)
+            elif all(batch.step != step for batch in self.history.faulty_batches):
+                self.record_call("skip", partial(client.skip_step, step), step=step)
 
     def _drain_workers(self, client: Client, generator: random.Random) -> None:
         while not self._is_stopped.wait(generator.uniform(5, 15)):
@@ -240,8 +267,8 @@ def _make_non_finite(payload: bytes) -> bytes:
 
 
 def _read_record_hashes(client: Client, coordinator: str, head: int) -> list[str]:
-    deadline_s = time.monotonic() + FINAL_TIMEOUT_S
-    while client.get_log_info(coordinator).head < head and time.monotonic() < deadline_s:
+    deadline = time.monotonic() + FINAL_TIMEOUT_S
+    while client.get_log_info(coordinator).head < head and time.monotonic() < deadline:
         time.sleep(RETRY_DELAY_S)
     hashes: list[str] = []
     while len(hashes) < head:
