@@ -32,18 +32,23 @@ def take_disk_census(cluster: LocalCluster) -> DiskCensus:
     record = cluster.client.get_commit_record(cluster.client.get_status().head)
     assert record is not None
     copies = [
-        list_state_copies(cluster, names, stage, record.step) for stage, names in enumerate(record.voters)
+        list_state_copies(
+            cluster, {name: cluster.get_data_directory(name) for name in names}, stage, record.step
+        )
+        for stage, names in enumerate(record.voters)
     ]
     return DiskCensus(record.step, copies)
 
 
-def list_state_copies(cluster: LocalCluster, names: Sequence[str], stage: int, step: int) -> list[str]:
-    """Return those of the stopped workers `names` whose files rebuild the committed version `step`."""
+def list_state_copies(
+    cluster: LocalCluster, directories: dict[str, Path], stage: int, step: int
+) -> list[str]:
+    """Return the workers whose `directories` rebuild the committed version `step`."""
     expected = cluster.client.get_commit_record(step).results[stage].state_digest
     executor, copies = TorchStageExecutor(cluster.manifest.config, stage), []
-    for name in names:
+    for name, directory in directories.items():
         with contextlib.suppress(CorruptDataError, FileNotFoundError):
-            if rebuild_state(executor, cluster.get_data_directory(name), stage, step) == expected:
+            if rebuild_state(executor, directory, stage, step) == expected:
                 copies.append(name)
     return copies
 

@@ -206,9 +206,10 @@ MUTATIONS: list[tuple[str, str, Mutation]] = [
 
 def find_undetected_mutations(history: History, evidence: Evidence) -> Iterator[str]:
     record = pickle.dumps((history, evidence))
+    baseline = {name: set(check(history, evidence)) for name, check in CHECKS.items()}
     for check_name, description, mutate in MUTATIONS:
         check = CHECKS[check_name]
         mutant = pickle.loads(record)
         mutate(*mutant)
-        if not set(check(*mutant)) - set(check(history, evidence)):
+        if not set(check(*mutant)) - baseline[check_name]:
             yield f"{check_name} does not detect {description}"

@@ -4,6 +4,7 @@ import contextlib
 import shutil
 import subprocess
 import sys
+import tempfile
 import time
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -162,18 +163,29 @@ class OperatorEpisodes(FaultInjector):
         with self._require_progress("stop_after_crashes", MAX_CRASH_STALL_S):
             self._cluster.pause_node(crashed)
             with self._hold_fault("kill", [status.leader]):
-                self._wait_until(lambda: client.assess_stop([leaver]).is_safe, f"a safe stop of {leaver}")
-                self._destroy_holders(stage.stage, [leaver, crashed], "safe-to-stop")
+                destroyed = [leaver, crashed]
+                if not client.assess_stop([leaver]).is_safe:
+                    with self._hold_fault("kill", [destroyed.pop()], "empty"):
+                        pass
+                    self._wait_until(lambda: client.assess_stop([leaver]).is_safe, f"a safe stop of {leaver}")
+                self._destroy_holders(stage.stage, destroyed, "safe-to-stop")
 
     def _destroy_holders(self, stage: int, names: Sequence[str], command: str) -> None:
         """Erase the disks of `names`, of which `command` released the first, and count the other copies."""
         remaining = [name for name in self._list_permitted_workers() if name not in names]
-        with self._hold_fault("kill", names, "empty"):
-            with self._hold_fault("pause", remaining):
-                step = self._get_status().head
-                copies = list_state_copies(self._cluster, remaining, stage, step)
-            self._history.removals.append(Removal(names[0], command, step, copies))
-            self._wait_for_commits()
+        with tempfile.TemporaryDirectory(dir=self._cluster.directory) as root:
+            images = {name: Path(root, name) for name in remaining}
+            with self._hold_fault("kill", names, "empty"):
+                with self._hold_fault("pause", remaining):
+                    step = self._get_status().head
+                    for name, image in images.items():
+                        # `copy_disk` shares the GIL with the clients, and would prolong the pause by seconds.
+                        subprocess.run(
+                            ["cp", "-r", self._cluster.get_data_directory(name), image], check=True
+                        )
+                self._wait_for_commits()
+            copies = list_state_copies(self._cluster, images, stage, step)
+        self._history.removals.append(Removal(names[0], command, step, copies))
 
     def _skip_faulty_batch(self, kind: str) -> None:
         client = self._cluster.client
