@@ -23,6 +23,7 @@ A run at a load average of 60 gave 58 to 76 µs for all four, and 271 MB/s for t
 for tensors, probably because OpenSSL makes two system calls for each 16 KiB record and Python offers no
 read-ahead. It stays for its memory: 1.3 GB against 14 GB at 20,000 connections. At 4,000 messages a second
 it uses 0.22 cores. One core receives about 5.5 Gbit/s, so a 10 Gbit/s link is not filled.
+Memory BIOs later replaced `SSLSocket`: see [transport-cpu.md](transport-cpu.md).
 
 **Two faults found on the way.**
 - Python 3.11 reports a socket error under TLS as an end of stream, so timeouts were never logged. A failing
@@ -52,7 +53,7 @@ window. A live connection does so before a large frame, at most every 7 s. Pause
 (the sampler also counts those between bursts), and no burst was delayed. At a load average of 60 both forms
 had bursts of 360 ms or more, so that run says nothing.
 
-A kernel that does not allow BBR keeps its default, and with Cubic gets the first column.
+[congestion-control.md](congestion-control.md) covers kernels that refuse BBR.
 
 The first burst on a new connection takes 165 ms at 10 Mbit/s and 225 ms at 1 Gbit/s: two round trips of
 handshakes, then slow start. The dialer does not wait for the peer's hello, which would be a third.
