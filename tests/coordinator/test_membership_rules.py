@@ -14,7 +14,7 @@ from livestage.coordinator.placement.roster import Roster, Server
 from livestage.protocol.messages import Role
 from tests.coordinator.rosters import FLOOR, HEAD, create_holder, create_holders, create_roster, create_server
 
-LIMITS = VersionLimits(promotion_version=95, demotion_version=93, blocking_version=0)
+LIMITS = VersionLimits(recent_version=95, demotion_version=93, blocking_version=0)
 
 
 def confirm_roster(roster: Roster, servers: list[Server]) -> None:
@@ -124,11 +124,9 @@ def test_release_rules(versions: tuple[int, ...], expected: Role) -> None:
     assert [leaver.member.role for leaver in leavers] == [expected] * 2
 
 
-@pytest.mark.parametrize(("deadline_unix_s", "expected"), [(30.0, Role.HOLDER), (4.0, Role.RELEASED)])
-def test_leaver_stays_as_third_holder_while_its_deadline_allows(
-    deadline_unix_s: float, expected: Role
-) -> None:
-    leaver = create_holder("leaver", 0, drain=DrainKind.OPERATOR, drain_deadline_unix_s=deadline_unix_s)
+@pytest.mark.parametrize(("deadline", "expected"), [(30.0, Role.HOLDER), (4.0, Role.RELEASED)])
+def test_leaver_stays_as_third_holder_while_its_deadline_allows(deadline: float, expected: Role) -> None:
+    leaver = create_holder("leaver", 0, drain=DrainKind.OPERATOR, drain_deadline=deadline)
     release_servers(create_roster([*create_holders(0, 2), leaver, create_learner()], target=5))
     assert leaver.member.role is expected
 
@@ -147,9 +145,9 @@ def test_release_needs_two_reports_that_follow_the_retirement(report_count: int,
     [
         ({}, False, Role.HOLDER),
         ({}, True, Role.HOLDER),
-        ({"drain_deadline_unix_s": 1.0}, False, Role.HOLDER),
-        ({"drain_deadline_unix_s": 4.0}, True, Role.RELEASED),
-        ({"drain_deadline_unix_s": 0.2}, False, Role.RELEASED),
+        ({"drain_deadline": 1.0}, False, Role.HOLDER),
+        ({"drain_deadline": 4.0}, True, Role.RELEASED),
+        ({"drain_deadline": 0.2}, False, Role.RELEASED),
         ({"drain": DrainKind.QUARANTINE}, False, Role.RELEASED),
         ({"is_live": False}, False, Role.RELEASED),
     ],
@@ -168,7 +166,7 @@ def test_leaver_waits_for_the_end_of_a_step_if_it_can(
 
 
 @pytest.mark.parametrize(
-    ("copy_sources", "deadline_unix_s", "expected"),
+    ("copy_sources", "deadline", "expected"),
     [
         (("leaver",), 30.0, Role.HOLDER),
         (("leaver",), 4.0, Role.RELEASED),
@@ -176,9 +174,9 @@ def test_leaver_waits_for_the_end_of_a_step_if_it_can(
     ],
 )
 def test_leaver_stays_as_the_last_source_of_a_copy(
-    copy_sources: tuple[str, ...], deadline_unix_s: float, expected: Role
+    copy_sources: tuple[str, ...], deadline: float, expected: Role
 ) -> None:
-    leaver = create_holder("leaver", 0, drain=DrainKind.OPERATOR, drain_deadline_unix_s=deadline_unix_s)
+    leaver = create_holder("leaver", 0, drain=DrainKind.OPERATOR, drain_deadline=deadline)
     release_servers(create_roster([*create_holders(0, 3), leaver, create_learner(copy_sources=copy_sources)]))
     assert leaver.member.role is expected
 

@@ -118,5 +118,5 @@ def test_better_spare_is_chosen(fields: dict[str, object]) -> None:
 def test_learners_start_one_at_a_time_while_the_stage_has_a_holder_to_spare(
     holder_count: int, learner_age_s: float, expected: bool
 ) -> None:
-    learner = create_server("learner", Role.LEARNER, 0, migration_unix_s=-learner_age_s)
+    learner = create_server("learner", Role.LEARNER, 0, migration_time=-learner_age_s)
     assert can_start_learner(create_roster([*create_holders(0, holder_count), learner]), 0) is expected

@@ -8,6 +8,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from livestage.protocol.status import HaltReason, JobState
+from tests.simulation.floor_checker import check_floor_periodically
 from tests.simulation.node import Node
 from tests.simulation.operations import Operations
 from tests.simulation.recovery import offer_recovered_state
@@ -139,6 +140,29 @@ def run_single_fault(simulation: Simulation) -> None:
     heal_and_require_progress(simulation, "faults")
 
 
+def run_two_faults(simulation: Simulation) -> None:
+    """Two holders become useless or drain, close together and for good. Each may cost P4's 30 s."""
+    cluster, generator, history = simulation.cluster, simulation.random, simulation.history
+    simulation.warm_up()
+    stages = range(simulation.settings.shape.stage_count)
+    while len(cluster.workers) < 2 * len(stages) + 2:
+        cluster.start_node(cluster.add_worker())
+    simulation.scheduler.run_for(generator.uniform(1, 4))
+    survivors = [generator.choice(cluster.get_holders(stage)) for stage in stages]
+    candidates = [node for stage in stages for node in cluster.get_holders(stage) if node not in survivors]
+    for node in generator.sample(candidates, min(2, len(candidates))):
+        if generator.random() < 0.25:
+            Operations(simulation).drain_worker(node, 10 * DRAIN_NOTICE_S, generator.random() < 0.5)
+        else:
+            simulation.faults.start_permanent_fault(node)
+        simulation.scheduler.run_for(generator.choice((0, 0.3, 1, 2.5)))
+    head = history.head
+    simulation.wait_until(
+        lambda: history.head > head + 2, 2 * RESUME_LIMIT_S, "P4", "commits after two faults"
+    )
+    heal_and_require_progress(simulation, "faults")
+
+
 def run_mass_crash(simulation: Simulation) -> None:
     """P4: up to a third of the servers vanish for good, and leave every stage at least one holder."""
     cluster, generator = simulation.cluster, simulation.random
@@ -258,9 +282,10 @@ def run_failed_migration(simulation: Simulation) -> None:
 
 
 PROFILES: dict[str, tuple[int, Callable[[Simulation], None]]] = {
-    "chaos": (45, run_chaos),
+    "chaos": (39, run_chaos),
     "one_survivor": (25, run_one_survivor),
     "single_fault": (9, run_single_fault),
+    "two_faults": (6, run_two_faults),
     "mass_crash": (5, run_mass_crash),
     "planned": (8, run_planned_changes),
     "stage_loss": (6, run_stage_loss),
@@ -284,6 +309,7 @@ def run_seed(
     with create_simulation(seed, settings, trace) as simulation:
         simulation.cluster.network.traced_types = traced_messages
         try:
+            check_floor_periodically(simulation)
             PROFILES[profile][1](simulation)
         except Violation as error:
             violation = (error.kind, error.detail)

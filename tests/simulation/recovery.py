@@ -1,6 +1,7 @@
 """The client side of `livestage recover`: it offers the reference's state to a stage's learners."""
 
-from livestage.transfer.offers import OFFER_INTERVAL_S, REQUIRED_HOLDER_COUNT, OfferServer
+from livestage.protocol.quorum import QUORUM_SIZE
+from livestage.transfer.offers import OFFER_INTERVAL_S, OfferServer
 from tests.simulation.simulation import Simulation
 
 
@@ -22,7 +23,7 @@ class RecoverySource:
             stage = status.stages[self._stage]
             for name in stage.learners:
                 self._process.set_address(name, f"{name}:1")
-            if len(stage.holders) < REQUIRED_HOLDER_COUNT:
+            if len(stage.holders) < QUORUM_SIZE:
                 self._server.send_offers(status, [self._stage])
             if status.halt is not None and not stage.holders:
                 simulation.api.call(

@@ -4,10 +4,12 @@ from dataclasses import replace
 
 import pytest
 
+from livestage.protocol.messages import Vote
 from livestage.protocol.records import ControlKind
 from livestage.protocol.status import HaltReason
 from tests.simulation.executor import ModelShape
 from tests.simulation.network import LinkFault
+from tests.simulation.scenarios import resume_feed, stop_feed, wait_for_setup
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import RESUME_LIMIT_S, create_simulation
 
@@ -78,3 +80,46 @@ def test_leader_that_is_cut_off_from_holders_reports_no_halt(seed: int, stages: 
         cluster.network.add_fault(LinkFault(holders, leader, loss_probability=1.0))
         simulation.require_progress("isolation")
         assert simulation.scheduler.coverage["halted"] == 0
+
+
+def test_cut_off_holder_is_replaced_in_a_step_that_also_had_a_tie() -> None:
+    with create_simulation(settings=Settings(server_count=9, holders_per_stage=2)) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        stop_feed(simulation)
+        cluster.get_holders(0)[0].has_faulty_processor = True
+        resume_feed(simulation)
+        wait_for_setup(simulation, lambda: simulation.scheduler.coverage["stage_stuck"], "an extra holder")
+        isolated = frozenset([cluster.get_holders(1)[1].name])
+        workers = frozenset(node.name for node in cluster.workers)
+        cluster.network.add_fault(LinkFault(workers, isolated, loss_probability=1.0))
+        simulation.require_progress("link_drop")
+
+
+def test_stage_without_a_quorum_takes_the_extra_holder_of_a_resolved_tie() -> None:
+    with create_simulation(settings=Settings(server_count=6, holders_per_stage=2)) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        stop_feed(simulation)
+        cluster.get_holders(0)[0].has_faulty_processor = True
+        resume_feed(simulation)
+        wait_for_setup(simulation, lambda: simulation.scheduler.coverage["stage_stuck"], "an extra holder")
+        crashed = cluster.get_holders(1)[1]
+        cluster.network.add_fault(
+            LinkFault(frozenset([crashed.name]), None, lambda m: isinstance(m, Vote), 1.0)
+        )
+        wait_for_setup(simulation, lambda: simulation.scheduler.coverage["worker_released"], "a quarantine")
+        cluster.kill_node(crashed)
+        simulation.require_progress("crash")
+
+
+def test_new_leader_does_not_list_a_dead_worker_as_live() -> None:
+    with create_simulation() as simulation:
+        cluster, history = simulation.cluster, simulation.history
+        simulation.warm_up()
+        spare = next(name for name, member in history.members.items() if member.stage is None)
+        cluster.kill_node(cluster.get_node(spare))
+        simulation.scheduler.run_for(4)
+        cluster.kill_node(cluster.get_leader())
+        wait_for_setup(simulation, cluster.get_status, "an election")
+        assert [worker.name for worker in cluster.get_status().workers if not worker.is_live] == [spare]

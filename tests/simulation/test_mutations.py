@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 import pytest
 
 from livestage.coordinator import votes
-from livestage.coordinator.leader.committer import Committer, _Ballot
+from livestage.coordinator.leader.committer import Committer, _VoteSet
 from livestage.coordinator.leader.fleet import Fleet
 from livestage.coordinator.leader.sequencer import Sequencer
 from livestage.coordinator.leader.term import Leader
@@ -81,7 +81,7 @@ RULES = {
         "P1: .* has the voters",
         (
             Substitution(votes.find_quorums, "QUORUM_SIZE", "1"),
-            Substitution(_Ballot.add_vote, "QUORUM_SIZE", "1"),
+            Substitution(_VoteSet.add_vote, "QUORUM_SIZE", "1"),
         ),
     ),
     "wait_for_the_record_before_a_vote": Rule(

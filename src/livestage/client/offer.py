@@ -9,9 +9,10 @@ from typing import TYPE_CHECKING
 from livestage.client.errors import UnavailableError
 from livestage.client.peer import Peer
 from livestage.protocol.errors import LivestageError
+from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.protocol.state import StateImage
 from livestage.protocol.status import ClusterStatus
-from livestage.transfer.offers import OFFER_INTERVAL_S, REQUIRED_HOLDER_COUNT, OfferServer
+from livestage.transfer.offers import OFFER_INTERVAL_S, OfferServer
 
 if TYPE_CHECKING:
     from livestage.client.client import Client
@@ -44,15 +45,15 @@ def offer_states(
         peer.call(lambda: peer.environment.set_message_handler(server.handle_message))
         while status.head <= version:
             holder_counts = count_current_holders(status)
-            stages = [stage for stage in images if holder_counts[stage] < REQUIRED_HOLDER_COUNT]
+            stages = [stage for stage in images if holder_counts[stage] < QUORUM_SIZE]
             if on_progress is not None:
                 on_progress(len(images) - len(stages), len(images))
             if not stages:
                 return
-            if time.monotonic() - peer.call(lambda: max(server.read_times_s.values())) > timeout_s:
+            if time.monotonic() - peer.call(lambda: max(server.read_times.values())) > timeout_s:
                 raise LivestageError(
                     f"no learner read step {version} for timeout_s = {timeout_s}, and stages {stages} have "
-                    f"fewer than {REQUIRED_HOLDER_COUNT} holders{peer.describe_connection_errors(status)}. "
+                    f"fewer than {QUORUM_SIZE} holders{peer.describe_connection_errors(status)}. "
                     f"Status: {status.summary}"
                 )
             peer.update_addresses(status)

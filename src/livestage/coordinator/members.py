@@ -32,13 +32,13 @@ class Member(Struct, frozen=True, kw_only=True, array_like=True):
     last_version: int = NO_VERSION
     """The durable version with which the worker stopped being a holder of `stage`."""
     drain: DrainKind | None = None
-    drain_deadline_unix_s: float | None = None
+    drain_deadline: float | None = None
     failure_count: int = 0
     """Crashes, silences, reclaims and failed migrations."""
     link_mbps: float | None = None
     migration_version: int = 0
     """The membership version at which the worker last became a learner, or began to retire."""
-    migration_unix_s: float = 0.0
+    migration_time: float = 0.0
     exit_head: int = NO_VERSION
     """The head when the worker stopped being a holder, until another member has confirmed that it has it."""
 

@@ -5,12 +5,12 @@ from collections.abc import Mapping
 from livestage.protocol.environment import Environment
 from livestage.protocol.errors import CorruptDataError
 from livestage.protocol.messages import Message, ReadRequest
+from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.protocol.state import StateImage
 from livestage.protocol.status import ClusterStatus, StageStatus
 from livestage.transfer.pins import PinServer
 
 OFFER_INTERVAL_S = 0.3
-REQUIRED_HOLDER_COUNT = 2
 WIDE_OFFER_DELAY_S = 5.0
 """Two learners per stage share the client's link. After this long without a read, all get the offer."""
 
@@ -22,16 +22,16 @@ class OfferServer:
         self._environment = environment
         self._version = version
         self._servers = {stage: PinServer(environment, stage, _raise_corrupt_image) for stage in images}
-        self.read_times_s = dict.fromkeys(images, environment.get_time())
+        self.read_times = dict.fromkeys(images, environment.get_time())
         self._chosen_learners: dict[int, list[str]] = {stage: [] for stage in images}
-        self._first_offer_times_s: dict[int, float] = {}
+        self._first_offer_times: dict[int, float] = {}
         self._readers: set[tuple[int, str]] = set()
         for stage, image in images.items():
             self._servers[stage].set_current(version, image)
 
     def handle_message(self, sender: str, message: Message) -> None:
         if isinstance(message, ReadRequest) and message.stage in self._servers:
-            self.read_times_s[message.stage] = self._environment.get_time()
+            self.read_times[message.stage] = self._environment.get_time()
             self._readers.add((message.stage, sender))
             self._servers[message.stage].handle_message(sender, message)
 
@@ -44,12 +44,12 @@ class OfferServer:
         stage, now_s = status.stage, self._environment.get_time()
         chosen = self._chosen_learners[stage]
         if not chosen:
-            self._first_offer_times_s[stage] = now_s
+            self._first_offer_times[stage] = now_s
         learners = sorted(
             status.learners, key=lambda name: ((stage, name) not in self._readers, name not in chosen)
         )
-        self._chosen_learners[stage] = learners[: max(1, REQUIRED_HOLDER_COUNT - len(status.holders))]
-        idle_s = now_s - max(self.read_times_s[stage], self._first_offer_times_s[stage])
+        self._chosen_learners[stage] = learners[: max(1, QUORUM_SIZE - len(status.holders))]
+        idle_s = now_s - max(self.read_times[stage], self._first_offer_times[stage])
         return self._chosen_learners[stage] if idle_s < WIDE_OFFER_DELAY_S else learners
 
 

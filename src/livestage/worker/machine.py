@@ -193,7 +193,7 @@ class WorkerMachine:
             self._send_heartbeat(is_broadcast=True)
 
     def _report_changes(self) -> None:
-        """Report at once what the leader may be waiting for. Votes tell it a holder's version."""
+        """Report at once what the leader may wait for, such as the view without a retiring member."""
         view, session = self.view, self.session
         if view is None:
             return
@@ -202,7 +202,7 @@ class WorkerMachine:
             failure = session.stepper.failure
             if view.role is Role.LEARNER and session.stepper.version >= view.retention_floor:
                 version = session.get_durable_version()
-        state = (view.term, view.epoch, view.role, version, failure)
+        state = (view.term, view.epoch, view.role, len(view.members), version, failure)
         if state != self._reported_state:
             self._reported_state = state
             self._send_heartbeat(is_broadcast=False)

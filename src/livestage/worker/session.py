@@ -251,8 +251,9 @@ class StageSession:
                 stepper.discard_state()
                 self._builder.prepare_executor()
                 checkpointer.start_read(version)
-        elif stepper.version == view.head and stepper.digest != self._commits.fetch_state_digest(
-            view, view.head
+        elif stepper.version == view.head and self._commits.fetch_state_digest(view, view.head) not in (
+            None,
+            stepper.digest,
         ):
             self._context.report.record_corruption(f"checkpoint {view.head} differs from the commit record")
             checkpointer.delete_checkpoints()

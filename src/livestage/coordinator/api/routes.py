@@ -127,8 +127,11 @@ class ClusterRoutes:
         """The answer counts only on nodes that were alive after the request arrived."""
         nodes = (await parse_json_body(request, api.NodesRequest)).nodes
         self._check_leadership()
+        term = self._coordinator.get_term()
         await asyncio.gather(asyncio.sleep(FAILURE_DETECTION_S), self._probes.run_probes())
         await await_callback(self._coordinator.confirm_leadership)
+        if self._coordinator.get_term() != term:
+            raise UnavailableError(f"term {term} ended while the nodes were checked")
         return create_json_response(assess_stop((await self._sampler.get_sample()).status, nodes))
 
     async def _get_metrics(self, request: web.Request) -> web.Response:

@@ -35,7 +35,7 @@ class VotePhase(enum.Enum):
     RERUN_DUE = "rerun_due"
 
 
-class Verdict(NamedTuple):
+class VoteCheck(NamedTuple):
     """A vote matched the commit record, or differed from it although its inputs were the same."""
 
     worker: str
@@ -43,7 +43,7 @@ class Verdict(NamedTuple):
     is_faulty: bool
 
 
-class _Ballot:
+class _VoteSet:
     """The votes for one step in one generation."""
 
     def __init__(self, stage_count: int) -> None:
@@ -72,7 +72,7 @@ class Committer:
         self._state = state
         self._fleet = fleet
         self._log = log
-        self._ballots: dict[tuple[int, int], _Ballot] = {}
+        self._vote_sets: dict[tuple[int, int], _VoteSet] = {}
         """By step and generation."""
         self._disagreement_time = self._rerun_time = -math.inf
 
@@ -84,38 +84,38 @@ class Committer:
         return None if record is None else record.results[stage].state_digest
 
     def has_enough_votes(self) -> bool:
-        ballot = self._ballots.get((self._state.head + 1, self._state.generation))
-        return ballot is not None and len(ballot.quorum_waits_s) == self._context.job.stage_count
+        vote_set = self._vote_sets.get((self._state.head + 1, self._state.generation))
+        return vote_set is not None and len(vote_set.quorum_waits_s) == self._context.job.stage_count
 
     def get_counted_votes(self) -> StepVotes:
         """Return the votes for `head + 1` in this generation from the holders of the stored membership."""
-        ballot = self._ballots.get((self._state.head + 1, self._state.generation))
+        vote_set = self._vote_sets.get((self._state.head + 1, self._state.generation))
         counted: StepVotes = [{} for _ in self._fleet.stages]
-        for stage, stage_votes in enumerate(ballot.votes if ballot else ()):
+        for stage, stage_votes in enumerate(vote_set.votes if vote_set else ()):
             for worker in self._fleet.stages[stage].holders:
                 vote = stage_votes.get(worker.member.name)
                 if vote is not None and self._fleet.is_vote_current(worker, vote):
                     counted[stage][worker.member.name] = vote
         return counted
 
-    def handle_vote(self, name: str, stage: int, vote: Vote) -> list[Verdict]:
+    def handle_vote(self, name: str, stage: int, vote: Vote) -> list[VoteCheck]:
         state = self._state
         if vote.step <= state.head:
             record = self._log.records.get(vote.step)
             # An earlier generation can have run the step with another specification.
             if record is not None and vote.generation >= record.generation:
-                return self._judge_vote(name, stage, vote, record)
+                return self._check_vote(name, stage, vote, record)
         elif vote.step <= state.head + PIPELINE_DEPTH and vote.generation == state.generation:
             key = (vote.step, vote.generation)
-            if key not in self._ballots:
-                self._ballots[key] = _Ballot(self._context.job.stage_count)
-            self._ballots[key].add_vote(stage, name, vote, self._context.get_time())
+            if key not in self._vote_sets:
+                self._vote_sets[key] = _VoteSet(self._context.job.stage_count)
+            self._vote_sets[key].add_vote(stage, name, vote, self._context.get_time())
         return []
 
-    def handle_tick(self, step_time_s: float) -> list[Verdict]:
+    def handle_tick(self, step_time_s: float) -> list[VoteCheck]:
         """Decide whether votes disagree in a way that further votes will not resolve."""
         state, now = self._state, self._context.get_time()
-        if self.phase is VotePhase.RERUN_DUE or (state.head + 1, state.generation) not in self._ballots:
+        if self.phase is VotePhase.RERUN_DUE or (state.head + 1, state.generation) not in self._vote_sets:
             return []
         counted, parent_digests = self.get_counted_votes(), self._get_parent_digests()
         stages = votes.find_disagreeing_stages(counted, parent_digests)
@@ -136,7 +136,7 @@ class Committer:
         self.phase, self.disagreeing_stages = VotePhase.RERUN_DUE, tuple(stages)
         self.tied_stages = tuple(s for s in stages if votes.has_tie(counted[s], parent_digests[s]))
         return [
-            Verdict(name, state.head + 1, is_faulty=True)
+            VoteCheck(name, state.head + 1, is_faulty=True)
             for stage in self.tied_stages
             for name in votes.find_outvoted_workers(counted[stage], parent_digests[stage])
         ]
@@ -163,17 +163,17 @@ class Committer:
             committed_unix_s=float(self._context.environment.get_unix_time()),
         )
 
-    def handle_commit(self, record: CommitRecord) -> list[Verdict]:
-        self.quorum_waits_s = self._ballots[record.step, record.generation].quorum_waits_s
+    def handle_commit(self, record: CommitRecord) -> list[VoteCheck]:
+        self.quorum_waits_s = self._vote_sets[record.step, record.generation].quorum_waits_s
         self._reset_disagreement()
-        ballots = [self._ballots.pop(key) for key in list(self._ballots) if key[0] == record.step]
+        vote_sets = [self._vote_sets.pop(key) for key in list(self._vote_sets) if key[0] == record.step]
         return [
-            verdict
-            for ballot in ballots
-            for stage, stage_votes in enumerate(ballot.votes)
+            vote_check
+            for vote_set in vote_sets
+            for stage, stage_votes in enumerate(vote_set.votes)
             for name, vote in stage_votes.items()
             if self._fleet.find_voter(name, vote) is not None
-            for verdict in self._judge_vote(name, stage, vote, record)
+            for vote_check in self._check_vote(name, stage, vote, record)
         ]
 
     def handle_rerun(self) -> None:
@@ -181,7 +181,9 @@ class Committer:
         self.phase, self._rerun_time = VotePhase.COLLECTING, self._context.get_time()
         self.rerun_count += 1
         oldest_generation = state.generation - MAX_SILENT_RERUNS
-        self._ballots = {key: ballot for key, ballot in self._ballots.items() if key[1] >= oldest_generation}
+        self._vote_sets = {
+            key: vote_set for key, vote_set in self._vote_sets.items() if key[1] >= oldest_generation
+        }
         self._context.report_incident(
             "votes_disagree",
             f"Votes for step {state.head + 1} disagree in {format_stages(self.disagreeing_stages)}; "
@@ -190,11 +192,11 @@ class Committer:
 
     def discard_votes(self) -> None:
         """Forget all votes, because the specification of their step has changed."""
-        self._ballots = {}
+        self._vote_sets = {}
         self._reset_disagreement()
 
     def check_invariants(self) -> None:
-        for step, generation in self._ballots:
+        for step, generation in self._vote_sets:
             is_pending = 0 < step - self._state.head <= PIPELINE_DEPTH
             check_invariant(
                 is_pending and generation <= self._state.generation, "votes are for pending steps"
@@ -205,17 +207,19 @@ class Committer:
             return [stage.initial_digest for stage in self._context.manifest.stages]
         return [result.state_digest for result in self._state.commits[self._state.head].results]
 
-    def _judge_vote(self, name: str, stage: int, vote: Vote, record: CommitRecord) -> list[Verdict]:
+    def _check_vote(self, name: str, stage: int, vote: Vote, record: CommitRecord) -> list[VoteCheck]:
         result = record.results[stage]
         if vote.result == result:
             # A vote of an earlier generation was rolled back, so its step record may be gone.
-            return [] if vote.generation < record.generation else [Verdict(name, vote.step, is_faulty=False)]
+            return (
+                [] if vote.generation < record.generation else [VoteCheck(name, vote.step, is_faulty=False)]
+            )
         self._context.environment.log_event("vote_differs", worker=name, step=vote.step)
         parent_digest = self.get_state_digest(stage, vote.step - 1)
         is_faulty = parent_digest is not None and votes.is_vote_faulty(
             vote, parent_digest, result, record.reduction
         )
-        return [Verdict(name, vote.step, is_faulty=True)] if is_faulty else []
+        return [VoteCheck(name, vote.step, is_faulty=True)] if is_faulty else []
 
     def _reset_disagreement(self) -> None:
         self.phase, self.rerun_count = VotePhase.COLLECTING, 0

@@ -24,16 +24,16 @@ def start_drain(roster: Roster, server: Server, kind: DrainKind, timeout_s: floa
         return
     if member.drain is None or (member.drain is DrainKind.SIGNAL and kind is DrainKind.OPERATOR):
         roster.update_member(server, "drain_started", drain=kind)
-    old_unix_s = member.drain_deadline_unix_s
+    old_deadline = member.drain_deadline
     if timeout_s is not None and (
-        old_unix_s is None or roster.unix_s + timeout_s < old_unix_s - TIMEOUTS.silence_s
+        old_deadline is None or roster.unix_time + timeout_s < old_deadline - TIMEOUTS.silence_s
     ):
-        roster.update_member(server, None, drain_deadline_unix_s=roster.unix_s + timeout_s)
+        roster.update_member(server, None, drain_deadline=roster.unix_time + timeout_s)
 
 
 def cancel_drain(roster: Roster, server: Server) -> None:
     if server.member.drain is not None:
-        roster.update_member(server, "drain_cancelled", drain=None, drain_deadline_unix_s=None)
+        roster.update_member(server, "drain_cancelled", drain=None, drain_deadline=None)
     if server.member.role is Role.RELEASED:
         roster.make_spare(server, "worker_uncordoned")
 
@@ -83,7 +83,7 @@ class DrainForecast:
                 risk = f"stage {member.stage} has no live holder, and this server may have its only copy"
             elif member.role is Role.HOLDER:
                 expected_s, risk = self._forecast_stage(member.stage)
-        time_left_s = max(0.0, (member.drain_deadline_unix_s or math.inf) - roster.unix_s)
+        time_left_s = max(0.0, (member.drain_deadline or math.inf) - roster.unix_time)
         if risk is None and expected_s > time_left_s:
             risk = (
                 f"stage {member.stage} needs a copy of about {expected_s:.0f} s, but the deadline is in "

@@ -58,7 +58,7 @@ class ExtraHolders:
         if self._committer.rerun_count > 1:
             for stage in self._committer.tied_stages:
                 self._add_holder(stage, 1, cause)
-        elif halt is not None and halt.reason is HaltReason.MODEL_ERROR:
+        if halt is not None and halt.reason is HaltReason.MODEL_ERROR:
             holders = self._fleet.stages[halt.stages[0]].get_live_holders()
             if len(halt.last_holders) < len(holders) and self._committer.get_counted_votes()[halt.stages[0]]:
                 self._add_holder(halt.stages[0], 1, cause)  # The fault is the server's, not the batch's.

@@ -4,7 +4,7 @@ Handling a heartbeat or a vote takes constant time.
 """
 
 import math
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass, field
 
 from livestage.coordinator.context import Context
@@ -84,7 +84,7 @@ class StageWorkers:
 
 
 class Fleet:
-    def __init__(self, context: Context, state: StoredState) -> None:
+    def __init__(self, context: Context, state: StoredState, heard_workers: Collection[str]) -> None:
         self.workers: dict[str, WorkerState] = {}
         self.stages: list[StageWorkers] = []
         self.registrations: dict[str, Heartbeat] = {}
@@ -95,7 +95,7 @@ class Fleet:
         # Workers report to the previous leader until they have this one's first view.
         heard_time = context.get_time() + TIMEOUTS.retry_s
         for member in state.members:
-            self._add_worker(member, heard_time)
+            self._add_worker(member, Liveness(heard_time, member.name in heard_workers))
         self.apply_members((), ())
 
     def get_short_stages(self) -> list[int]:
@@ -191,7 +191,7 @@ class Fleet:
             if member.name in self.workers:
                 self._apply_member(self.workers[member.name], member)
             else:
-                self._add_worker(member, self._context.get_time())
+                self._add_worker(member, Liveness(self._context.get_time(), is_live=True))
             heartbeat = self.registrations.get(member.name)
             if heartbeat is not None and heartbeat.incarnation == member.incarnation:
                 del self.registrations[member.name]
@@ -214,10 +214,10 @@ class Fleet:
             has_stage = member.stage is not None or member.role in (Role.SPARE, Role.RELEASED)
             check_invariant(has_stage and member.epoch <= self._state.membership_version, "a member is valid")
 
-    def _add_worker(self, member: Member, heard_time: float) -> None:
+    def _add_worker(self, member: Member, liveness: Liveness) -> None:
         self.workers[member.name] = WorkerState(
             member,
-            Liveness(heard_time),
+            liveness,
             role_version=self._state.membership_version,
             needed_version=member.last_version,
         )

@@ -99,7 +99,7 @@ class Health:
         if (
             key != self._waiting_key
             or self._clock.runnable_step == state.head
-            or halt is not None
+            or (halt is not None and halt.reason is not HaltReason.VOTES_DISAGREE)
             or is_copying
         ):
             self._waiting_key, self._waiting_time = key, now

@@ -20,8 +20,8 @@ class LivenessPhase(enum.IntEnum):
 class Liveness:
     __slots__ = ("_acknowledged_time", "_heard_time", "_longest_gap_s", "phase")
 
-    def __init__(self, heard_time: float) -> None:
-        self.phase = LivenessPhase.RESPONSIVE
+    def __init__(self, heard_time: float, is_live: bool) -> None:
+        self.phase = LivenessPhase.RESPONSIVE if is_live else LivenessPhase.SILENT
         self._heard_time = self._acknowledged_time = heard_time
         self._longest_gap_s = TIMEOUTS.lag_s
 

@@ -58,6 +58,7 @@ class Membership:
         self._faulty_steps: dict[str, int] = {}
         self._forecast: DrainForecast | None = None
         self._is_pass_requested = False
+        self._pass_head = state.head
         self._pass_time, self._placement_time = -math.inf, context.get_time()
         self._settled_time = context.get_time() + (TIMEOUTS.silence_s if state.members else 0.0)
         """A new leader removes and places no worker until they have had time to report."""
@@ -97,7 +98,7 @@ class Membership:
             retention_floor=state.progress.retention_floor,
             has_initial_snapshot=job.initial_snapshot is not None,
             version=state.membership_version + 1,
-            unix_s=self._context.environment.get_unix_time(),
+            unix_time=self._context.environment.get_unix_time(),
             extra_holders=self._extra_holders.counts,
         )
         recent_head = self._clock.get_recent_head(now)
@@ -183,7 +184,9 @@ class Membership:
                 server.is_cooling_down = True
 
     def _apply_rules(self, roster: Roster, now: float) -> None:
-        limits, is_mid_step = self._compute_limits(now), self._clock.is_mid_step(now)
+        # A busy leader can be late for the start of a step, so its first pass in each step counts as early.
+        is_mid_step = self._pass_head == roster.head and self._clock.is_mid_step(now)
+        limits, self._pass_head = self._compute_limits(now), roster.head
         promotion.promote_learners(roster, limits)
         if now >= self._settled_time:
             promotion.demote_holders(roster, limits)
@@ -204,7 +207,7 @@ class Membership:
     def _compute_limits(self, now: float) -> promotion.VersionLimits:
         head, old_head = self._state.head, self._clock.get_head_at(now - TIMEOUTS.demotion_s, 0)
         return promotion.VersionLimits(
-            promotion_version=min(head - 1, self._clock.get_head_at(now - TIMEOUTS.lag_s, head)),
+            recent_version=min(head - 1, self._clock.get_head_at(now - TIMEOUTS.lag_s, head)),
             # A learner is promoted one step behind the head, and the next commit must not demote it again.
             demotion_version=min(head - max(2, self._context.job.max_lag_steps), old_head),
             blocking_version=min(max(self._fleet.iterate_awaited_floors(), default=0), old_head),

@@ -210,7 +210,7 @@ class Migrations:
             received_bytes=migration.progress.received_bytes,
             chunk_bytes=migration.progress.chunk_bytes,
             remaining_bytes=0 if is_completed else self._get_remaining_bytes(migration),
-            started_unix_s=member.migration_unix_s,
+            started_unix_s=member.migration_time,
             ended_unix_s=ended_unix_s,
             is_completed=is_completed,
         )

@@ -46,7 +46,7 @@ def register_worker(roster: Roster, name: str, heartbeat: Heartbeat) -> None:
             roster.demote_holder(previous, None)
         is_drain_over = previous.member.role is Role.RELEASED or roster.get_time_left(previous) <= 0
         if is_drain_over or previous.member.drain is DrainKind.SIGNAL:
-            roster.update_member(previous, None, drain=None, drain_deadline_unix_s=None)
+            roster.update_member(previous, None, drain=None, drain_deadline=None)
         roster.remove_server(previous)
         member = previous.member
     server = Server(

@@ -119,7 +119,7 @@ def _create_worker_status(worker: WorkerState, term: int, problem: str | None) -
         durable_version=worker.version,
         problem=problem,
         counters=WorkerCounters() if heartbeat is None else heartbeat.counters,
-        drain_deadline=None if member.role is Role.RELEASED else member.drain_deadline_unix_s,
+        drain_deadline=None if member.role is Role.RELEASED else member.drain_deadline,
     )
 
 

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from livestage.coordinator import schema
 from livestage.coordinator.context import Context
-from livestage.coordinator.leader.committer import Committer, Verdict, VotePhase
+from livestage.coordinator.leader.committer import Committer, VoteCheck, VotePhase
 from livestage.coordinator.leader.controls import PIPELINE_DEPTH, Controls, get_last_runnable_step
 from livestage.coordinator.leader.extra_holders import ExtraHolders
 from livestage.coordinator.leader.fleet import Fleet
@@ -63,7 +63,7 @@ class Leader:
             context, store, state, self._build_draft, self._handle_applied, on_conflict
         )
         self.clock = StepClock(state.head, context.get_time())
-        self.fleet = Fleet(context, state)
+        self.fleet = Fleet(context, state, set(peers.list_workers()))
         self.sequencer = Sequencer(context, state, self.writer, peers, pending, log)
         self.committer = Committer(context, state, self.fleet, log)
         self.controls = Controls(context, state, self.committer.discard_votes)
@@ -116,7 +116,7 @@ class Leader:
         if worker is None or worker.member.stage is None:
             self.context.environment.log_event("stale_vote_ignored", worker=sender, step=vote.step)
             return
-        self._apply_verdicts(self.committer.handle_vote(sender, worker.member.stage, vote))
+        self._apply_vote_checks(self.committer.handle_vote(sender, worker.member.stage, vote))
         if vote.step > self.state.head:
             if self.committer.has_enough_votes():
                 self.writer.request_write()
@@ -134,7 +134,7 @@ class Leader:
         if self.fleet.update_liveness():
             self.membership.request_pass()
         self.sequencer.handle_tick()
-        self._apply_verdicts(self.committer.handle_tick(step_time_s))
+        self._apply_vote_checks(self.committer.handle_tick(step_time_s))
         self.migrations.handle_tick()
         self.throttle.handle_tick(step_time_s, self.clock.step_period_s)
         halt = self.health.handle_tick(self._get_batch(self.state.head + 1) is not None)
@@ -152,9 +152,9 @@ class Leader:
         for part in (self.fleet, self.committer, self.migrations):
             part.check_invariants()
 
-    def _apply_verdicts(self, verdicts: list[Verdict]) -> None:
-        recent_head = self.clock.get_recent_head(self.context.get_time()) if verdicts else 0
-        for name, step, is_faulty in verdicts:
+    def _apply_vote_checks(self, vote_checks: list[VoteCheck]) -> None:
+        recent_head = self.clock.get_recent_head(self.context.get_time()) if vote_checks else 0
+        for name, step, is_faulty in vote_checks:
             if is_faulty:
                 self.membership.request_quarantine(name, step)
             else:
@@ -240,7 +240,7 @@ class Leader:
         del self.state.batches[record.step]
         self.clock.record_commit(self.context.get_time())
         self._replica.add_records([record])
-        self._apply_verdicts(self.committer.handle_commit(record))
+        self._apply_vote_checks(self.committer.handle_commit(record))
         self._extra_holders.handle_commit(self.clock.step_time_s or 0.0)
         if self.throttle.delay_s:
             self.context.environment.call_later(self.throttle.delay_s, self._publish_steps)
@@ -303,11 +303,9 @@ class Leader:
         return self.state.tail > 0 and (is_complete or is_quiet or is_overdue)
 
     def _report_missed_deadlines(self) -> None:
-        unix_s = self.context.environment.get_unix_time()
+        unix_time = self.context.environment.get_unix_time()
         members = (worker.member for stage in self.fleet.stages for worker in stage.holders)
-        late = [
-            m for m in members if m.drain_deadline_unix_s is not None and m.drain_deadline_unix_s < unix_s
-        ]
+        late = [m for m in members if m.drain_deadline is not None and m.drain_deadline < unix_time]
         for member in late:
             if member.name not in self._missed_deadlines:
                 message = (

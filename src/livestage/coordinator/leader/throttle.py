@@ -67,8 +67,8 @@ class Throttle:
         missing_count = QUORUM_SIZE - sum(member.drain is None for member in holders)
         estimates = [self._migrations.running[worker.member.name].progress.estimate for worker in learners]
         if missing_count > 0:
-            unix_s = self._context.environment.get_unix_time()
-            times_left_s = [(member.drain_deadline_unix_s or unix_s) - unix_s for member in holders]
+            unix_time = self._context.environment.get_unix_time()
+            times_left_s = [(member.drain_deadline or unix_time) - unix_time for member in holders]
             time_left_s = min((time_s for time_s in times_left_s if time_s > 0), default=None)
             delays_s = sorted(compute_delay(estimate, step_time_s, time_left_s) for estimate in estimates)
             return delays_s[:missing_count][-1] if len(holders) >= QUORUM_SIZE else 0.0

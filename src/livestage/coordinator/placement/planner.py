@@ -26,7 +26,8 @@ class _StagePlan:
         """Members that are, or are becoming, holders."""
         self.zones = Counter(server.member.zone for server in self.holders + self.learners)
         self.target = roster.get_target(index)
-        self.is_stuck = index in roster.extra_holders
+        self.is_stuck = index == next(reversed(roster.extra_holders), None)
+        """Whether this is the stage that got an extra holder last."""
         absent = [
             server
             for server in stage.holders + stage.learners + stage.former_members
@@ -135,7 +136,7 @@ def can_start_learner(roster: Roster, stage_index: int) -> bool:
     stage = roster.stages[stage_index]
     if roster.head == 0 or len(stage.get_live_holders()) <= QUORUM_SIZE:
         return True
-    ages_s = (roster.unix_s - learner.member.migration_unix_s for learner in stage.learners)
+    ages_s = (roster.unix_time - learner.member.migration_time for learner in stage.learners)
     return not any(0 <= age_s < LEARNER_START_INTERVAL_S for age_s in ages_s)
 
 
@@ -164,7 +165,8 @@ def _take_from_largest_stage(plan: _StagePlan, plans: list[_StagePlan], roster: 
     minimum_count = QUORUM_SIZE + 1 if needs_any_server else max(plan.count, 1) + 2
     if roster.head == 0:
         minimum_count = plan.count + 2
-    larger_plans = [other for other in plans if other.count >= minimum_count and not other.is_stuck]
+    is_short = plan.count < QUORUM_SIZE
+    larger_plans = [p for p in plans if p.count >= minimum_count and (is_short or not p.is_stuck)]
     for source in sorted(larger_plans, key=lambda other: -other.count):
         if not roster.has_state_to_keep(roster.stages[source.index]):
             servers = source.learners + source.holders

@@ -19,7 +19,7 @@ LINK_CLASS_RATIO = 3.0
 
 @dataclass(frozen=True)
 class VersionLimits:
-    promotion_version: int
+    recent_version: int
     """A learner at this version is near the head."""
     demotion_version: int
     """A holder before this version lags too far."""
@@ -33,7 +33,7 @@ def is_ready(learner: Server, stage: StageServers, roster: Roster, limits: Versi
     if not learner.base_version <= roster.retention_floor <= learner.version:
         return False
     # Without a live holder, only the head itself shows that the stage is not lost.
-    if learner.version < (limits.promotion_version if stage.get_live_holders() else roster.head):
+    if learner.version < (limits.recent_version if stage.get_live_holders() else roster.head):
         return False
     return learner.is_live and (learner.member.drain is None or stage.is_short_of_holders())
 

@@ -20,7 +20,7 @@ ABSENT_SPARE_TIMEOUT_S = 7 * 86400.0
 def retire_leavers(roster: Roster, is_step_running: bool = False) -> None:
     """A holder leaves between two steps, so that no stream and no vote is lost, unless its time is up."""
     leavers = [s for stage in roster.stages for s in stage.holders + stage.learners if s.member.drain]
-    for server in sorted(leavers, key=lambda s: (s.is_live, s.member.drain_deadline_unix_s or 0.0)):
+    for server in sorted(leavers, key=lambda s: (s.is_live, s.member.drain_deadline or 0.0)):
         stage = roster.get_stage(server)
         if server.member.role is Role.LEARNER:
             if not roster.has_state_to_keep(stage) or not stage.is_short_of_holders():
@@ -84,7 +84,7 @@ def _should_stay(leaver: Server, roster: Roster, is_step_running: bool) -> bool:
     time_left_s, staying = roster.get_time_left(leaver), stage.get_staying_holders()
     if time_left_s <= TIMEOUTS.deadline_margin_s:
         can_leave_at_commit = sum(not holder.is_late for holder in staying) >= QUORUM_SIZE
-        return is_step_running and can_leave_at_commit and time_left_s > TIMEOUTS.lag_s + TIMEOUTS.tick_s
+        return is_step_running and can_leave_at_commit and time_left_s > TIMEOUTS.retry_s
     learners = [learner for learner in stage.learners if learner.is_staying]
     is_last_source = any(
         member.name in learner.copy_sources

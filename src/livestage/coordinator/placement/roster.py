@@ -4,7 +4,7 @@ The rules in `promotion.py`, `retirement.py` and `planner.py` read a roster, and
 """
 
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -86,8 +86,8 @@ class Roster:
         retention_floor: int = 0,
         has_initial_snapshot: bool = False,
         version: int = 1,
-        unix_s: float = 0.0,
-        extra_holders: Mapping[int, int] | None = None,
+        unix_time: float = 0.0,
+        extra_holders: dict[int, int] | None = None,
     ) -> None:
         """`version` is the membership version that the changes will have."""
         self.holders_per_stage = holders_per_stage
@@ -95,7 +95,7 @@ class Roster:
         self.retention_floor = retention_floor
         self._has_initial_snapshot = has_initial_snapshot
         self.version = version
-        self.unix_s = unix_s
+        self.unix_time = unix_time
         self.extra_holders = extra_holders or {}
         """Holders beyond `holders_per_stage`, for stages that are stuck."""
         self.servers: dict[str, Server] = {}
@@ -125,8 +125,8 @@ class Roster:
 
     def get_time_left(self, server: Server) -> float:
         """Return the seconds to the deadline of the server's drain, which can be negative or infinite."""
-        deadline_unix_s = server.member.drain_deadline_unix_s
-        return math.inf if deadline_unix_s is None else deadline_unix_s - self.unix_s
+        deadline = server.member.drain_deadline
+        return math.inf if deadline is None else deadline - self.unix_time
 
     def has_state_to_keep(self, stage: StageServers) -> bool:
         """Before step 1, any server can create the state, unless it came from the job's initial snapshot."""
@@ -199,7 +199,7 @@ class Roster:
             role=Role.LEARNER,
             replica_index=0,
             migration_version=self.version,
-            migration_unix_s=self.unix_s,
+            migration_time=self.unix_time,
             **changes,
         )
 
