@@ -17,9 +17,9 @@ test: system-packages lint test-lowest
 # The tests that use each dependency, with the lowest versions that pyproject.toml allows.
 test-lowest: .venv/lowest/.installed
 	$(LOWEST_PYTEST) -m "not cluster" --numprocesses $(CLUSTER_PROCESS_COUNT) --dist worksteal \
-		$(addprefix tests/,protocol transport client operations fixtures feed forecasting)
+		$(addprefix tests/,protocol transport operations fixtures feed forecasting testbed)
 	$(LOWEST_PYTEST) -m cluster --numprocesses $(CLUSTER_PROCESS_COUNT) --dist loadfile \
-		$(addprefix tests/,operations provisioning testbed) -k "test_api.py or test_named_fleet.py or test_demo"
+		$(addprefix tests/,operations/test_api.py provisioning/test_named_fleet.py)
 
 lint: .venv/.test-installed
 	$(BIN)/ruff check .
