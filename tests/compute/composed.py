@@ -73,8 +73,9 @@ def create_job(model=Composed, stage_count=3, microbatch_count=4, max_gradient_n
 
 
 def start_pipeline(job):
-    """Return a pipeline with the microbatch count that the job's manifest gives."""
-    return LocalPipeline(replace(job, microbatch_count=build_manifest(job).microbatch_count))
+    """Return a pipeline with the split and the microbatch count that the job's manifest gives."""
+    manifest = build_manifest(job)
+    return LocalPipeline(replace(manifest.config, microbatch_count=manifest.microbatch_count))
 
 
 def assert_equals_unsplit(pipeline, batches, directory):
@@ -87,7 +88,8 @@ def assert_equals_unsplit(pipeline, batches, directory):
     for batch in batches:
         tensors = {name: torch.tensor(array) for name, array in batch.items()}
         unsplit.zero_grad()
-        loss = model.compute_loss(unsplit(model.get_inputs(tensors)), tensors)
+        inputs = model.get_inputs(tensors)
+        loss = model.compute_loss(unsplit(**inputs) if isinstance(inputs, dict) else unsplit(inputs), tensors)
         loss.backward()
         if job.max_gradient_norm is not None:
             nn.utils.clip_grad_norm_(unsplit.parameters(), job.max_gradient_norm)

@@ -16,10 +16,11 @@ from tests.compute.pipeline import LocalPipeline
 
 ROOT = Path(__file__).parents[2]
 PACKAGE = ROOT / "examples" / "alarm_model"
+PATCHTST = ROOT / "examples" / "patchtst"
 
 
-def find_code_blocks(language):
-    return re.findall(rf"(?s)```{language}\n(.*?)```", (ROOT / "docs" / "models.md").read_text())
+def find_code_blocks(language, page="models"):
+    return re.findall(rf"(?s)```{language}\n(.*?)```", (ROOT / "docs" / f"{page}.md").read_text())
 
 
 def create_rows(seed, row_count):
@@ -30,7 +31,9 @@ def create_rows(seed, row_count):
 
 def test_documentation_shows_the_example_package():
     assert (PACKAGE / "alarm_model" / "__init__.py").read_text().endswith(find_code_blocks("python")[0])
+    assert (PATCHTST / "patchtst_model.py").read_text().endswith(find_code_blocks("python", "splitting")[0])
     assert find_code_blocks("toml") == [(PACKAGE / "job.toml").read_text()]
+    assert find_code_blocks("toml", "splitting") == [(PATCHTST / "job.toml").read_text()]
 
 
 def test_example_learns_and_its_export_loads_with_plain_pytorch(tmp_path, monkeypatch):

@@ -108,7 +108,9 @@ def test_new_global_setting_is_refused_in_the_first_step_that_uses_it():
 )
 def test_logging_and_constant_caches_equal_the_unsplit_model(tmp_path, action):
     job = create_job(ProcessModel, action=action, threshold=0)
-    assert profile_job(job).microbatch_count == 4
+    profile = profile_job(job)
+    assert profile.microbatch_count == 4
+    assert bool(profile.stages[0].host_reads) == (action == "log_with_attributes")
     pipeline = LocalPipeline(job)
     assert_equals_unsplit(pipeline, BATCHES, tmp_path)
     assert_restarts_keep_the_bits(pipeline.job, BATCHES, tmp_path)

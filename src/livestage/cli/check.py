@@ -46,6 +46,7 @@ def check_job(
                 "microbatch_count": profile.microbatch_count,
                 "single_microbatch_reason": reason if isinstance(reason, str) else None,
                 "microbatch_effect": profile.microbatch_effect,
+                "stage_layers": profile.manifest.config.stage_layers or None,
                 "stages": profile.stages,
                 "estimate": estimate,
             }
@@ -68,6 +69,10 @@ def _print_report(profile: "JobProfile", estimate: FleetEstimate, link_mbps: flo
             f"{index:>5}  {decimal(stage.state_bytes):>10}  {decimal(stage.activation_bytes):>11}  "
             f"{stage.compute_s * 1000:>7.1f} ms  {', '.join(stage.output_shapes) or 'loss'}"
         )
+    if stage_layers := profile.manifest.config.stage_layers:
+        print(f"\n{'stage':>5}  layers")
+        for index, layers in enumerate(stage_layers):
+            print(f"{index:>5}  {', '.join(layers)}")
     migration = "needs delayed steps" if estimate.migration_s is None else f"{estimate.migration_s:.3g} s"
     print(f"\nEstimates at {link_mbps:g} Mbit/s and one step per {estimate.period_s:.3g} s:")
     print(f"  shortest step  {estimate.step_s:.3g} s, without link latency and fsync time")
@@ -83,6 +88,11 @@ def _print_notes(profile: "JobProfile") -> None:
     for index, stage in enumerate(profile.stages):
         if stage.attributes:
             print(f"\nThe state of stage {index} includes the attributes {', '.join(stage.attributes)}.")
+        if stage.host_reads:
+            print(
+                f"\nStage {index} will compute each step twice, to verify that the result does not depend on "
+                f"{' or '.join(stage.host_reads)}. To avoid that, log the value where it is read."
+            )
     if isinstance(reason := profile.manifest.single_microbatch_reason, str):
         print(
             f"\nThe job will use 1 microbatch instead of {configured_count}, to equal the unsplit model. "

@@ -27,6 +27,8 @@ class BatchEdits:
 
     def select_tensors(self, outputs: Iterable[object]) -> dict[str, bool]:
         """Return the names of the tensors that the next stage needs, and whether each has been edited."""
+        if not self._rows:
+            return {}
         storages = {
             output.untyped_storage().data_ptr()
             for output in outputs

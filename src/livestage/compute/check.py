@@ -17,6 +17,7 @@ from livestage.protocol.digests import Buffer, compute_stream_digest
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig, JobManifest
 from livestage.protocol.schedule import get_max_microbatch_count
+from livestage.storage.memory import release_freed_memory
 
 
 class StageProfile(Struct, frozen=True, kw_only=True):
@@ -34,6 +35,8 @@ class StageProfile(Struct, frozen=True, kw_only=True):
     """Weight gradients, the optimizer and the digest."""
     attributes: list[str] = []
     """The plain attributes that are part of the state."""
+    host_reads: list[str] = []
+    """The reads of a clock or the like for which the stage computes each step twice."""
 
     @property
     def compute_s(self) -> float:
@@ -62,6 +65,7 @@ def profile_job(config: JobConfig, on_progress: Callable[[], None] = lambda: Non
             profile, payloads = _profile_stage(manifest, stage, example, payloads)
         stages.append(profile)
         gc.collect()  # Modules and optimizers have reference cycles.
+        release_freed_memory()
         on_progress()
     with report_model_errors("the whole example batch as one microbatch"):
         rows = example.resize(max(2, example.spec.row_count), get_max_microbatch_count(manifest))
@@ -103,6 +107,7 @@ def _run_step(
     reduction = executor.finish_backward()
     if not math.isfinite(reduction.loss + reduction.squared_norm):
         raise InvalidInputError(f"the example batch gives {reduction}; expected finite values")
+    host_reads = executor.list_host_reads()
     state_digest = executor.apply(reduction)
     update_s = time.perf_counter() - started
     tensors = decode_payload(run.outputs[0]) if run.outputs[0] else []
@@ -118,6 +123,7 @@ def _run_step(
         backward_s=run.backward_s,
         update_s=update_s,
         attributes=list(attributes),
+        host_reads=host_reads,
     )
     digests = {
         "activations": compute_stream_digest(run.outputs),

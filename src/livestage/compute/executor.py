@@ -109,6 +109,10 @@ class TorchStageExecutor:
             raise InvariantError("no step is in progress")
         return self._passes
 
+    def list_host_reads(self) -> list[str]:
+        """Return the reads of the host's values for which `apply` will repeat the step in progress."""
+        return list(self._host_inputs.reads) if isinstance(self._host_inputs, RecordedInputs) else []
+
     def prepare(self) -> None:
         if not self._is_built:
             self._build()
@@ -193,8 +197,8 @@ class TorchStageExecutor:
         state, parent = self.built.state, self.capture()
         try:
             self._apply_update(total)
-            if isinstance(self._host_inputs, RecordedInputs):
-                self._verify_step(parent, total, list(self._host_inputs.reads))
+            if not self.is_replaying:
+                self._verify_step(parent, total, self.list_host_reads())
             elif self._transcript.spec.loss_mode is LossMode.WHOLE_BATCH:
                 state.global_variables.discard_changes()
         except InvalidInputError:

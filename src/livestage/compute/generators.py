@@ -78,6 +78,15 @@ def seed_generators(seed: int, global_generators: Iterable[tuple[str, Generator]
         _entropy.reset(token)
 
 
+@contextlib.contextmanager
+def seed_python_generators(seed: int) -> Iterator[None]:
+    """Like `seed_generators`, but PyTorch's default generator continues its stream."""
+    state = torch.default_generator.get_state()
+    with seed_generators(seed % 2**64):
+        torch.default_generator.set_state(state)
+        yield
+
+
 @functools.cache
 def _replace_entropy_sources() -> None:
     """Outside `seed_generators`, the replacements behave as the originals do."""

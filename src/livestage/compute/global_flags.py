@@ -2,16 +2,17 @@
 
 import contextlib
 import functools
+import operator
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
-from typing import Any
+from typing import Any, Literal
 
 import torch
 
 from livestage.compute.interception import intercept_function
 from livestage.protocol.errors import InvalidInputError
 
-Flags = dict[str, Any]
+Flags = tuple[Any, ...]
 
 
 def _get_default_device() -> torch.device | None:
@@ -43,21 +44,21 @@ _ACCESSORS: dict[str, tuple[Callable[[], Any], Callable[[Any], object]]] = {
         torch.backends.mha.set_fastpath_enabled,
     ),
 }
-_is_profile_locked: ContextVar[bool] = ContextVar("is_profile_locked", default=False)
-_is_in_step: ContextVar[bool] = ContextVar("is_in_step", default=False)
+_FLAG_GETTERS = [get_flag for get_flag, _ in _ACCESSORS.values()]
+_scope: ContextVar[Literal["loading", "step"] | None] = ContextVar("flag_scope", default=None)
 
 
 def read_flags() -> Flags:
-    return {name: get_flag() for name, (get_flag, _) in _ACCESSORS.items()}
+    return tuple(map(operator.call, _FLAG_GETTERS))
 
 
 def _write_flags(flags: Flags) -> Flags:
     """Return the previous values."""
     previous = read_flags()
     if previous != flags:
-        for name, value in flags.items():
-            if value != previous[name]:
-                _ACCESSORS[name][1](value)
+        for (_, set_flag), value, previous_value in zip(_ACCESSORS.values(), flags, previous, strict=True):
+            if value != previous_value:
+                set_flag(value)
     return previous
 
 
@@ -75,26 +76,27 @@ def use_flags(flags: Flags) -> Iterator[None]:
 def lock_profile() -> Iterator[None]:
     """Ignore changes of the numerics profile's settings, which would affect only speed and rounding."""
     _intercept_setters()
-    token = _is_profile_locked.set(True)
+    token = _scope.set("loading")
     try:
         yield
     finally:
-        _is_profile_locked.reset(token)
+        _scope.reset(token)
 
 
 @contextlib.contextmanager
 def refuse_flag_changes(flags: Flags) -> Iterator[None]:
-    """The block starts with `flags`, and must end with them."""
-    token = _is_in_step.set(True)
+    """Like `use_flags` and `lock_profile` together, but the block must also end with `flags`."""
+    _intercept_setters()
+    previous, token = _write_flags(flags), _scope.set("step")
     try:
-        with lock_profile():
-            yield
+        yield
     finally:
-        _is_in_step.reset(token)
-    for name, value in read_flags().items():
-        if value != flags[name]:
+        _scope.reset(token)
+        final = _write_flags(previous)
+    for name, expected, value in zip(_ACCESSORS, flags, final, strict=True):
+        if value != expected:
             raise InvalidInputError(
-                f"a step changed {name} from {flags[name]} to {value}, which would reach neither the other "
+                f"a step changed {name} from {expected} to {value}, which would reach neither the other "
                 "stages nor a new holder; restore it in the same call, or set it in the model's constructor"
             )
 
@@ -102,10 +104,10 @@ def refuse_flag_changes(flags: Flags) -> Iterator[None]:
 @functools.cache
 def _intercept_setters() -> None:
     def set_unless_locked(original: Callable[..., Any], *arguments: Any) -> Any:
-        return None if _is_profile_locked.get() else original(*arguments)
+        return None if _scope.get() else original(*arguments)
 
     def set_autocast(original: Callable[..., Any], *arguments: Any) -> Any:
-        if _is_in_step.get() and arguments == ("cpu", True):
+        if _scope.get() == "step" and arguments == ("cpu", True):
             raise InvalidInputError(
                 "a step enabled torch.autocast, whose 16-bit products give different bits on different "
                 "CPUs; pass enabled=False"

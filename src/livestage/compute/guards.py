@@ -7,7 +7,7 @@ import torch
 
 from livestage.compute.backward_code import BackwardCall, BackwardRecorder, record_backward_calls
 from livestage.compute.generators import seed_generators
-from livestage.compute.global_flags import Flags, refuse_flag_changes
+from livestage.compute.global_flags import Flags, refuse_flag_changes, use_flags
 from livestage.compute.gradients import StageGradients
 from livestage.compute.host_inputs import HostInputs
 from livestage.compute.losses import Tensors, UnsplittableError
@@ -30,7 +30,8 @@ class StepGuard:
 
     retains_graph = False
 
-    def __init__(self, state: StageState) -> None:
+    def __init__(self, state: StageState, flags: Flags) -> None:
+        self._flags = flags
         self.writes = ParameterWrites(state.module_state.parameter_names)
         self.backward_calls: dict[str, tuple[list[BackwardCall], Tensors]] = {}
         """By name, the calls in the last microbatch that had any, and the roots that keep them valid."""
@@ -38,7 +39,8 @@ class StepGuard:
     @contextlib.contextmanager
     def run_update(self, seed: int) -> Iterator[None]:
         torch.default_generator.manual_seed(seed)
-        yield
+        with use_flags(self._flags):
+            yield
 
     @contextlib.contextmanager
     def run_pass(self, seed: int) -> Iterator[None]:
@@ -79,8 +81,7 @@ class ExactStepGuard(StepGuard):
         is_split: bool,
         is_last: bool,
     ) -> None:
-        super().__init__(state)
-        self._flags = flags
+        super().__init__(state, flags)
         self._host_inputs = host_inputs
         self._state = state
         self._is_split = self.retains_graph = is_split

@@ -141,7 +141,11 @@ class JobTrial:
     def _check_snapshot(self, path: Path) -> None:
         with SnapshotReader(path) as reader:
             self.snapshot_digests = tuple(reader.get_state_digests())
-            unused = sorted(set(reader.tensor_names) - self._registry.stages_by_name.keys())
+            unused = sorted(
+                set(reader.tensor_names)
+                - self._registry.stages_by_name.keys()
+                - set(self.model.snapshot_names.values())
+            )
         if unused and not self.snapshot_digests:
             raise InvalidInputError(
                 f"initial_snapshot {str(path)!r} has {len(unused)} tensors that the model lacks: "

@@ -13,6 +13,7 @@ from livestage.compute.job_trial import JobTrial
 from livestage.compute.losses import UnsplittableError
 from livestage.compute.model import PipelineModel, load_model
 from livestage.compute.numerics import NUMERICS_PROFILE, activate_profile, compute_fingerprint, get_core_count
+from livestage.compute.partition.planning import resolve_stage_layers
 from livestage.compute.sources import compute_code_digest as compute_code_digest
 from livestage.compute.sources import (
     describe_library,
@@ -43,6 +44,7 @@ def build_manifest(config: JobConfig, on_stage: Callable[[int], None] | None = N
         config = msgspec.structs.replace(
             config, initial_snapshot=str(Path(config.initial_snapshot).absolute())
         )
+    config = resolve_stage_layers(config)
     report_stage = functools.cache(on_stage or (lambda stage: None))
     reason: str | msgspec.UnsetType = msgspec.UNSET
     trial = JobTrial(config, config.microbatch_count)

@@ -15,6 +15,7 @@ from torch import nn
 from livestage.compute.global_flags import lock_profile
 from livestage.compute.host_inputs import LoadingInputs
 from livestage.compute.interception import rebind_imported_functions
+from livestage.compute.partition.stage import build_module_stage
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig
 
@@ -39,6 +40,8 @@ class PipelineModel(abc.ABC):
     """Batch tensor name to the dimensions, besides the rows in dimension 0, that may vary between batches."""
     source_modules: ClassVar[Sequence[str]] = ()
     """Modules and packages that the model code digest covers. Default: the class's top-level package."""
+    snapshot_names: ClassVar[Mapping[str, str]] = {}
+    """A `state_dict` key that `initial_snapshot` may lack, to the stored tensor that then replaces it."""
 
     @abc.abstractmethod
     def build_stage(self, stage: int, stage_count: int) -> nn.Module:
@@ -52,8 +55,11 @@ class PipelineModel(abc.ABC):
         """Return a deterministic batch of typical size. Its names, dtypes and shapes are the batch schema."""
 
     @abc.abstractmethod
-    def get_inputs(self, batch: Mapping[str, torch.Tensor]) -> Tensors:
-        """Return the first stage's arguments for the rows of one microbatch."""
+    def get_inputs(self, batch: Mapping[str, torch.Tensor]) -> Tensors | Mapping[str, Any]:
+        """Return the first stage's arguments for the rows of one microbatch.
+
+        A `ModuleModel` may return a dict of keyword arguments.
+        """
 
     @abc.abstractmethod
     def compute_loss(self, output: Any, batch: Mapping[str, torch.Tensor]) -> torch.Tensor:
@@ -83,6 +89,24 @@ class PipelineModel(abc.ABC):
         if missing := [name for name in example if name not in rows.columns]:
             raise InvalidInputError(f"rows lack the columns {missing}; found {list(rows.columns)}")
         return {name: rows[name].to_numpy(dtype=array.dtype) for name, array in example.items()}
+
+
+class ModuleModel(PipelineModel):
+    """A model that is one unmodified `nn.Module`, split at the job's `split_points` or by measurement."""
+
+    _job_config: JobConfig
+
+    @abc.abstractmethod
+    def build_module(self) -> nn.Module:
+        """Build the unsplit module. The parameters of other stages get no memory."""
+
+    def build_stage(self, stage: int, stage_count: int) -> nn.Module:
+        layers = self._job_config.stage_layers or ()
+        if len(layers) != stage_count:
+            raise InvalidInputError(
+                f"stage_layers has {len(layers)} stages, but stage_count is {stage_count}"
+            )
+        return build_module_stage(self.build_module, self._job_config.seed, layers, stage)
 
 
 class StageSequential(nn.Sequential):
@@ -180,8 +204,11 @@ def load_model(config: JobConfig) -> PipelineModel:
         raise InvalidInputError(f"model is {config.model!r}, which does not implement {missing}")
     try:
         with isolate_from_host(config, config.seed):
-            return model_class(**config.options)
+            model = model_class(**config.options)
     except (TypeError, ValueError) as error:
         raise InvalidInputError(
             f"options is {config.options!r}, which {class_name} rejects: {error}"
         ) from error
+    if isinstance(model, ModuleModel):
+        model._job_config = config
+    return model

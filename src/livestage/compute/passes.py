@@ -16,7 +16,7 @@ from torch.utils._pytree import tree_leaves
 
 from livestage.compute.aliases import create_view, merge_aliases
 from livestage.compute.batch_edits import BatchEdits
-from livestage.compute.global_flags import Flags, use_flags
+from livestage.compute.global_flags import Flags
 from livestage.compute.gradients import StageGradients
 from livestage.compute.guards import ExactStepGuard, StepGuard
 from livestage.compute.host_inputs import HostInputs
@@ -121,7 +121,7 @@ class StepPasses:
         self._has_shared_rows = stage.is_first
         """Whether `get_inputs` or a module may have edited the microbatches' rows."""
         self.guard = (
-            StepGuard(stage.state)
+            StepGuard(stage.state, stage.flags)
             if spec.loss_mode is LossMode.MICROBATCH_MEAN
             else ExactStepGuard(
                 stage.state,
@@ -138,7 +138,7 @@ class StepPasses:
         index = index if self.has_microbatch_seeds else 0
         seed = derive_seed(self._stage.config, phase, self._stage.index, self.spec.step, index)
         run = self.guard.run_update if phase is Phase.UPDATE else self.guard.run_pass
-        with MODEL_CODE_LOCK, use_flags(self._stage.flags), run(seed):
+        with MODEL_CODE_LOCK, run(seed):
             yield
 
     def _check_order(self, stage_pass: StagePass | None) -> None:

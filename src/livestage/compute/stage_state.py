@@ -10,6 +10,7 @@ from livestage.compute.adam import BlockwiseAdam, create_adam_entries, is_blockw
 from livestage.compute.attributes import AttributeState, StoredAttributes
 from livestage.compute.global_variables import GlobalVariables
 from livestage.compute.images import MAX_POOLED_IMAGE_COUNT, ImageBuffer, ImagePool
+from livestage.compute.initial_weights import read_weight
 from livestage.compute.model import PipelineModel
 from livestage.compute.module_state import ModuleState
 from livestage.compute.object_graph import ObjectGraph
@@ -39,6 +40,7 @@ class StageState:
         self.module_state = ModuleState(module)
         self._entries = {parameter: entry for entry, parameter in self.module_state.parameters.items()}
         self._pool = image_pool or ImagePool()
+        self._snapshot_names = model.snapshot_names
         self._fills_pool = fills_pool
         self.optimizer = StageOptimizer(model, module, self.module_state.parameter_names)
         self.global_variables = GlobalVariables(model, module)
@@ -113,7 +115,7 @@ class StageState:
         if weights is not None:
             for entry in self.module_state.entries:
                 if entry.kind is TensorKind.WEIGHT:
-                    weights.read_tensor(entry, target.memory[target.layout.ranges[entry]])
+                    read_weight(weights, entry, self._snapshot_names, target.get_tensor(entry))
         self._set_version(target, target.publish({}), attributes)
 
     def load(self, image: StateImage) -> None:

@@ -20,6 +20,7 @@ from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.job import TensorSchema
 from livestage.protocol.records import LossMode, StepPlan, StepSpec
 from livestage.protocol.schedule import iterate_passes
+from livestage.storage.memory import release_freed_memory
 
 _COLLECTED_STATE_BYTES = 64 << 20
 
@@ -110,6 +111,7 @@ def free_stage(executor: TorchStageExecutor) -> None:
     vars(executor).clear()
     if is_large:
         gc.collect()
+        release_freed_memory()
 
 
 def _create_gradient(output: Buffer) -> Buffer:

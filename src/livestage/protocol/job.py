@@ -25,6 +25,10 @@ class JobConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     max_gradient_norm: Annotated[float, Meta(gt=0)] | None = None
     initial_snapshot: str | None = None
     """Path of a safetensors file that replaces the seeded initial state."""
+    split_points: tuple[str, ...] | UnsetType = UNSET
+    """For a `ModuleModel`, the first layer of stages 1 and up. Default: by measured time and size."""
+    stage_layers: tuple[tuple[str, ...], ...] | UnsetType = UNSET
+    """For a `ModuleModel`, each stage's submodules and tensors. `build_manifest` fills it in."""
     options: dict[str, Any] = {}
     """Keyword arguments of the model class."""
 

@@ -169,13 +169,27 @@ class SnapshotReader:
         """Return the state digest that the metadata records for each stage. `read_image` checks it."""
         return [bytes.fromhex(stage.state_digest) for stage in self._stages]
 
-    def read_tensor(self, entry: TensorEntry, target: memoryview, stage: int = 0) -> None:
-        """Fill `target` with the tensor that `entry` describes."""
+    def list_module_tensors(self, stage: int) -> list[str]:
+        """Return the names of one stage's parameters and buffers in a full-state snapshot."""
+        kinds = (TensorKind.WEIGHT, TensorKind.BUFFER)
+        entries = [entry for entry in self._stages[stage].tensors if entry.kind in kinds]
+        return [name for entry in entries for name in (entry.name, *entry.aliases)]
+
+    def _find_name(self, entry: TensorEntry, stage: int) -> str:
         names = _get_tensor_names(entry)
         candidates = (_get_stage_tensor_name(entry, stage), *names)
         name = next((name for name in candidates if name in self._tensors), None)
         if name is None:
             raise InvalidInputError(f"snapshot {str(self.path)!r} has no tensor {names[0]!r}")
+        return name
+
+    def get_dtype(self, entry: TensorEntry) -> str:
+        """Return the dtype in which the file stores the tensor that `entry` names."""
+        return str(self._tensors[self._find_name(entry, 0)]["dtype"])
+
+    def read_tensor(self, entry: TensorEntry, target: memoryview, stage: int = 0) -> None:
+        """Fill `target` with the tensor that `entry` describes."""
+        name = self._find_name(entry, stage)
         stored = self._tensors[name]
         if (stored["dtype"], tuple(stored["shape"])) != (entry.dtype, entry.shape):
             raise InvalidInputError(

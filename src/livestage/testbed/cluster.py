@@ -160,9 +160,9 @@ class LocalCluster:
         values = msgspec.json.decode(msgspec.json.encode(config))
         values |= {"store": self.store, "coordinator_count": len(self.coordinator_names)}
         for field, value in values.items():
-            if value != previous_values[field]:
+            if value != (previous_value := previous_values.get(field)):
                 raise InvalidInputError(
-                    f"{field} = {value!r}: the cluster in {self.directory} has {previous_values[field]!r}; "
+                    f"{field} = {value!r}: the cluster in {self.directory} has {previous_value!r}; "
                     "use another directory for a new job"
                 )
         fleet_files.update_fleet(self.directory, self._describe_fleet(previous.coordinators[0].host))

@@ -1,0 +1,219 @@
+"""One stage's part of an unmodified module's `forward`.
+
+Every stage calls `forward` from its start. A *call* is a layer, an autograd function or an operator outside
+any layer. The calls of earlier stages return their recorded results, and compute nothing. The stage then
+runs and records its own calls, and stops at the first that needs a later stage's weights. It sends the
+records, and those tensors to which `forward` still refers.
+"""
+
+import contextlib
+import functools
+import gc
+import itertools
+import operator
+import random
+import sys
+import traceback
+from collections.abc import Callable, Iterator, Mapping
+from contextvars import ContextVar
+from types import FrameType, ModuleType
+from typing import Any
+
+import msgspec
+import torch
+from msgspec import Struct
+from torch import nn
+from torch.autograd.function import _SingleLevelFunction
+from torch.overrides import TorchFunctionMode, _pop_mode_temporarily
+
+from livestage.compute.generators import seed_python_generators
+from livestage.compute.partition.absent import METADATA_FUNCTIONS, AbsentTensor, AbsentValueError
+from livestage.compute.partition.results import ResultTable, TensorRecord
+from livestage.protocol.errors import InvalidInputError
+
+
+class _CallRecord(Struct, array_like=True):
+    name: str
+    result: Any
+    written_tensor: Any = None
+    """The first argument, if it has been written and no call returned it, as with `torch.from_numpy`."""
+
+
+class _Header(Struct, array_like=True):
+    """A stage's first output, as a byte tensor."""
+
+    seed: int
+    inputs: Any
+    calls: list[_CallRecord]
+    tensors: list[TensorRecord]
+
+
+class _EndOfStage(BaseException):
+    """The arguments are the stage's outputs. An `except Exception` in `forward` does not catch it."""
+
+
+_active_run: ContextVar["ForwardRun | None"] = ContextVar("forward_run", default=None)
+"""`None` inside a call."""
+
+
+def call_module(root: nn.Module, inputs: tuple[Any, ...]) -> Any:
+    """A single mapping holds keyword arguments."""
+    return root(**inputs[0]) if len(inputs) == 1 and isinstance(inputs[0], Mapping) else root(*inputs)
+
+
+def run_layer(name: str, function: Callable[..., Any], /, *arguments: Any, **options: Any) -> Any:
+    if (run := _active_run.get()) is None:
+        return function(*arguments, **options)
+    is_innermost = torch.overrides._get_current_function_mode() is run  # type: ignore[no-untyped-call]
+    # Without the mode, the layer's operators run at their usual speed.
+    with _pop_mode_temporarily() if is_innermost else contextlib.nullcontext():
+        return run.run_call(name, function, arguments, options, is_layer=True)
+
+
+class ForwardRun(TorchFunctionMode):
+    def __init__(self, inputs: tuple[Any, ...], is_first: bool, is_last: bool) -> None:
+        self._is_last = is_last
+        self._call_count = 0
+        self._outside_tensors: list[tuple[_CallRecord, torch.Tensor, int]] = []
+        """The operators' first arguments that no call returned, with their earlier version counters."""
+        self._contexts = contextlib.ExitStack()
+        if is_first:
+            self._table = ResultTable([], [])
+            self._header = _Header(random.getrandbits(62), self._table.encode_value(inputs), [], [])
+            self._inputs = inputs
+        else:
+            self._header = msgspec.msgpack.decode(inputs[0].numpy().data, type=_Header)
+            self._table = ResultTable(self._header.tensors, inputs[1:])
+            self._inputs = self._table.decode_value(self._header.inputs)
+
+    def run_module(self, root: nn.Module) -> Any:
+        _intercept_autograd_functions()
+        with self._contexts, _suspend_garbage_collection():
+            self._synchronize_generators()
+            token = _active_run.set(self)
+            try:
+                with self:
+                    output = call_module(root, self._inputs)
+            except _EndOfStage as end:
+                return end.args
+            finally:
+                _active_run.reset(token)
+            if self._call_count < len(self._header.calls):
+                raise _create_divergence_error("nothing more", self._header.calls[self._call_count])
+            return output if self._is_last else self._collect_outputs()
+
+    def _synchronize_generators(self) -> None:
+        """Every stage must draw the same numbers between layers, whatever the layers drew."""
+        self._contexts.close()
+        self._contexts.enter_context(seed_python_generators(self._header.seed + self._call_count))
+
+    def _collect_outputs(self) -> tuple[torch.Tensor, ...]:
+        for record, tensor, version in self._outside_tensors:
+            if tensor._version != version:
+                record.written_tensor = self._table.encode_value(tensor)
+        self._header.tensors, tensors = self._table.select_live_tensors(_list_model_frames())
+        return torch.frombuffer(bytearray(msgspec.msgpack.encode(self._header)), dtype=torch.uint8), *tensors
+
+    def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        if _active_run.get() is None or func in METADATA_FUNCTIONS or func is torch._C._set_grad_enabled:
+            return func(*args, **kwargs or {})
+        return self.run_call(func.__name__, func, args, kwargs or {}, is_layer=False)
+
+    def run_call(
+        self, name: str, function: Callable[..., Any], arguments: Any, options: Any, is_layer: bool
+    ) -> Any:
+        self._call_count += 1
+        token = _active_run.set(None)
+        try:
+            if self._call_count <= len(self._header.calls):
+                return self._read_result(name, arguments)
+            if self._is_last:
+                return function(*arguments, **options)
+            return (self._record_layer if is_layer else self._record_operator)(
+                name, function, arguments, options
+            )
+        except AbsentValueError as error:
+            if not error.is_in_later_stage:
+                raise
+            raise _EndOfStage(*self._collect_outputs()) from None
+        finally:
+            if is_layer:
+                self._synchronize_generators()
+            _active_run.reset(token)
+
+    def _read_result(self, name: str, arguments: Any) -> Any:
+        record = self._header.calls[self._call_count - 1]
+        if record.name != name:
+            raise _create_divergence_error(name, record)
+        written = self._table.decode_value(record.written_tensor)
+        if written is not None and AbsentTensor not in (type(written), type(arguments[0])):
+            self._table.move_tensor(written, arguments[0])
+        return self._table.decode_value(record.result)
+
+    def _record_layer(self, name: str, function: Callable[..., Any], arguments: Any, options: Any) -> Any:
+        references = list(_iterate_references((arguments, options), set()))
+        result = function(*arguments, **options)
+        current = list(_iterate_references((arguments, options), set()))
+        if len(current) != len(references) or not all(map(operator.is_, current, references)):
+            raise InvalidInputError(
+                f"layer {name} changes a list, dict or other object among its arguments, which a later "
+                "stage would not see; return the new value, or turn the cache off with use_cache=False"
+            )
+        self._header.calls.append(_CallRecord(name, self._table.encode_value(result)))
+        return result
+
+    def _record_operator(self, name: str, function: Callable[..., Any], arguments: Any, options: Any) -> Any:
+        record, first = _CallRecord(name, None), arguments[0] if arguments else None
+        if type(first) is torch.Tensor and not self._table.contains_tensor(first):
+            self._outside_tensors.append((record, first, first._version))
+        result = function(*arguments, **options)
+        record.result = self._table.encode_value(result)
+        self._header.calls.append(record)
+        return result
+
+
+def _list_model_frames() -> list[FrameType]:
+    stack = (frame for frame, _ in traceback.walk_stack(sys._getframe(1)))
+    frames = itertools.takewhile(lambda frame: frame.f_code is not ForwardRun.run_module.__code__, stack)
+    return [frame for frame in frames if frame.f_globals is not globals()]
+
+
+def _iterate_references(value: Any, visited_ids: set[int]) -> Iterator[object]:
+    """Yield the objects that are reachable from `value` through containers and attributes."""
+    if id(value) in visited_ids or isinstance(value, torch.Tensor | ModuleType) or callable(value):
+        return
+    visited_ids.add(id(value))
+    if not isinstance(value, tuple | list | set | dict):
+        value = getattr(value, "__dict__", ())
+    for item in value.values() if isinstance(value, dict) else value:
+        yield item
+        yield from _iterate_references(item, visited_ids)
+
+
+def _create_divergence_error(name: str, record: _CallRecord) -> InvalidInputError:
+    return InvalidInputError(
+        f"forward calls {name} where it called {record.name} in an earlier stage; outside its layers it must "
+        "take the same branches in every stage, so move a cache or counter into a layer"
+    )
+
+
+@contextlib.contextmanager
+def _suspend_garbage_collection() -> Iterator[None]:
+    """A collection changes which tensors are referenced, at a time that differs between holders."""
+    was_enabled = gc.isenabled()
+    gc.disable()
+    try:
+        yield
+    finally:
+        if was_enabled:
+            gc.enable()
+
+
+@functools.cache
+def _intercept_autograd_functions() -> None:
+    """No mode sees `Function.apply`. That calls its base class's method, also if it was bound earlier."""
+
+    def apply_function(cls: Any, /, *arguments: Any, **options: Any) -> Any:
+        return run_layer(cls.__qualname__, super(_SingleLevelFunction, cls).apply, *arguments, **options)
+
+    _SingleLevelFunction.apply = classmethod(apply_function)  # type: ignore[attr-defined]

@@ -1,0 +1,102 @@
+"""One stage of an unmodified module."""
+
+import functools
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any, NoReturn
+
+from torch import nn
+
+from livestage.compute.partition.absent import AbsentTensor, AbsentValueError
+from livestage.compute.partition.building import build_partial_module, iterate_tensors, replace_tensor
+from livestage.compute.partition.forward_run import ForwardRun, run_layer
+from livestage.protocol.errors import InvalidInputError
+
+
+def list_prefixes(name: str) -> list[str]:
+    """Return the names of the modules around `name`, the outermost first, and then `name`."""
+    parts = name.split(".")
+    return [".".join(parts[: index + 1]) for index in range(len(parts))]
+
+
+def _index_layers(stage_layers: Sequence[Sequence[str]], own_stage: int) -> dict[str, int]:
+    stages = {name: stage for stage, names in enumerate(stage_layers) for name in names}
+    return stages | dict.fromkeys(stage_layers[own_stage], own_stage)  # Stages can share a constant buffer.
+
+
+def _find_stage(stages_by_layer: Mapping[str, int], name: str) -> int | None:
+    return next(
+        (stages_by_layer[prefix] for prefix in list_prefixes(name) if prefix in stages_by_layer), None
+    )
+
+
+def _refuse_call(description: str, is_in_later_stage: bool, /, *arguments: Any, **options: Any) -> NoReturn:
+    raise AbsentValueError(description, is_in_later_stage)
+
+
+class ModuleStage(nn.Module):
+    """Its submodules and tensors are the stage's own, under their original names.
+
+    The original module, which is not a submodule, shares them, and has placeholders for the others.
+    """
+
+    def __init__(self, root: nn.Module, stage_layers: Sequence[Sequence[str]], stage: int) -> None:
+        super().__init__()
+        self._is_first, self._is_last = stage == 0, stage == len(stage_layers) - 1
+        stages = _index_layers(stage_layers, stage)
+        modules, tensors = dict(root.named_modules(remove_duplicate=False)), dict(iterate_tensors(root))
+        if unknown := stages.keys() - modules.keys() - tensors.keys():
+            raise InvalidInputError(f"stage_layers has {min(unknown)!r}, which the module lacks")
+        for name, tensor in tensors.items():
+            if (owner := _find_stage(stages, name)) is None:
+                raise InvalidInputError(f"stage_layers puts {name!r} in no stage")
+            if owner != stage:
+                description = f"{name!r} of stage {owner}"
+                absent = AbsentTensor.create(
+                    tensor.shape, tensor.dtype, tensor.requires_grad, description, owner > stage
+                )
+                replace_tensor(root, name, absent)
+        for name, owner in stages.items():
+            if name in modules:
+                refusal = functools.partial(_refuse_call, f"{name!r} of stage {owner}", owner > stage)
+                call = modules[name]._call_impl if owner == stage else refusal
+                # `Module.compile` uses this attribute too. Unlike `forward`, it encloses the hooks.
+                modules[name]._compiled_call_impl = functools.partial(run_layer, name, call)
+        self._outer_buffers: list[tuple[nn.Module, nn.Module | AbsentTensor, str]] = []
+        """For each buffer outside the layers: its original module, its source, and its attribute name."""
+        for name, owner in stages.items():
+            self._add_member(root, name, owner == stage)
+        vars(self)["_root"] = root
+
+    def _add_member(self, root: nn.Module, name: str, is_own: bool) -> None:
+        *path, attribute = name.split(".")
+        original = root.get_submodule(".".join(path))
+        container: Any = self
+        if is_own:
+            for part in path:
+                container = container._modules.setdefault(part, nn.Module())
+            for kind in ("_modules", "_parameters", "_buffers"):
+                if attribute in vars(original)[kind]:
+                    vars(container)[kind][attribute] = vars(original)[kind][attribute]
+            container._non_persistent_buffers_set |= original._non_persistent_buffers_set
+        if attribute in original._buffers:
+            self._outer_buffers.append(
+                (original, container if is_own else getattr(original, attribute), attribute)
+            )
+
+    def forward(self, *inputs: Any) -> Any:
+        # Both the executor and the original `forward` may assign other tensors to buffers.
+        for original, source, name in self._outer_buffers:
+            original._buffers[name] = source._buffers[name] if isinstance(source, nn.Module) else source
+        output = ForwardRun(inputs, self._is_first, self._is_last).run_module(vars(self)["_root"])
+        for original, source, name in self._outer_buffers:
+            if isinstance(source, nn.Module):
+                source._buffers[name] = original._buffers[name]
+        return output
+
+
+def build_module_stage(
+    build_module: Callable[[], nn.Module], seed: int, stage_layers: Sequence[Sequence[str]], stage: int
+) -> ModuleStage:
+    stages = _index_layers(stage_layers, stage)
+    root = build_partial_module(build_module, seed, lambda name: _find_stage(stages, name) in (stage, None))
+    return ModuleStage(root, stage_layers, stage)

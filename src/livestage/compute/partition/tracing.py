@@ -1,0 +1,109 @@
+"""Runs a whole module on synthetic weights, to learn when it uses each tensor."""
+
+import functools
+import math
+import time
+import zlib
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+import torch
+from torch import nn
+from torch.utils._pytree import tree_leaves, tree_map_only
+
+from livestage.compute.partition.absent import AbsentTensor
+from livestage.compute.partition.building import iterate_tensors, replace_tensor
+from livestage.storage.files import allocate_buffer
+
+_PATTERN_LENGTH = 1021
+
+
+def _create_weights(tensor: torch.Tensor, name: str) -> torch.Tensor:
+    """Repeats a short random pattern, which is much quicker than a draw for each element."""
+    generator = torch.Generator().manual_seed(zlib.crc32(name.encode()))
+    pattern = torch.randn(_PATTERN_LENGTH, generator=generator) / math.sqrt(math.prod(tensor.shape[1:]) or 1)
+    count = tensor.numel() // _PATTERN_LENGTH + 1
+    # With `malloc`, fragmentation would make the process as large as the whole module.
+    values = torch.frombuffer(allocate_buffer(count * _PATTERN_LENGTH * tensor.itemsize), dtype=tensor.dtype)
+    values.view(count, _PATTERN_LENGTH).copy_(pattern)
+    return values[: tensor.numel()].view(tensor.shape)
+
+
+class TensorUse(NamedTuple):
+    name: str
+    """The first name of a tied tensor."""
+    elapsed_s: float
+    """The compute time before this use."""
+
+
+class _TracedTensor(AbsentTensor):
+    read_values: Callable[[], torch.Tensor]
+
+    @classmethod
+    def compute_result(cls, function: Callable[..., Any], arguments: Any, options: Any) -> Any:
+        if any(type(leaf) is AbsentTensor for leaf in tree_leaves((arguments, options))):
+            return super().compute_result(function, arguments, options)
+        arguments, options = tree_map_only(cls, lambda tensor: tensor.read_values(), (arguments, options))
+        return function(*arguments, **options)
+
+
+class ModuleTrace:
+    """A *position* is an index into `uses`."""
+
+    def __init__(self, root: nn.Module) -> None:
+        """Replaces the tensors of `root`. One on the meta device gets memory only while it is used."""
+        self.root = root
+        self.tensors = dict(iterate_tensors(root))
+        self.first_names: dict[str, str] = {}
+        self.uses: list[TensorUse] = []
+        self.call_positions: dict[nn.Module, int] = {}
+        """The position at each module's first call, in call order."""
+        self.total_s = 0.0
+        self._start_time = 0.0
+        unsaved_names = self.tensors.keys() - root.state_dict().keys()
+        self._versions = {name: self.tensors[name]._version for name in unsaved_names}
+        self._placeholders: dict[str, _TracedTensor] = {}
+        traced: dict[int, _TracedTensor] = {}
+        for name, tensor in self.tensors.items():
+            if id(tensor) not in traced:
+                traced[id(tensor)] = _TracedTensor.create(
+                    tensor.shape, tensor.dtype, tensor.requires_grad, name
+                )
+                traced[id(tensor)].read_values = functools.partial(self._record_use, name)
+            self.first_names[name] = traced[id(tensor)].description
+            self._placeholders[name] = traced[id(tensor)]
+        for module in root.modules():
+            module.register_forward_pre_hook(self._record_call, prepend=True)
+        self._insert_placeholders()
+
+    def _insert_placeholders(self) -> None:
+        for name, placeholder in self._placeholders.items():
+            replace_tensor(self.root, name, placeholder)
+
+    def _record_call(self, module: nn.Module, arguments: object) -> None:
+        self.call_positions.setdefault(module, len(self.uses))
+
+    def _record_use(self, name: str) -> torch.Tensor:
+        self.uses.append(TensorUse(name, time.perf_counter() - self._start_time))
+        tensor = self.tensors[name]
+        if tensor.is_meta:
+            tensor = _create_weights(tensor, name)
+        self._start_time = time.perf_counter() - self.uses[-1].elapsed_s  # Omit the allocation's time.
+        return tensor
+
+    def record_forward(self, run_module: Callable[[nn.Module], object]) -> None:
+        self._insert_placeholders()  # An earlier run may have assigned a buffer.
+        self.uses.clear()
+        self.call_positions.clear()
+        self._start_time = time.perf_counter()
+        run_module(self.root)
+        self.total_s = time.perf_counter() - self._start_time
+
+    def list_constant_buffers(self) -> set[str]:
+        """Return the non-persistent buffers that `forward` did not change. Each stage can build its own."""
+        current = dict(iterate_tensors(self.root))
+        return {
+            name
+            for name, version in self._versions.items()
+            if isinstance(current.get(name), _TracedTensor) and self.tensors[name]._version == version
+        }

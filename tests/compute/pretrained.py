@@ -1,0 +1,65 @@
+"""Small unmodified models from `transformers`."""
+
+from typing import ClassVar
+
+import numpy as np
+import torch
+import transformers
+
+from livestage.compute.model import ModuleModel
+
+VOCABULARY_SIZE = 50
+SIZES = {
+    "vocab_size": VOCABULARY_SIZE,
+    "bos_token_id": 0,
+    "eos_token_id": 0,
+    "max_position_embeddings": 16,
+    "hidden_size": 16,
+    "intermediate_size": 32,
+    "num_hidden_layers": 4,
+    "num_attention_heads": 2,
+}
+ARCHITECTURES = {
+    "llama": {},
+    "gpt2": {"attn_pdrop": 0.0, "embd_pdrop": 0.0, "resid_pdrop": 0.0},
+    "bert": {"is_decoder": True, "hidden_dropout_prob": 0.0, "attention_probs_dropout_prob": 0.0},
+}
+
+
+def create_token_batch(seed, row_count=8, length=7, is_padded=True):
+    generator = np.random.default_rng(seed)
+    lengths = generator.integers(2 if is_padded else length, length + 1, (row_count, 1))
+    tokens = generator.integers(1, VOCABULARY_SIZE, (row_count, length))
+    return {"tokens": tokens, "mask": (np.arange(length) < lengths).astype(np.int64)}
+
+
+def create_config(architecture, **options):
+    return transformers.AutoConfig.for_model(architecture, **SIZES, **ARCHITECTURES[architecture], **options)
+
+
+class LanguageModel(ModuleModel):
+    source_modules = (__name__,)
+    variable_dimensions: ClassVar = {"tokens": [1], "mask": [1]}
+    snapshot_names: ClassVar = {"lm_head.weight": "model.embed_tokens.weight"}
+
+    def __init__(self, architecture="llama"):
+        self.architecture = architecture
+
+    def build_module(self):
+        config = create_config(self.architecture, tie_word_embeddings=False)
+        return transformers.AutoModelForCausalLM.from_config(config)
+
+    build_unsplit = build_module
+
+    def create_example_batch(self):
+        return create_token_batch(0, is_padded=False)
+
+    def get_inputs(self, batch):
+        return {"input_ids": batch["tokens"], "attention_mask": batch["mask"], "use_cache": False}
+
+    def compute_loss(self, output, batch):
+        labels = batch["tokens"].masked_fill(batch["mask"] == 0, -100)
+        return torch.nn.functional.cross_entropy(output.logits[:, :-1].transpose(1, 2), labels[:, 1:])
+
+    def create_optimizer(self, module):
+        return torch.optim.SGD(module.parameters(), 0.1, momentum=0.9)

@@ -1,0 +1,98 @@
+"""Unmodified models from `transformers`, and a checkpoint in the form that it publishes."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+import safetensors.torch
+import torch
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from livestage.compute.model import load_model
+from livestage.protocol.config_files import load_config
+from livestage.protocol.job import JobConfig
+from livestage.replay import replay_log
+from livestage.testbed.cluster import LocalCluster
+from tests.compute.composed import assert_equals_unsplit, assert_restarts_keep_the_bits, start_pipeline
+
+ROOT = Path(__file__).parents[2]
+EXAMPLE_DIRECTORY = ROOT / "examples" / "patchtst"
+LANGUAGE_JOB = JobConfig(name="test", model="tests.compute.pretrained:LanguageModel", stage_count=4)
+
+
+def create_series_batch(seed, row_count=12):
+    phases = np.random.default_rng(seed).uniform(0, 6, (row_count, 1, 3))
+    values = np.sin(phases + np.arange(120)[:, None] / 4).astype(np.float32)
+    return {"past": values[:, :96].copy(), "future": values[:, 96:].copy()}
+
+
+@pytest.fixture
+def patchtst_job(monkeypatch):
+    monkeypatch.syspath_prepend(EXAMPLE_DIRECTORY)
+    return load_config(EXAMPLE_DIRECTORY / "job.toml", JobConfig)
+
+
+@pytest.fixture
+def pretrained():
+    """Importing `transformers` takes seconds, which every test process would pay during collection."""
+    from tests.compute import pretrained
+
+    return pretrained
+
+
+def test_patchtst_equals_the_unsplit_model(tmp_path, monkeypatch, patchtst_job):
+    model_class = type(load_model(patchtst_job))
+    monkeypatch.setattr(model_class, "build_unsplit", model_class.build_module, raising=False)
+    # The gradient of a key's bias is only rounding error, which Adam would scale up to a full update.
+    monkeypatch.setattr(
+        model_class, "create_optimizer", lambda _, module: torch.optim.SGD(module.parameters(), 0.01)
+    )
+    batches = [create_series_batch(seed, row_count) for seed, row_count in enumerate([12, 3, 9])]
+    pipeline = start_pipeline(patchtst_job)
+    assert pipeline.job.microbatch_count == 4
+    assert_equals_unsplit(pipeline, batches, tmp_path)
+
+
+@pytest.mark.parametrize("architecture", ["llama", "gpt2", "bert"])
+def test_language_model_equals_the_unsplit_model(tmp_path, pretrained, architecture):
+    pipeline = start_pipeline(replace(LANGUAGE_JOB, options={"architecture": architecture}))
+    assert pipeline.job.microbatch_count == 4
+    batches = [pretrained.create_token_batch(*shape) for shape in [(0, 8, 7), (1, 3, 12), (2, 9, 4, False)]]
+    assert_equals_unsplit(pipeline, batches, tmp_path)
+    assert_restarts_keep_the_bits(pipeline.job, batches, tmp_path)
+
+
+def test_job_starts_from_a_tied_bfloat16_checkpoint(tmp_path, pretrained):
+    config = pretrained.create_config("llama", tie_word_embeddings=True)
+    original = pretrained.transformers.AutoModelForCausalLM.from_config(config).bfloat16()
+    original.save_pretrained(tmp_path)
+    path = tmp_path / "model.safetensors"
+    stored = safetensors.torch.load_file(path)
+    assert "lm_head.weight" not in stored and {tensor.dtype for tensor in stored.values()} == {torch.bfloat16}
+    pipeline = start_pipeline(replace(LANGUAGE_JOB, initial_snapshot=str(path)))
+    torch.testing.assert_close(
+        pipeline.load_weights(tmp_path), dict(original.float().state_dict()), rtol=0, atol=0
+    )
+    assert_equals_unsplit(pipeline, [pretrained.create_token_batch(seed) for seed in range(2)], tmp_path)
+
+
+def test_core_does_not_import_transformers():
+    code = "import sys, livestage.compute.check, livestage.replay; sys.exit('transformers' in sys.modules)"
+    subprocess.run([sys.executable, "-c", code], check=True)
+
+
+@pytest.mark.cluster
+def test_measured_split_survives_a_restart_and_replays(tmp_path, patchtst_job):
+    job = replace(patchtst_job, stage_count=2, split_points=UNSET)
+    for steps in ([1, 2, 3], [4, 5]):
+        with LocalCluster(tmp_path / "cluster", job, 4) as cluster:
+            for step in steps:
+                cluster.client.submit_batch(create_series_batch(step), "feed", step)
+            cluster.wait_for_step(step)
+            cluster.client.export_snapshot(tmp_path / f"exported-{step}", full_state=True)
+            cluster.client.copy_log(tmp_path / f"log-{step}")
+    replay_log(tmp_path / "log-5", tmp_path / "replayed", full_state=True, core_count=2)
+    assert (tmp_path / "replayed").read_bytes() == (tmp_path / "exported-5").read_bytes()
