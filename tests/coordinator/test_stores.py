@@ -306,3 +306,14 @@ def test_open_sqlite_store_shares_the_file_that_replaces_a_deleted_one(connect, 
     running.execute(puts={"running": b"1"})
     restarted.execute(puts={"restarted": b"1"})
     assert running.read_all() == restarted.read_all() == {"running": b"1", "restarted": b"1"}
+
+
+def test_attempt_that_awaits_a_cancelled_future_has_an_unknown_outcome(connect, config, monkeypatch):
+    async def await_cancelled_future(transaction):
+        future = asyncio.get_running_loop().create_future()
+        future.cancel()
+        await future
+
+    client = connect(config)
+    monkeypatch.setattr(client.store, "_attempt_transaction", await_cancelled_future)
+    assert client.runner.run(asyncio.wait_for(client.attempt(reads=("",)), ANSWER_TIMEOUT_S)) is None

@@ -137,14 +137,30 @@ def test_term_that_no_majority_accepts_ends() -> None:
 def test_term_that_started_without_the_newest_host_and_had_no_effect_is_undone() -> None:
     with start_job() as (simulation, store):
         cluster, term = simulation.cluster, simulation.history.term
-        cluster.kill_node(stale := cluster.get_holders(0)[0])
+        stale_nodes = [cluster.get_holders(stage)[0] for stage in (0, 1)]
+        for node in stale_nodes:
+            cluster.kill_node(node)
         newest = rollbacks.restore_old_host_image(simulation, store, absence_s=5)
         rollbacks.start_all_but(simulation, newest, worker_delay_s=20)
-        cluster.start_node(stale)
-        simulation.scheduler.call_later(1, cluster.kill_node, stale)
+        for node in stale_nodes:
+            cluster.start_node(node)
+            simulation.scheduler.call_later(1, cluster.kill_node, node)
         simulation.scheduler.run_for(15)
         assert schema.decode_lineage(cluster.store.values).term > term
         heal_and_require_progress(simulation, "old_image")
+
+
+def test_one_worker_with_an_old_witness_does_not_confirm_an_old_disk() -> None:
+    with start_job() as (simulation, store):
+        cluster = simulation.cluster
+        spare = next(node for node in cluster.workers if simulation.history.members[node.name].stage is None)
+        cluster.kill_node(spare)
+        newest = rollbacks.restore_old_host_image(simulation, store, absence_s=8)
+        rollbacks.start_all_but(simulation, newest, worker_delay_s=30)
+        cluster.start_node(spare)
+        simulation.scheduler.run_for(40)
+        cluster.start_node(newest)
+        simulation.require_progress("old_image")
 
 
 def test_coordinators_remember_a_missing_transaction_without_the_workers() -> None:

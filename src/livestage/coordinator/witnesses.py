@@ -61,7 +61,7 @@ class Witnesses:
         """Return whether this process would know by now of a witness that its copy lacks.
 
         It does once it has heard every worker, or every coordinator and most of the stages' members. Some may
-        never return, so less evidence suffices after a timeout.
+        never return, so after a timeout one of those suffices, or one member of each stage, as P4 requires.
         """
         state, heard_names = self._copy.get_state(), self._send_deadlines.keys()
         members = [member for member in state.members if member.name not in state.settings.revoked]
@@ -72,7 +72,9 @@ class Witnesses:
         if has_all_workers or (has_all_peers and (has_most_members or not names)):
             return True
         now_time = self._context.get_time()
-        if has_all_peers or heard_names or not members:
+        stages = {member.stage for member in members if member.name in names}
+        has_every_stage = stages <= {member.stage for member in members if member.name in heard_names}
+        if has_all_peers or has_most_members or not members or (heard_names and has_every_stage):
             timeout_s = WORKER_TIMEOUT_S if has_all_peers or has_most_members else TIMEOUTS.trend_s
             self._hearing_deadline = min(self._hearing_deadline, now_time + timeout_s)
         return now_time >= self._hearing_deadline

@@ -74,6 +74,10 @@ class AsyncioStore(abc.ABC):
             result = await self._attempt_transaction(transaction)
         except StoreUnavailableError as error:
             problem = str(error)
+        except asyncio.CancelledError:
+            if self._is_closed:
+                raise
+            problem = "the attempt was cancelled"
         finally:
             self._attempt_count -= 1
         if problem != self.last_error:
