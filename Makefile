@@ -17,7 +17,7 @@ test: system-packages lint test-lowest
 # The tests that use each dependency, with the lowest versions that pyproject.toml allows.
 test-lowest: .venv/lowest/.installed
 	$(LOWEST_PYTEST) -m "not cluster" --numprocesses $(CLUSTER_PROCESS_COUNT) --dist worksteal \
-		$(addprefix tests/,protocol transport operations fixtures feed forecasting testbed)
+		$(addprefix tests/,protocol transport operations fixtures feed forecasting testbed replay)
 	$(LOWEST_PYTEST) -m cluster --numprocesses $(CLUSTER_PROCESS_COUNT) --dist loadfile \
 		$(addprefix tests/,operations/test_api.py provisioning/test_named_fleet.py)
 
