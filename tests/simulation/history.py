@@ -14,6 +14,7 @@ from tests.simulation.store import VirtualStore
 
 _decode_members = msgspec.msgpack.Decoder(tuple[Member, ...]).decode
 _decode_commit = msgspec.msgpack.Decoder(CommitRecord).decode
+_decode_progress = msgspec.msgpack.Decoder(schema.Progress).decode
 _decode_batch = msgspec.msgpack.Decoder(BatchRecord).decode
 
 
@@ -22,7 +23,7 @@ class History:
 
     def __init__(self, store: VirtualStore, scheduler: Scheduler) -> None:
         self.leader = ""
-        self.term = self.head = 0
+        self.term = self.head = self.retention_floor = 0
         self.counters = dict.fromkeys(schema.COUNTER_KEYS, 0)
         self.batches: dict[int, BatchRecord] = {}
         self.commits: dict[int, CommitRecord] = {}
@@ -84,6 +85,8 @@ class History:
                 if value <= self.counters[key]:
                     raise Violation("stale_write", f"{key} went from {self.counters[key]} to {value}")
                 self.counters[key] = value
+        if schema.PROGRESS_KEY in puts:
+            self.retention_floor = _decode_progress(puts[schema.PROGRESS_KEY]).retention_floor
         if schema.MEMBERSHIP_KEY in puts:
             self._record_membership(_decode_members(puts[schema.MEMBERSHIP_KEY]))
 
