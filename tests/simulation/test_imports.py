@@ -73,6 +73,7 @@ def test_imports_point_up_the_package_table() -> None:
         ("coordinator/placement/*.py", r"coordinator\.(?!members\.|placement\.|schema\.|votes\.)"),
         ("coordinator/log/*.py", r"coordinator\.(placement|leader|node|machine|api)\b"),
         ("coordinator/leader/*.py", r"coordinator\.(node|machine|api|stores)\b"),
+        ("feed/csv_reader/*.py", r"feed\.(?!csv_reader\.|notices\.)"),
         ("testbed/*.py", r"testbed\.(checking|scenarios)\b"),
         ("testbed/checking/*.py", r"(testbed\.scenarios|testbed\.cluster|coordinator|worker)\b"),
     ],
