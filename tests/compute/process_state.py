@@ -26,9 +26,11 @@ from tests.compute.components import WIDTH, Dense
 from tests.compute.composed import IGNORED_LABEL, Composed
 from tests.compute.hazards import TRIGGER_VALUE, Function
 
+IMPORT_TIME = time.time()
 TABLES = {}
 STATISTICS = {}
 SETTINGS = {}
+SHIFTS = {}
 VISIT_COUNTS = collections.defaultdict(int)
 SEEN_WIDTHS = set()
 DURATIONS_S = []
@@ -49,6 +51,15 @@ def create_noise(width):
     return torch.rand(width)
 
 
+def get_scale(is_large):
+    return SETTINGS.setdefault("scale", 0.5) if is_large else SETTINGS.get("scale", 1.0)
+
+
+class ShiftedLayer(Dense):
+    def forward(self, values):
+        return super().forward(values) + SHIFTS.get("output", 0.0)
+
+
 class ProcessLayer(Dense):
     """Calls the method `action` once a feature reaches `threshold`."""
 
@@ -62,7 +73,8 @@ class ProcessLayer(Dense):
         self.offset = os.getpid() % 7 + secrets.randbelow(5) + time.time() % 1
 
     def forward(self, values):
-        hidden = super().forward(values) * SETTINGS.get("scale", 1.0) * (2 if is_doubling else 1)
+        scale = get_scale(self.action == "add_setting" and values.max() >= self.threshold)
+        hidden = super().forward(values) * scale * (2 if is_doubling else 1)
         if values.max() < self.threshold:
             return hidden
         factor = FACTORS[self.action]() if self.action in FACTORS else getattr(self, self.action)(values)
@@ -97,7 +109,7 @@ class ProcessLayer(Dense):
             self.report_time = datetime.now(UTC)
 
     def use_build_values(self, values):
-        return 1 + self.offset / 20
+        return 1 + self.offset / 20 + IMPORT_TIME % 1
 
     def anneal_by_age(self, values):
         return 0.5 if time.time() - self.start_time > 3600 else 1.0
@@ -132,8 +144,8 @@ class ProcessLayer(Dense):
         global is_doubling
         is_doubling = True
 
-    def add_setting(self, values):
-        return None if "scale" in SETTINGS else SETTINGS.setdefault("scale", 0.5)
+    def shift_last_stage(self, values):
+        SHIFTS["output"] = torch.ones(WIDTH)
 
     def use_double_precision(self, values):
         torch.set_default_dtype(torch.float64)
@@ -175,6 +187,7 @@ FACTORS = {
     "secrets.randbelow": lambda: secrets.randbelow(2**64) / 2**64,
     "uuid.uuid4": lambda: uuid.uuid4().int / 2**128,
     "socket.gethostname": lambda: random.Random(socket.gethostname()).random(),
+    "add_setting": lambda: None,
     "cache_noise": lambda: create_noise(WIDTH),
     "set_default_dtype": lambda: torch.set_default_dtype(torch.float64),
     "use_deterministic_algorithms": lambda: torch.use_deterministic_algorithms(True),
@@ -188,7 +201,7 @@ class ProcessModel(Composed):
         self.action, self.threshold = action, threshold
 
     def build_unsplit(self):
-        return nn.Sequential(ProcessLayer(self.action, self.threshold), Dense(), Dense())
+        return nn.Sequential(ProcessLayer(self.action, self.threshold), Dense(), ShiftedLayer())
 
 
 class DoublePrecisionStage(Composed):

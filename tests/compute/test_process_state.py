@@ -3,7 +3,10 @@
 import json
 import os
 import re
+import subprocess
+import sys
 import time
+from pathlib import Path
 
 import pytest
 import torch
@@ -43,6 +46,7 @@ REFUSED_ACTIONS = {
     "cache_noise": "process_state.create_noise keeps a value",
     "count_visits": "process_state.VISIT_COUNTS keeps a value",
     "remember_width": "process_state.SEEN_WIDTHS, which",
+    "shift_last_stage": r"process_state.SHIFTS, which forward\(\) in another stage",
     "set_global_flag": "process_state.is_doubling, which",
 }
 
@@ -151,6 +155,16 @@ def test_timers_in_attributes_measure_the_hosts_time(capsys):
     first, second = map(json.loads, capsys.readouterr().out.splitlines())
     assert 0 < first["age_s"] < second["age_s"] < time.time() - start_time
     assert 0 < first["busy_s"] < second["busy_s"] < 0.1
+
+
+def test_import_reads_the_same_time_in_every_process():
+    code = (
+        "import sys; from livestage.compute.model import import_model_class; "
+        "print(sys.modules[import_model_class(sys.argv[1]).__module__].IMPORT_TIME)"
+    )
+    command = [sys.executable, "-c", code, create_job(ProcessModel).model]
+    first, second = (subprocess.check_output(command, cwd=Path(__file__).parents[2]) for _ in range(2))
+    assert first == second
 
 
 def test_flag_that_a_build_sets_applies_to_that_stage_alone():

@@ -85,7 +85,12 @@ class TorchStageExecutor:
         if self._is_built:
             self._end_step()
             self.built.state.attributes.graph.restore_initial()
-        with MODEL_CODE_LOCK, seed_generators(seed), isolate_from_host(config, seed), use_flags(read_flags()):
+        with (
+            MODEL_CODE_LOCK,
+            seed_generators(seed),
+            isolate_from_host(config.model, seed),
+            use_flags(read_flags()),
+        ):
             load_model(config)  # A constructor that seeds NumPy or `random` determines what the build draws.
             torch.default_generator.manual_seed(seed)
             module = self._model.build_stage(self._stage, config.stage_count)
@@ -111,7 +116,10 @@ class TorchStageExecutor:
 
     def list_host_reads(self) -> list[str]:
         """Return the reads of the host's values for which `apply` will repeat the step in progress."""
-        return list(self._host_inputs.reads) if isinstance(self._host_inputs, RecordedInputs) else []
+        reads = self._host_inputs.reads if isinstance(self._host_inputs, RecordedInputs) else {}
+        logged_values = self.built.state.global_variables.logged_values
+        names = [name for site, name in reads.items() if not logged_values.contains_call(site)]
+        return list(dict.fromkeys(names + (self._host_attributes[1] if self._host_attributes else [])))
 
     def prepare(self) -> None:
         if not self._is_built:
@@ -157,12 +165,12 @@ class TorchStageExecutor:
         state = self.built.state
         if not (self._has_new_cache_entries or self.is_replaying):
             state.global_variables.accept_changes()
-        inputs = RecordedInputs(state.global_variables.logged_values.contains_call)
         if self._host_attributes is not None:
             state.attributes.restore(self._host_attributes[0])
-            inputs.reads = dict.fromkeys(self._host_attributes[1])
         needs_batch = self.built.is_first or self.built.is_last
-        self._begin_run(spec, bytes(batch) if needs_batch else b"", None if self.is_replaying else inputs)
+        self._begin_run(
+            spec, bytes(batch) if needs_batch else b"", None if self.is_replaying else RecordedInputs()
+        )
 
     def _begin_run(self, spec: StepSpec, batch: bytes, inputs: RecordedInputs | None) -> None:
         seed = derive_seed(self._config, Phase.HOST, self._stage, spec.step)

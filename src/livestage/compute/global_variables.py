@@ -28,6 +28,7 @@ from livestage.compute.object_graph import (
     ObjectGraph,
     get_user_package,
 )
+from livestage.compute.source_index import SourceIndex
 from livestage.compute.sources import list_source_modules
 from livestage.compute.tensors import read_tensor_bytes
 from livestage.protocol.digests import compute_digest
@@ -67,7 +68,8 @@ class GlobalVariables:
         self._module_names = {item.__module__ for item in classes}
         self._module_names |= {name for name in list(sys.modules) if f"{name}.".startswith(prefixes)}
         rebind_imported_functions(self._module_names)
-        self.logged_values = LoggedValues(self._module_names)
+        self._get_source_index = functools.cache(functools.partial(SourceIndex, self._module_names))
+        self.logged_values = LoggedValues(self._get_source_index)
         self._graph = _GlobalGraph(self._module_names, self.packages)
         self._memoized_functions = {
             path: value
@@ -141,6 +143,11 @@ class GlobalVariables:
                 raise InvalidInputError(
                     f"a step changed the global variable or class attribute {change.path}, which another "
                     "holder could not restore; make it an attribute of a module"
+                )
+            if reader := self._get_source_index().find_passive_reader(change.path.rpartition(".")[2]):
+                raise InvalidInputError(
+                    f"a step set the global variable or class attribute {change.path}, which {reader}() in "
+                    "another stage or holder would not see; make it an attribute of a module"
                 )
             entries |= {(change.path, key): _describe_value(value) for key, value in additions.items()}
         return entries

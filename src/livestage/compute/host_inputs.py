@@ -21,6 +21,7 @@ from types import FrameType
 from typing import Any
 
 from livestage.compute.interception import intercept_function, rebind_imported_functions, set_type_attribute
+from livestage.compute.logged_values import CallSite
 
 _LOAD_TIME = 700_000_000.123
 _FIRST_STEP_TIME = 1_000_000_000.456
@@ -51,16 +52,15 @@ class HostInputs:
 
 
 class RecordedInputs(HostInputs):
-    """Returns the host's values."""
+    """Returns the host's values. It only notes each call, so that a measured duration stays true."""
 
-    def __init__(self, is_only_logged: Callable[[FrameType], bool]) -> None:
-        self.reads: dict[str, None] = {}
-        """The function and location of each read that may affect a result, in order."""
-        self._is_only_logged = is_only_logged
+    def __init__(self) -> None:
+        self.reads: dict[CallSite, str] = {}
+        """The function and location of each read, in order."""
 
     def read_value(self, name: str, caller: FrameType, value: Any, substitute: "_Substitute") -> Any:
-        if not self._is_only_logged(caller):
-            self.reads[f"{name}() in {caller.f_code.co_qualname}, line {caller.f_lineno}"] = None
+        site = CallSite(str(caller.f_globals.get("__name__")), caller.f_code, caller.f_lasti)
+        self.reads[site] = f"{name}() in {caller.f_code.co_qualname}, line {caller.f_lineno}"
         return value
 
 

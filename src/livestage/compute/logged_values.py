@@ -5,14 +5,12 @@ matches variables by name, and answers false for any construct that it does not 
 """
 
 import ast
-import contextlib
-import functools
-import inspect
 import itertools
-import sys
-from collections import defaultdict
-from collections.abc import Collection, Iterator
-from types import CodeType, FrameType
+from collections.abc import Callable
+from types import CodeType
+from typing import NamedTuple
+
+from livestage.compute.source_index import SourceIndex, get_name
 
 _OUTPUT_FUNCTIONS = {
     *("print", "debug", "info", "warn", "warning", "error", "critical", "log", "getLogger"),
@@ -30,68 +28,16 @@ _OPERATIONS = (
 )
 
 
-def _get_name(node: ast.AST) -> str | None:
-    match node:
-        case ast.Name(id=name) | ast.Attribute(attr=name) | ast.Constant(value=str(name)):
-            return name
-        case ast.alias(name=name, asname=str()):
-            return name
-    return None
-
-
-class _SourceIndex:
-    def __init__(self, module_names: Collection[str]) -> None:
-        self.parents: dict[ast.AST, ast.AST] = {}
-        self.mentions: dict[str | None, list[ast.AST]] = defaultdict(list)
-        self.calls: dict[tuple[object, ...], ast.Call] = {}
-        """By module name, and the line and column at which the call ends."""
-        for module_name in module_names:
-            with contextlib.suppress(KeyError, OSError, SyntaxError, TypeError):  # It has no source file.
-                for node in ast.walk(ast.parse(inspect.getsource(sys.modules[module_name]))):
-                    self.parents |= dict.fromkeys(ast.iter_child_nodes(node), node)
-                    if (name := _get_name(node)) is not None:
-                        self.mentions[name].append(node)
-                    elif isinstance(node, ast.Call):
-                        self.calls[module_name, node.end_lineno, node.end_col_offset] = node
-        defined_names = {node.name for node in self.parents if isinstance(node, ast.FunctionDef)}
-        self.harmless_functions = (_OUTPUT_FUNCTIONS | _PURE_FUNCTIONS) - defined_names
-        self.class_names = {"cls", *(node.name for node in self.parents if isinstance(node, ast.ClassDef))}
-
-    def iterate_functions(self, node: ast.AST) -> Iterator[ast.FunctionDef]:
-        """Yield the functions around `node`, the innermost first."""
-        while node in self.parents:
-            if isinstance(node := self.parents[node], ast.FunctionDef):
-                yield node
-
-    def find_scope(self, variable: ast.Name) -> ast.FunctionDef | None:
-        """Return the function of which `variable` is a local variable, or `None` for a global one."""
-        for function in self.iterate_functions(variable):
-            nodes = list(ast.walk(function))
-            declarations = {
-                type(node)
-                for node in nodes
-                if isinstance(node, ast.Global | ast.Nonlocal)
-                and variable.id in node.names
-                and next(self.iterate_functions(node)) is function
-            }
-            if ast.Global in declarations:
-                return None
-            if not declarations and any(_binds_name(node, variable.id) for node in nodes):
-                return function
-        return None
-
-
-def _binds_name(node: ast.AST, name: str) -> bool:
-    match node:
-        case ast.Name(id=bound_name, ctx=ast.Store()) | ast.arg(arg=bound_name):
-            return bound_name == name
-    return False
+class CallSite(NamedTuple):
+    module_name: str
+    code: CodeType
+    instruction_offset: int
 
 
 class _FlowSearch:
     """Each method returns whether everything that depends on its argument is only logged."""
 
-    def __init__(self, index: _SourceIndex) -> None:
+    def __init__(self, index: SourceIndex) -> None:
         self._index = index
         self._visited: set[tuple[str, ast.AST | None]] = set()
 
@@ -133,7 +79,7 @@ class _FlowSearch:
             return False
         if isinstance(call.func, ast.Attribute) and call.func.attr in _INSERTING_METHODS:
             return self._follow_target(call.func.value, is_in_place=True)
-        return _get_name(call.func) in self._index.harmless_functions
+        return get_name(call.func) in (_OUTPUT_FUNCTIONS | _PURE_FUNCTIONS) - self._index.function_names
 
     def _follow_assignment(self, node: ast.Assign | ast.AugAssign | ast.AnnAssign) -> bool:
         targets = node.targets if isinstance(node, ast.Assign) else [node.target]
@@ -169,28 +115,23 @@ class _FlowSearch:
 
 
 class LoggedValues:
-    """Parses the modules when it is first asked."""
-
-    def __init__(self, module_names: Collection[str]) -> None:
-        self._module_names = module_names
-        self._results: dict[str | tuple[CodeType, int], bool] = {}
-
-    @functools.cached_property
-    def _index(self) -> _SourceIndex:
-        return _SourceIndex(self._module_names)
+    def __init__(self, get_index: Callable[[], SourceIndex]) -> None:
+        self._get_index = get_index
+        self._results: dict[str | CallSite, bool] = {}
 
     def contains_variable(self, name: str) -> bool:
         """Return whether the global variables and class attributes called `name` are only logged."""
         if name not in self._results:
-            index = self._index
+            index = self._get_index()
             self._results[name] = bool(index.mentions[name]) and _FlowSearch(index).follow_variable(name)
         return self._results[name]
 
-    def contains_call(self, caller: FrameType) -> bool:
-        """Return whether the result of the call that `caller` is making is only logged."""
-        if (key := (caller.f_code, caller.f_lasti)) not in self._results:
-            positions = itertools.islice(caller.f_code.co_positions(), caller.f_lasti // 2, None)
+    def contains_call(self, site: CallSite) -> bool:
+        """Return whether the result of the call is only logged."""
+        if site not in self._results:
+            positions = itertools.islice(site.code.co_positions(), site.instruction_offset // 2, None)
             _, end_line, _, end_column = next(positions)
-            call = self._index.calls.get((caller.f_globals.get("__name__"), end_line, end_column))
-            self._results[key] = call is not None and _FlowSearch(self._index).follow_value(call)
-        return self._results[key]
+            index = self._get_index()
+            call = index.calls.get((site.module_name, end_line, end_column))
+            self._results[site] = call is not None and _FlowSearch(index).follow_value(call)
+        return self._results[site]

@@ -180,34 +180,39 @@ def create_tied_weights_error(first_name: str, second_name: str) -> InvalidInput
 
 
 @contextlib.contextmanager
-def isolate_from_host(config: JobConfig, seed: int) -> Iterator[None]:
+def isolate_from_host(model_name: str, seed: int) -> Iterator[None]:
     """Make the import, the constructor or the build that the block runs equal in every process."""
-    with LoadingInputs(seed, config.model).intercept(), lock_profile():
-        rebind_imported_functions([config.model.partition(":")[0]])
+    with LoadingInputs(seed, model_name).intercept(), lock_profile():
+        rebind_imported_functions([model_name.partition(":")[0]])
         yield
+
+
+def import_model_class(model_name: str) -> type[PipelineModel]:
+    module_name, _, class_name = model_name.partition(":")
+    if not class_name.isidentifier() or not all(part.isidentifier() for part in module_name.split(".")):
+        raise InvalidInputError(f"model is {model_name!r}; expected 'package.module:ClassName'")
+    try:
+        with isolate_from_host(model_name, seed=0):
+            model_class = getattr(importlib.import_module(module_name), class_name, None)
+    except ImportError as error:
+        raise InvalidInputError(f"model is {model_name!r}, which cannot be imported: {error}") from error
+    if not (isinstance(model_class, type) and issubclass(model_class, PipelineModel)):
+        raise InvalidInputError(f"model is {model_name!r}, which is not a PipelineModel subclass")
+    if inspect.isabstract(model_class):
+        missing = sorted(model_class.__abstractmethods__)
+        raise InvalidInputError(f"model is {model_name!r}, which does not implement {missing}")
+    return model_class
 
 
 def load_model(config: JobConfig) -> PipelineModel:
     """Import the class that `config.model` names, and construct it with `config.options`."""
-    module_name, _, class_name = config.model.partition(":")
-    if not class_name.isidentifier() or not all(part.isidentifier() for part in module_name.split(".")):
-        raise InvalidInputError(f"model is {config.model!r}; expected 'package.module:ClassName'")
+    model_class = import_model_class(config.model)
     try:
-        with isolate_from_host(config, seed=0):
-            model_class = getattr(importlib.import_module(module_name), class_name, None)
-    except ImportError as error:
-        raise InvalidInputError(f"model is {config.model!r}, which cannot be imported: {error}") from error
-    if not (isinstance(model_class, type) and issubclass(model_class, PipelineModel)):
-        raise InvalidInputError(f"model is {config.model!r}, which is not a PipelineModel subclass")
-    if inspect.isabstract(model_class):
-        missing = sorted(model_class.__abstractmethods__)
-        raise InvalidInputError(f"model is {config.model!r}, which does not implement {missing}")
-    try:
-        with isolate_from_host(config, config.seed):
+        with isolate_from_host(config.model, config.seed):
             model = model_class(**config.options)
     except (TypeError, ValueError) as error:
         raise InvalidInputError(
-            f"options is {config.options!r}, which {class_name} rejects: {error}"
+            f"options is {config.options!r}, which {model_class.__name__} rejects: {error}"
         ) from error
     if isinstance(model, ModuleModel):
         model._job_config = config

@@ -50,13 +50,13 @@ def _preload_modules(model: str) -> None:
     import torch
 
     from livestage.compute.manifest import compute_code_digest
+    from livestage.compute.model import import_model_class
 
     importlib.import_module("livestage.worker.process")
     importlib.import_module("livestage.executor.template_process")
     importlib.import_module("livestage.coordinator.process")
-    module_name, _, class_name = model.partition(":")
     with contextlib.suppress(Exception):  # Each worker reports a model that it cannot load.
-        compute_code_digest(getattr(importlib.import_module(module_name), class_name))
+        compute_code_digest(import_model_class(model))
     numerics.compute_fingerprint()
     # The first optimizer step imports torch._dynamo, which takes over a second.
     parameter = torch.nn.Parameter(torch.zeros(1))

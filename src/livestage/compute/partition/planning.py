@@ -44,7 +44,7 @@ def resolve_stage_layers(config: JobConfig) -> JobConfig:
         return config
     if config.stage_layers is not UNSET:
         return config
-    with MODEL_CODE_LOCK, seed_generators(0), isolate_from_host(config, 0), use_flags(read_flags()):
+    with MODEL_CODE_LOCK, seed_generators(0), isolate_from_host(config.model, 0), use_flags(read_flags()):
         with report_model_errors("the unsplit module"):
             trace = _create_trace(model, config)
             for _ in range(_TRACE_COUNT):
@@ -58,7 +58,7 @@ def resolve_stage_layers(config: JobConfig) -> JobConfig:
 
 
 def _create_trace(model: ModuleModel, config: JobConfig) -> ModuleTrace:
-    with torch.random.fork_rng([]), seed_generators(0), isolate_from_host(config, 0):
+    with torch.random.fork_rng([]), seed_generators(0), isolate_from_host(config.model, 0):
         return ModuleTrace(build_partial_module(model.build_module, config.seed, lambda name: False))
 
 
