@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 import pytest
 
+from livestage.protocol.batches import MAX_BATCH_BYTES
 from livestage.protocol.messages import (
     CommitRequest,
     CommitResponse,
@@ -19,7 +20,7 @@ from tests.simulation.executor import NORMAL_BATCH, ModelShape
 from tests.simulation.network import LinkFault
 from tests.simulation.node import Node
 from tests.simulation.rollbacks import wait_for_complete_coordinators
-from tests.simulation.scenarios import stop_feed
+from tests.simulation.scenarios import resume_feed, stop_feed
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import Simulation, create_simulation
 
@@ -102,9 +103,9 @@ def count_served_bytes(simulation: Simulation) -> dict[str, int]:
     return counts
 
 
-def commit_large_batches(simulation: Simulation, count: int) -> None:
+def commit_large_batches(simulation: Simulation, count: int, size: int = BATCH_BYTES) -> None:
     for sequence in range(1, count + 1):
-        payload = NORMAL_BATCH + simulation.random.randbytes(BATCH_BYTES)
+        payload = NORMAL_BATCH + simulation.random.randbytes(size)
         simulation.batches.record_submission("large", sequence, payload)
         step = call_method(simulation, "submit_batch", "large", sequence, payload, 8)
     wait_until(simulation, lambda: simulation.history.head == step)
@@ -137,3 +138,22 @@ def test_refill_over_a_slow_link_repeats_nothing(simulation: Simulation) -> None
     wait_for_complete_coordinators(simulation)
     assert simulation.log.find_incomplete_log() is None
     assert sum(counts.values()) < 1.05 * 12 * BATCH_BYTES
+
+
+def test_largest_batch_commits_and_is_refilled_from_a_disk_with_slow_operations(
+    simulation: Simulation, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("tests.simulation.node.DISK_BYTES_PER_S", 500e6)
+    cluster = simulation.cluster
+    for node in cluster.coordinators + cluster.workers:
+        node.egress.bytes_per_s = node.ingress.bytes_per_s = 1e9
+        node.sync_s = 0.008
+    commit_large_batches(simulation, 1, MAX_BATCH_BYTES - len(NORMAL_BATCH))
+    resume_feed(simulation)
+    simulation.scheduler.run_for(5)
+    stop_feed(simulation)
+    node = get_followers(simulation)[0]
+    cluster.replace_disk(node)
+    cluster.start_node(node)
+    simulation.scheduler.run_for(5)
+    assert simulation.log.find_incomplete_log() is None

@@ -113,6 +113,7 @@ class LocalLog:
 
     def handle_tick(self, has_caught_up: bool) -> None:
         log, state, head = self.access, self._copy.get_state(), self._copy.confirmed.head
+        self.server.handle_tick()
         self.replica.handle_tick(head, state.archived_step)
         is_backfilling = log.last_step < self.pending.discarded_step
         last_logged_step = state.archived_step if is_backfilling else log.last_step

@@ -21,9 +21,13 @@ from livestage.protocol.messages import (
     Role,
 )
 from livestage.protocol.records import CommitRecord
+from livestage.protocol.timeouts import TIMEOUTS
 from livestage.storage import log_format
 from livestage.storage.log import LOG_DIRECTORY, LogWriter
 from livestage.transfer.window import MAX_REQUEST_SIZE
+
+MAX_CACHED_OBJECTS = 4
+"""An object is read whole at its first request. A reader would take each wait for the disk for congestion."""
 
 
 class ObjectServer:
@@ -40,6 +44,12 @@ class ObjectServer:
         self._copy = copy
         self._log = log
         self._pending = pending
+        self._objects: dict[tuple[ObjectKind, int, bytes], tuple[memoryview, float]] = {}
+        """Each with the time at which it expires."""
+
+    def handle_tick(self) -> None:
+        now_time = self._context.get_time()
+        self._objects = {key: item for key, item in self._objects.items() if item[1] > now_time}
 
     def handle_commit_request(self, sender: str, request: CommitRequest) -> None:
         def send_commits(records: list[CommitRecord] | LivestageError) -> None:
@@ -57,6 +67,19 @@ class ObjectServer:
             size, payload = result if isinstance(result, tuple) else (None, memoryview(b""))
             self._context.environment.send(sender, ReadResponse(request.request_id, size, payload))
 
+        def send_slice(data: memoryview) -> None:
+            send_range((len(data), data[request.offset : request.offset + request.length]))
+
+        def cache_object(data: memoryview | LivestageError) -> None:
+            if isinstance(data, LivestageError):
+                send_range(None)
+                return
+            self._objects[key] = (data, self._context.get_time() + TIMEOUTS.trend_s)
+            if len(self._objects) > MAX_CACHED_OBJECTS:
+                del self._objects[next(iter(self._objects))]
+            send_slice(data)
+
+        key = (request.kind, request.version, request.digest)
         is_batch = request.kind is ObjectKind.BATCH
         is_permitted = sender in self._context.peer_names or (
             is_batch
@@ -66,13 +89,28 @@ class ObjectServer:
         if not (is_permitted and request.offset >= 0 and 0 < request.length <= MAX_REQUEST_SIZE):
             send_range(None)
         elif is_batch and (payload := self._pending.get_payload(request.version, request.digest)) is not None:
-            send_range((len(payload), payload[request.offset : request.offset + request.length]))
+            send_slice(payload)
+        elif key in self._objects:
+            send_slice(self._objects[key][0])
+        elif request.offset == 0:
+            self._log.run_read(partial(self._read_object, request), cache_object)
         else:
             self._log.run_read(partial(self._read_range, request), send_range)
 
     def _find_stage(self, worker: str) -> int | None:
         member = next((member for member in self._copy.get_state().members if member.name == worker), None)
         return member.stage if member is not None and member.role in (Role.HOLDER, Role.LEARNER) else None
+
+    def _read_object(self, request: ReadRequest, writer: LogWriter) -> memoryview:
+        """A damaged entry raises, so that it is repaired here and the reader uses another source."""
+        path, extent = self._locate_object(request, writer)
+        if request.kind is ObjectKind.BATCH:
+            return memoryview(writer.segments.read_entry(request.version).batch)
+        data = self._file_system.read(path, extent.start, len(extent)) if extent else memoryview(b"")
+        if request.kind is ObjectKind.LOG_ENTRIES:
+            header = log_format.decode_header(data, request.version)
+            log_format.decode_entry(data[log_format.HEADER_SIZE : header.entry_size], header, request.version)
+        return data
 
     def _read_range(self, request: ReadRequest, writer: LogWriter) -> tuple[int, memoryview]:
         path, extent = self._locate_object(request, writer)
@@ -88,8 +126,6 @@ class ObjectServer:
         step, segments = request.version, writer.segments
         if not writer.first_step <= step <= writer.last_step:
             raise InvalidInputError(f"step {step} is not in the log")
-        if request.offset == 0:
-            segments.read_entry(step)  # Damage is then repaired here, and the reader uses another source.
         path = log_format.get_segment_path(LOG_DIRECTORY, step)
         if request.kind is ObjectKind.LOG_ENTRIES:
             return path, segments.locate_entries(step, writer.last_step, PART_BYTES)
