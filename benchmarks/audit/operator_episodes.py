@@ -109,16 +109,20 @@ class OperatorEpisodes(FaultInjector):
                 self._start_member(name, config_name)
 
     def _stop_etcd_member(self) -> None:
-        name = self._random.choice(self._cluster.coordinator_names)
-        with self._require_progress("stop_etcd_member", MAX_CRASH_STALL_S):
+        """The operator asks whether another host is safe to stop."""
+        name, other = self._random.sample(self._cluster.coordinator_names, 2)
+        member = name + ETCD_SUFFIX
+        with self._require_progress("stop_etcd_member", MAX_CRASH_STALL_S), contextlib.ExitStack() as outage:
             if self._random.random() < 0.5:
-                with self._hold_fault("pause", [name + ETCD_SUFFIX]):
-                    time.sleep(OUTAGE_S)
+                outage.enter_context(self._hold_fault("pause", [member]))
             else:
-                self._cluster.kill_node(name + ETCD_SUFFIX)
-                with self._record_fault("kill", [name + ETCD_SUFFIX], "keep"):
-                    time.sleep(OUTAGE_S)
-                self._start_member(name, ETCD_CONFIG_NAME)
+                self._cluster.kill_node(member)
+                outage.callback(self._start_member, name, ETCD_CONFIG_NAME)
+                outage.enter_context(self._record_fault("kill", [member], "keep"))
+            deadline = time.monotonic() + OUTAGE_S
+            while time.monotonic() < deadline:
+                assess_stop = partial(self._cluster.client.assess_stop, [other])
+                self._recorder.record_call("safe_to_stop", assess_stop, nodes=[other])
 
     def _cut_leader_from_workers(self) -> None:
         """The leader loses all workers, all holders, or one stage. The operator keeps skipping."""
