@@ -172,9 +172,13 @@ class OperatorEpisodes(FaultInjector):
                     with self._hold_fault("kill", [destroyed.pop()], "empty"):
                         pass
                     self._wait_until(lambda: client.assess_stop([leaver]).is_safe, f"a safe stop of {leaver}")
-                self._destroy_holders(stage.stage, destroyed, "safe-to-stop")
+                # Unlike a released server, this one votes until it stops, so a remaining holder can lag.
+                max_lag_steps = self._cluster.manifest.config.max_lag_steps
+                self._destroy_holders(stage.stage, destroyed, "safe-to-stop", max_lag_steps)
 
-    def _destroy_holders(self, stage: int, names: Sequence[str], command: str) -> None:
+    def _destroy_holders(
+        self, stage: int, names: Sequence[str], command: str, max_lag_steps: int = 0
+    ) -> None:
         """Erase the disks of `names`, of which `command` released the first, and count the other copies."""
         remaining = [name for name in self._list_permitted_workers() if name not in names]
         with tempfile.TemporaryDirectory(dir=self._cluster.directory) as root:
@@ -188,7 +192,10 @@ class OperatorEpisodes(FaultInjector):
                             ["cp", "-r", self._cluster.get_data_directory(name), image], check=True
                         )
                 self._wait_for_commits()
-            copies = list_state_copies(self._cluster, images, stage, step)
+            copies: list[str] = []
+            for lag in range(max_lag_steps + 1):
+                copies += list_state_copies(self._cluster, images, stage, step - lag)
+                images = {name: image for name, image in images.items() if name not in copies}
         self._history.removals.append(Removal(names[0], command, step, copies))
 
     def _skip_faulty_batch(self, kind: str) -> None:
