@@ -34,6 +34,28 @@ def test_slow_holder_of_two_is_replaced(cause: str, stage: int) -> None:
         assert len(simulation.batches.payloads) - simulation.history.head <= 2
 
 
+@pytest.mark.parametrize("phase", range(10))
+@pytest.mark.parametrize(("fault", "max_stall_s"), [("crash", 0.4), ("link", 1.0)])
+def test_subscribers_leave_silent_sources(fault: str, max_stall_s: float, phase: int) -> None:
+    """Two of the three pipeline replicas lose a source, so the commit needs a source switch."""
+    settings = Settings(ModelShape(3, 3, False, 64, 0.05, 0), server_count=9)
+    with create_simulation(phase, settings) as simulation:
+        cluster, times_s = simulation.cluster, simulation.service_times_s
+        simulation.warm_up()
+        simulation.scheduler.run_for(20 + phase * settings.step_period_s / 10)
+        step_count, usual_s = len(times_s), max(times_s[3:])
+        holders = [stage.holders for stage in cluster.get_status().stages]
+        for index in range(2):
+            if fault == "crash":
+                cluster.kill_node(cluster.get_node(holders[index][index]))
+            else:
+                ends = (frozenset([holders[stage][index]]) for stage in (0, 1))
+                cluster.network.add_fault(LinkFault(*ends, loss_probability=1.0))
+        simulation.scheduler.run_for(10)
+        assert len(times_s) > step_count + 10
+        assert max(times_s[step_count:]) - usual_s <= max_stall_s
+
+
 def test_batch_that_hangs_the_model_halts_the_job_and_yields_to_a_skip() -> None:
     with create_simulation() as simulation:
         cluster = simulation.cluster

@@ -3,7 +3,8 @@
 import msgspec
 import pytest
 
-from livestage.protocol.messages import Role
+from livestage.protocol.messages import Role, Vote
+from tests.simulation.network import LinkFault
 from tests.simulation.operations import Operations
 from tests.simulation.recovery import offer_recovered_state
 from tests.simulation.scenarios import (
@@ -29,6 +30,37 @@ def test_leaver_returns_when_only_one_holder_confirms_its_retirement() -> None:
         assert simulation.history.members[leaver.name].role is Role.HOLDER
         resume_feed(simulation)
         simulation.require_progress("crash")
+
+
+def test_leaver_that_returns_has_kept_its_state_in_memory() -> None:
+    trace: list[str] = []
+    with create_simulation(settings=Settings(server_count=6), trace=trace.append) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        stop_feed(simulation)
+        leaver, *crashed = cluster.get_holders(0)
+        executor = cluster.executors[leaver.name]
+        for node in crashed:
+            cluster.kill_node(node)
+        Operations(simulation).drain_worker(leaver, 600, is_signal=False)
+        simulation.scheduler.run_for(5)
+        assert any("retirement_cancelled" in line for line in trace)
+        assert simulation.history.members[leaver.name].role is Role.HOLDER
+        assert cluster.executors[leaver.name] is executor
+
+
+def test_release_is_deferred_by_at_most_10_s_although_the_step_does_not_commit() -> None:
+    with create_simulation() as simulation:
+        cluster, history = simulation.cluster, simulation.history
+        simulation.warm_up()
+        cluster.network.add_fault(LinkFault(matches=lambda m: isinstance(m, Vote), loss_probability=1.0))
+        simulation.scheduler.run_for(1)
+        leaver, head = cluster.get_holders(0)[0], history.head
+        Operations(simulation).drain_worker(leaver, 600, is_signal=False)
+        simulation.wait_until(
+            lambda: history.members[leaver.name].role is Role.RELEASED, 10, "test", "the release"
+        )
+        assert history.head == head
 
 
 def test_tied_stage_gets_a_server_of_another_stage_when_there_is_no_spare() -> None:

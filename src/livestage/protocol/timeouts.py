@@ -1,4 +1,4 @@
-"""The durations that workers and coordinators share. They affect liveness only, and never safety."""
+"""The durations that workers and coordinators share. No commit's safety depends on them."""
 
 from dataclasses import dataclass
 

@@ -37,11 +37,13 @@ class ExtraHolders:
     def handle_commit(self, step_time_s: float) -> None:
         """A slow holder also delays its replica in other stages, so only the likeliest stage is chosen."""
         now, waits_s = self._context.get_time(), self._committer.quorum_waits_s
-        limit_s = max(TIMEOUTS.tick_s, step_time_s / OVERDUE_STEP_FACTOR)
+        is_steady, share = self._is_fleet_steady(), 1 / OVERDUE_STEP_FACTOR
+        limit_s = max(TIMEOUTS.tick_s, step_time_s * (share if is_steady else 1 - share))
         self._slow_times = {
             s: self._slow_times.get(s, now) for s, wait_s in waits_s.items() if wait_s > limit_s
         }
-        self._slow_counts = Counter({stage: self._slow_counts[stage] for stage in self._slow_times})
+        if is_steady:
+            self._slow_counts = Counter({stage: self._slow_counts[stage] for stage in self._slow_times})
         due = [
             stage
             for stage, slow_time in self._slow_times.items()
@@ -73,6 +75,13 @@ class ExtraHolders:
             self._needed_time = now
         elif now - self._needed_time > TIMEOUTS.trend_s:
             self.counts = {}
+
+    def _is_fleet_steady(self) -> bool:
+        """Otherwise a healthy holder can be half as fast, because it serves a further member."""
+        return not self.counts and not any(
+            stage.learners or any(worker.member.drain for worker in stage.holders)
+            for stage in self._fleet.stages
+        )
 
     def _has_new_learner(self, stage: int) -> bool:
         return any(w.is_live and w.member.last_version < 0 for w in self._fleet.stages[stage].learners)

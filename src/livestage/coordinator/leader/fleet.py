@@ -95,7 +95,8 @@ class Fleet:
         # Workers report to the previous leader until they have this one's first view.
         heard_time = context.get_time() + TIMEOUTS.retry_s
         for member in state.members:
-            self._add_worker(member, Liveness(heard_time, member.name in heard_workers))
+            is_heard = member.name in heard_workers and member.name not in state.settings.revoked
+            self._add_worker(member, Liveness(heard_time, is_heard))
         self.apply_members((), ())
 
     def get_short_stages(self) -> list[int]:

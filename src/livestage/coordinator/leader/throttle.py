@@ -22,8 +22,8 @@ SAFETY_FACTOR = 1.25
 
 
 def compute_delay(estimate: CatchUpEstimate, step_time_s: float, time_left_s: float | None) -> float:
-    """Return the delay that a learner needs. Without a deadline, it should arrive within a restart's time."""
-    limit_s = time_left_s or TIMEOUTS.restart_s
+    """Return the delay that a learner needs. Without a deadline, it should arrive within `absence_s`."""
+    limit_s = time_left_s or TIMEOUTS.absence_s
     period_s = estimate.compute_step_period(
         max(limit_s - TIMEOUTS.deadline_margin_s, limit_s / 2) / SAFETY_FACTOR
     )

@@ -91,7 +91,8 @@ class Views:
         self._job_view, self._revoked = job_view, state.settings.revoked
         self._sequence += bool(names)
         for name in names:
-            if name in fleet.workers:
+            # A retiring worker is told only the outcome, so it still has its state in memory if it returns.
+            if name in fleet.workers and not fleet.workers[name].member.is_retiring:
                 self._send_view(fleet.workers[name])
             else:
                 self._sent_views.pop(name, None)
