@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec import UNSET
 from msgspec.structs import replace
 from torch import nn
 
@@ -48,8 +49,10 @@ def test_split_module_equals_the_unsplit_one(tmp_path, job):
     assert_restarts_keep_the_bits(pipeline.job, BATCHES, tmp_path)
 
 
-def test_all_stages_take_the_same_random_branches(tmp_path):
-    job = profile_job(create_job(Unmodified, module_class="LayerDrop")).manifest.config
+@pytest.mark.parametrize("split_points", [UNSET, ("blocks.2", "head")])
+def test_all_stages_take_the_same_random_branches(tmp_path, split_points):
+    """The example batch skips `blocks.1`, which is then between two stages."""
+    job = profile_job(create_named_job("LayerDrop", split_points)).manifest.config
     assert_restarts_keep_the_bits(job, [create_batch(seed) for seed in range(6)], tmp_path)
 
 

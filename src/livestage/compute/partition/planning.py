@@ -212,7 +212,9 @@ def _group_layers(
             prefixes = reversed(["", *list_prefixes(name)])
             neighbors = next((used_indices[prefix] for prefix in prefixes if used_indices[prefix]), [index])
             nearest = min((abs(neighbor - index), neighbor) for neighbor in neighbors)[1]
-            own_stages = {min(used_stages.get(names[nearest], {0}))}
+            # An unused module stays in one stage, since another batch may call it.
+            unused_module = next(prefix for prefix in list_prefixes(name) if not used_indices[prefix])
+            own_stages = {min(stages[unused_module] or used_stages.get(names[nearest], {0}))}
         for prefix in list_prefixes(name):
             stages[prefix] |= own_stages
     modules = trace.root.named_modules(remove_duplicate=False)
