@@ -62,11 +62,11 @@ groups:
           summary: "The metadata store or the live coordinators' logs lack committed data."
       - alert: LivestageEtcdMemberUnhealthy
         expr: |
-          max by (job) (livestage_condition{kind=~"store_member_down|store_member_lagging"})
+          max by (job) (livestage_condition{kind=~"store_member_(down|lagging|diverged)"})
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "An etcd member is down or lags. Stop no other coordinator host."
+          summary: "An etcd member is down, lags or has diverged. Stop no other coordinator host."
       - alert: LivestageCoordinatorDown
         expr: |
           max by (job) (livestage_condition{kind="coordinator_down"})

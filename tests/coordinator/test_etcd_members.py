@@ -8,7 +8,7 @@ from livestage.testbed.etcd import LocalEtcd
 
 def test_probe_names_dead_members_and_one_without_a_majority(tmp_path):
     async def probe_states(config):
-        prober = EtcdMemberProber(config)
+        prober = EtcdMemberProber(config, "job")
         members = await prober.probe_members()
         await prober.close()
         assert [member.name for member in members] == ["etcd-0", "etcd-1", "etcd-2"]

@@ -21,6 +21,7 @@ HOSTS = ("c0", "c1", "c2")
 OFFLINE = {"is_live": False}
 DOWN = {"state": StoreMemberState.DOWN, "problem": "timeout"}
 LAGGING = {"state": StoreMemberState.LAGGING, "problem": "it has no leader"}
+DIVERGED = {"state": StoreMemberState.DIVERGED, "problem": "its contents differ"}
 
 
 def create_worker(index):
@@ -123,6 +124,8 @@ CASES = [
     ),
     (create_facts(members={"c1": DOWN}), "store_member_down", "warning", "etcd member c1"),
     (create_facts(members={"c1": LAGGING}), "store_member_lagging", "warning", "etcd member c1"),
+    (create_facts(members={"c1": DIVERGED}), "store_member_diverged", "warning", "c1 has diverged"),
+    (create_facts(members=dict.fromkeys(HOSTS, DIVERGED)), "store_majority_lost", "critical", "differ"),
     (create_facts(store_problem="the store is behind"), "store_behind", "critical", "is behind"),
     (
         create_facts(coordinators={"c1": OFFLINE, "c2": OFFLINE}),

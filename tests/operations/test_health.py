@@ -13,7 +13,16 @@ from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.health import ConditionKind, Severity
 from livestage.protocol.nodes import CoordinatorConfig, StoreConfig, TlsConfig
 from tests.commands import ROOT
-from tests.operations.facts import CASES, DOWN, LAGGING, LOST_STAGE, OFFLINE, UNIX_TIME, create_facts
+from tests.operations.facts import (
+    CASES,
+    DIVERGED,
+    DOWN,
+    LAGGING,
+    LOST_STAGE,
+    OFFLINE,
+    UNIX_TIME,
+    create_facts,
+)
 from tests.operations.helpers import create_job
 
 
@@ -73,6 +82,13 @@ def test_alarm_is_not_reported_as_a_lost_majority():
 )
 def test_nodes_are_safe_to_stop_only_if_the_others_suffice(facts, safe, unsafe):
     assert [nodes for nodes in safe + unsafe if assess_stop(facts, nodes.split()).is_safe] == safe
+
+
+def test_operator_is_told_to_replace_a_diverged_member():
+    facts = create_facts(members={"c1": DIVERGED})
+    assert "Replace it" in assess_cluster(facts).advice
+    assert "Replace the diverged etcd member of c1" in assess_stop(facts, ["c0"]).reasons[0]
+    assert assess_stop(facts, ["c1"]).is_safe
 
 
 @pytest.mark.parametrize("node", ["w9", "etcd/w0", "coordinator/", "etcd/coordinator/c0"])

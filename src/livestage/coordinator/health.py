@@ -92,6 +92,9 @@ def _check_store(facts: CoordinatorFacts) -> Iterator[Condition]:
         down = [member.name for member in members if member.state is StoreMemberState.DOWN]
         cause = f"no answer from {format_names(down)}" if down else "its members do not reach each other"
         advice = "Start the etcd members, or restore the network between them."
+        if all(member.state is StoreMemberState.DIVERGED for member in members):
+            cause = "the contents of its members differ"
+            advice = "Empty all members, and create a new cluster. The coordinators rebuild its contents."
         yield Condition(Kind.STORE_MAJORITY_LOST, CRITICAL, f"etcd has no majority: {cause}.", advice)
     for member in members if healthy_count else ():
         share = f"{healthy_count} of {len(members)} members are healthy"
@@ -103,6 +106,10 @@ def _check_store(facts: CoordinatorFacts) -> Iterator[Condition]:
             message = f"etcd member {member.name} lags ({member.problem}): {share}."
             advice = "Check its disk, and its links to the other members."
             yield Condition(Kind.STORE_MEMBER_LAGGING, WARNING, message, advice)
+        elif member.state is StoreMemberState.DIVERGED:
+            message = f"etcd member {member.name} has diverged ({member.problem}): {share}."
+            advice = "Replace it, as if it had lost its disk, before you stop another coordinator's host."
+            yield Condition(Kind.STORE_MEMBER_DIVERGED, WARNING, message, advice)
     if facts.store_problem is not None:
         yield Condition(
             Kind.STORE_BEHIND, CRITICAL, f"The coordinator may not lead: {facts.store_problem}.", None

@@ -64,7 +64,10 @@ def _check_coordinators(facts: ClusterFacts, stopped: set[str]) -> Iterator[str]
 
 def _check_store(facts: ClusterFacts, stopped: set[str]) -> Iterator[str]:
     unfit = {item.name for item in facts.store_members if item.state is not StoreMemberState.HEALTHY}
-    return _check_majority("healthy etcd members", len(facts.store_members), stopped, unfit)
+    diverged = [item.name for item in facts.store_members if item.state is StoreMemberState.DIVERGED]
+    advice = f" Replace the diverged etcd member of {format_names(diverged)}." if diverged else ""
+    for reason in _check_majority("healthy etcd members", len(facts.store_members), stopped, unfit):
+        yield reason + advice
 
 
 def _check_majority(description: str, count: int, stopped: set[str], unfit: set[str]) -> Iterator[str]:

@@ -27,6 +27,7 @@ class ConditionKind(enum.Enum):
     STORE_MAJORITY_LOST = "store_majority_lost"
     STORE_MEMBER_DOWN = "store_member_down"
     STORE_MEMBER_LAGGING = "store_member_lagging"
+    STORE_MEMBER_DIVERGED = "store_member_diverged"
     STORE_BEHIND = "store_behind"
     COORDINATOR_MAJORITY_LOST = "coordinator_majority_lost"
     COORDINATOR_DOWN = "coordinator_down"

@@ -112,7 +112,9 @@ class DrainStatus(Struct, frozen=True, kw_only=True):
 class StoreMemberState(enum.Enum):
     HEALTHY = "healthy"
     LAGGING = "lagging"
-    """It answers, but serves no linearizable read."""
+    """It answers, but serves no linearizable read that a majority confirms."""
+    DIVERGED = "diverged"
+    """Its contents differ from those of a majority."""
     DOWN = "down"
 
 

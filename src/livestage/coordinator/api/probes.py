@@ -17,7 +17,8 @@ class Probes:
     def __init__(self, coordinator: Coordinator, config: CoordinatorConfig) -> None:
         self._coordinator = coordinator
         self._config = config
-        self._etcd = EtcdMemberProber(config.store) if config.store.kind == "etcd" else None
+        job_id = coordinator.manifest.job_id
+        self._etcd = EtcdMemberProber(config.store, job_id) if config.store.kind == "etcd" else None
         self._expiry_time: float | None = None
         self._lock = asyncio.Lock()
         self._started_count = 0

@@ -24,6 +24,15 @@ class StoreUnavailableError(Exception):
     """An attempt ended without an answer."""
 
 
+def get_job_prefix(job_id: str) -> bytes:
+    return f"livestage/{quote(job_id, safe='')}/".encode()
+
+
+def get_prefix_range(prefix: bytes) -> tuple[bytes, bytes]:
+    """Return the half-open range of the keys that start with `prefix`. UTF-8 has no byte 0xff."""
+    return prefix, prefix + b"\xff"
+
+
 class AsyncioStore(abc.ABC):
     """A `MetadataStore` on the running event loop."""
 
@@ -31,7 +40,7 @@ class AsyncioStore(abc.ABC):
         self.last_error: str | None = None
         """Why the latest attempt had no answer, until one has."""
         self.on_error_changed: Callable[[str | None], None] = lambda error: None
-        self._prefix = f"livestage/{quote(job_id, safe='')}/".encode()
+        self._prefix = get_job_prefix(job_id)
         self._loop = asyncio.get_running_loop()
         self._tasks: set[asyncio.Task[None]] = set()
         self._attempt_count = 0
@@ -97,9 +106,7 @@ class AsyncioStore(abc.ABC):
         return key[len(self._prefix) :].decode()
 
     def _get_key_range(self, key_prefix: str) -> tuple[bytes, bytes]:
-        """Return the half-open range of the keys that start with `key_prefix`. UTF-8 has no byte 0xff."""
-        start = self._encode_key(key_prefix)
-        return start, start + b"\xff"
+        return get_prefix_range(self._encode_key(key_prefix))
 
 
 def _check_limits(transaction: Transaction) -> None:

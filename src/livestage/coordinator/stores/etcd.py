@@ -1,7 +1,7 @@
 """The metadata store on etcd, through its JSON gateway.
 
 A write that reaches a follower while etcd's leader is dead waits 7 s, so each attempt has a short deadline.
-After a failure, all members get a linearizable read, and the first that answers serves the next attempt.
+After a failure, the first member that is found to have the majority's contents serves the next attempts.
 
 The gateway ignores unknown fields, which turns a misspelled guard into an unconditional write. The contract
 test therefore makes every kind of guard fail.
@@ -14,7 +14,8 @@ import time
 from msgspec import Struct
 
 from livestage.coordinator.stores.base import AsyncioStore, StoreUnavailableError
-from livestage.coordinator.stores.etcd_gateway import EtcdGateway
+from livestage.coordinator.stores.etcd_comparison import PROBE_TIMEOUT_S, MemberComparison
+from livestage.coordinator.stores.etcd_gateway import EtcdGateway, ResponseHeader
 from livestage.protocol.metadata import Transaction, TransactionResult
 from livestage.protocol.nodes import StoreConfig
 
@@ -23,7 +24,7 @@ MAX_TIMEOUT_S = 8.0
 TIMEOUT_GROWTH = 1.5
 TIMEOUT_DECAY = 0.9
 TIMEOUT_PER_LATENCY = 3.0
-PROBE_INTERVAL_S = 0.05
+VERIFICATION_INTERVAL_S = 1.0
 COMPACTION_INTERVAL_S = 30.0
 
 
@@ -40,14 +41,10 @@ class _OperationResponse(Struct):
     response_range: _RangeResponse | None = None
 
 
-class _Header(Struct):
-    revision: str = "0"
-
-
 class _Response(Struct):
     """The gateway omits false and empty fields, and sends 64-bit integers as strings."""
 
-    header: _Header
+    header: ResponseHeader
     succeeded: bool = False
     responses: list[_OperationResponse] = []
 
@@ -56,13 +53,15 @@ class EtcdStore(AsyncioStore):
     def __init__(self, config: StoreConfig, job_id: str) -> None:
         super().__init__(job_id)
         self._gateway = EtcdGateway(config)
+        self._job_id = job_id
         self._endpoint: str | None = None
-        """`None` until a probe finds a member that is in a quorum."""
+        """`None` until a probe finds a member that is in a quorum and has the majority's contents."""
         self._probe_lock = asyncio.Lock()
         self._probe_error = "no member answered"
         self._timeout_s = MIN_TIMEOUT_S
         self._compaction_revision: str | None = None
         self._compaction_time = time.monotonic()
+        self._start_task(self._verify_endpoint_periodically())
 
     async def close(self) -> None:
         await super().close()
@@ -125,27 +124,40 @@ class EtcdStore(AsyncioStore):
                 self._endpoint = self._endpoint or await self._probe_endpoints()
                 return self._endpoint
         except TimeoutError:
-            raise StoreUnavailableError(f"no etcd member is in a quorum: {self._probe_error}") from None
+            raise StoreUnavailableError(f"no majority of etcd members agrees: {self._probe_error}") from None
 
     async def _probe_endpoints(self) -> str:
-        probes = [
-            self._loop.create_task(self._probe_endpoint(endpoint)) for endpoint in self._gateway.endpoints
-        ]
-        try:
-            await asyncio.wait(probes, return_when=asyncio.FIRST_COMPLETED)
-            return next(probe for probe in probes if probe.done()).result()
-        finally:
-            for probe in probes:
-                probe.cancel()
-
-    async def _probe_endpoint(self, endpoint: str) -> str:
-        while True:
+        with MemberComparison(self._gateway, self._job_id, self._timeout_s) as comparison:
+            probes = {
+                self._loop.create_task(comparison.verify_member(endpoint)): endpoint
+                for endpoint in self._gateway.endpoints
+            }
             try:
-                await self._post_request(endpoint, "range", {"key": self._prefix}, self._timeout_s)
-                return endpoint
-            except StoreUnavailableError as error:
-                self._probe_error = str(error)
-                await asyncio.sleep(PROBE_INTERVAL_S)
+                while probes:
+                    await asyncio.wait(probes, return_when=asyncio.FIRST_COMPLETED)
+                    probe = next(probe for probe in probes if probe.done())
+                    endpoint = probes.pop(probe)
+                    if probe.result():
+                        return endpoint
+                raise StoreUnavailableError("no majority of etcd members has the same contents")
+            finally:
+                self._probe_error = comparison.last_error
+                for probe in probes:
+                    probe.cancel()
+
+    async def _verify_endpoint_periodically(self) -> None:
+        """A member can leave and rejoin with other contents between two attempts, so that none fails."""
+        while True:
+            with MemberComparison(self._gateway, self._job_id, MAX_TIMEOUT_S) as comparison:
+                if (endpoint := self._endpoint) is not None:
+                    is_verified = False
+                    with contextlib.suppress(TimeoutError):
+                        async with asyncio.timeout(max(PROBE_TIMEOUT_S, 2 * self._timeout_s)):
+                            is_verified = await comparison.verify_member(endpoint)
+                    if not is_verified and self._endpoint == endpoint:
+                        self._endpoint = None
+                # The slower members' reads end meanwhile. Cancelling one would close its connection.
+                await asyncio.sleep(VERIFICATION_INTERVAL_S)
 
     async def _post_request(self, endpoint: str, method: str, request: object, timeout_s: float) -> _Response:
         return await self._gateway.post_request(endpoint, f"kv/{method}", request, _Response, timeout_s)

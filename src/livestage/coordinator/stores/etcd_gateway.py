@@ -15,6 +15,10 @@ from livestage.transport.identity import create_client_context
 T = TypeVar("T")
 
 
+class ResponseHeader(msgspec.Struct):
+    revision: str = "0"
+
+
 class EtcdGateway:
     def __init__(self, config: StoreConfig) -> None:
         self.endpoints = _validate_endpoints(config)
@@ -64,4 +68,4 @@ def _validate_endpoints(config: StoreConfig) -> list[str]:
             raise InvalidInputError(
                 f"store.endpoints has {endpoint!r}: expected https://host:port with store.tls, or loopback"
             )
-    return [endpoint.rstrip("/") for endpoint in config.endpoints]
+    return list(dict.fromkeys(endpoint.rstrip("/") for endpoint in config.endpoints))

@@ -1,11 +1,10 @@
 """Probes every etcd member, since a transaction shows only that some majority works.
 
 A member is healthy if it serves a linearizable read, for which it must reach a leader and have applied
-all committed entries. Only the configured endpoints are contacted.
+all committed entries, and has the majority's contents. Only the configured endpoints are contacted.
 """
 
 import asyncio
-import contextlib
 import re
 from dataclasses import dataclass
 from typing import TypeVar
@@ -13,15 +12,13 @@ from typing import TypeVar
 from msgspec import Struct, field
 
 from livestage.coordinator.stores.base import StoreUnavailableError
+from livestage.coordinator.stores.etcd_comparison import PROBE_TIMEOUT_S, MemberComparison
 from livestage.coordinator.stores.etcd_gateway import EtcdGateway
 from livestage.protocol.nodes import StoreConfig
 from livestage.protocol.status import StoreMemberState, StoreMemberStatus
-from livestage.protocol.timeouts import TIMEOUTS
 
 T = TypeVar("T")
 
-PROBE_TIMEOUT_S = 2.5
-"""Longer than an election inside etcd."""
 _ALARM_PATTERN = re.compile(r"memberID:(\d+) alarm:(\w+)")
 
 
@@ -58,7 +55,8 @@ class _Endpoint:
 
 
 class EtcdMemberProber:
-    def __init__(self, config: StoreConfig) -> None:
+    def __init__(self, config: StoreConfig, job_id: str) -> None:
+        self._job_id = job_id
         self._gateway = EtcdGateway(config)
         self._endpoints = [_Endpoint(url) for url in self._gateway.endpoints]
         self._members: list[_Member] = []
@@ -67,10 +65,13 @@ class EtcdMemberProber:
         await self._gateway.close()
 
     async def probe_members(self) -> tuple[StoreMemberStatus, ...]:
-        await asyncio.gather(*map(self._probe_endpoint, self._endpoints))
+        with MemberComparison(self._gateway, self._job_id, PROBE_TIMEOUT_S) as comparison:
+            await asyncio.gather(
+                *(self._probe_endpoint(endpoint, comparison) for endpoint in self._endpoints)
+            )
         return self._list_statuses()
 
-    async def _probe_endpoint(self, endpoint: _Endpoint) -> None:
+    async def _probe_endpoint(self, endpoint: _Endpoint, comparison: MemberComparison) -> None:
         problem: str | None
         state, problem = StoreMemberState.DOWN, f"{endpoint.url}: timeout"
         try:
@@ -81,21 +82,17 @@ class EtcdMemberProber:
                 state = StoreMemberState.LAGGING
                 problem = "it serves no current read" if status.leader else "it has no leader"
                 self._members = self._members or await self._list_members(endpoint)
-                await self._wait_for_read(endpoint)
-                state, problem = StoreMemberState.HEALTHY, None
-                self._members = await self._list_members(endpoint)
+                await comparison.read_revision(endpoint.url)
+                problem = "no majority confirms its contents"
+                if await comparison.verify_member(endpoint.url):
+                    state, problem = StoreMemberState.HEALTHY, None
+                    self._members = await self._list_members(endpoint)
+                else:
+                    state, problem = StoreMemberState.DIVERGED, "its contents differ from the majority's"
         except (StoreUnavailableError, TimeoutError) as error:
             if state is StoreMemberState.DOWN:
                 problem, endpoint.alarms = str(error) or problem, ()
         endpoint.state, endpoint.problem = state, problem
-
-    async def _wait_for_read(self, endpoint: _Endpoint) -> None:
-        """A read fails on every member if etcd changes its leader meanwhile, so it is repeated."""
-        while True:
-            with contextlib.suppress(StoreUnavailableError):
-                await self._post_request(endpoint, "kv/range", {"key": b"livestage/"}, dict)
-                return
-            await asyncio.sleep(TIMEOUTS.tick_s)
 
     async def _list_members(self, endpoint: _Endpoint) -> list[_Member]:
         return (await self._post_request(endpoint, "cluster/member/list", {}, _MemberList)).members
