@@ -52,6 +52,35 @@ A witness comes from a server in a street cabinet, and stops the job, so it carr
 - A job without members first waited for every coordinator or a worker, since two emptied hosts look like a new job. A new job then
   no longer started with a majority alone. It now does after 10 s.
 
+## A diverged etcd member
+
+In three of five audit runs, the member with the newer log did rejoin. It had applied entries that the others lacked, so every later
+compare failed there: it stayed at revision 612 while they reached 1496. It served linearizable reads, which was our definition of
+healthy, and two coordinators won term 10. The wrong guess was that a linearizable read shows current contents. It shows only that the
+member has applied the log up to an index.
+
+| Option, compared on paper | Why not |
+|---|---|
+| A revision below one that a majority returned earlier | Misses an equal or higher revision, and reports every member after a rebuild |
+| etcd's periodic corruption check | It compares with etcd's leader, which can be the diverged member, and its alarm stops all members |
+| Send each read to a majority | A remote round trip in each read, and a write's result still comes from one member |
+| Compare the guard keys of each pair of members, at the higher of their revisions (chosen) | |
+
+A store client compares before it selects a member, and each second after that, since an idle client sees no failure when its member
+restarts. With one member down and two that differ, neither is used or called diverged. Damage to a data key alone is not detected.
+
+## Answers of a deposed leader
+
+Acknowledgements already needed a majority of copies. Two other answers did not:
+
+- A drain's status had no confirmation at all. With real processes and an intact etcd, a leader that was cut off said "released" after
+  its successor had acknowledged the uncordon.
+- In the simulator, a store that was restored to the deposed leader's last write confirmed its term.
+
+"Released" and "safe to stop" now wait until a majority of coordinators confirms the term. Other reads still ask only the store,
+so that `status` and `log copy` work without a majority of coordinators. They are stale only on a leader that is cut off from every
+node that knows its successor, while the store is rolled back into its term.
+
 ## Cost
 
 Median milliseconds from a submission to its acknowledgement, and to its commit: 150 small batches, three coordinators on

@@ -1,5 +1,11 @@
-"""Reads confirm the leader's term in the metadata store, on the simulator."""
+"""Reads confirm the leader's term, on the simulator."""
 
+from livestage.coordinator.errors import NotLeaderError, UnavailableError
+from livestage.protocol.replication import ConfirmTerm, TermConfirmed
+from tests.coordinator.calls import call_method, get_followers, wait_until
+from tests.simulation.network import LinkFault
+from tests.simulation.rollbacks import create_forgetful_store
+from tests.simulation.scenarios import stop_feed
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import create_simulation
 
@@ -16,3 +22,41 @@ def test_frequent_confirmations_do_not_prevent_archiving() -> None:
         state = coordinator.node.leader.state
         assert results == [None] * 100
         assert state.archived_step == state.head == state.tail
+
+
+def test_majority_confirms_a_term_despite_lost_messages_and_a_dead_coordinator() -> None:
+    with create_simulation(1, Settings(server_count=9)) as simulation:
+        simulation.warm_up()
+        cluster, followers = simulation.cluster, get_followers(simulation)
+        cluster.kill_node(followers[0])
+        fault = LinkFault(matches=lambda message: isinstance(message, ConfirmTerm), loss_probability=1.0)
+        simulation.scheduler.call_later(0.5, cluster.network.remove_fault, cluster.network.add_fault(fault))
+        assert call_method(simulation, "confirm_with_majority") is None
+        cluster.kill_node(followers[1])
+        assert isinstance(call_method(simulation, "confirm_with_majority"), UnavailableError)
+
+
+def test_majority_refuses_a_deposed_leader_whose_term_a_restored_store_confirms() -> None:
+    with (
+        create_simulation(1, Settings(server_count=9)) as simulation,
+        create_forgetful_store(simulation) as store,
+    ):
+        simulation.warm_up()
+        stop_feed(simulation)
+        simulation.scheduler.run_for(5)
+        cluster, followers = simulation.cluster, get_followers(simulation)
+        leader, backup = cluster.get_leader(), dict(cluster.store.values)
+        for direction in ("senders", "receivers"):
+            fault = LinkFault(
+                matches=lambda message: not isinstance(message, ConfirmTerm | TermConfirmed),
+                loss_probability=1.0,
+                **{direction: frozenset([leader.name])},
+            )
+            cluster.network.add_fault(fault)
+        cluster.store.unreachable_from.append(leader.name)
+        wait_until(simulation, lambda: any(node.process.machine.is_leader for node in followers))
+        store.restore_backup(backup)
+        cluster.store.unreachable_from[:] = [node.name for node in followers]
+        assert call_method(simulation, "confirm_leadership", node=leader) is None
+        result = call_method(simulation, "confirm_with_majority", node=leader)
+        assert isinstance(result, NotLeaderError | UnavailableError)

@@ -16,9 +16,9 @@ from tests.operations.helpers import commit_batches, create_job
 pytestmark = pytest.mark.cluster
 
 
-def run_on_cluster(tmp_path, function):
+def run_on_cluster(tmp_path, function, worker_count=2):
     def run():
-        with LocalCluster(tmp_path, create_job(), 2, store="etcd", link_mbps=1000) as cluster:
+        with LocalCluster(tmp_path, create_job(), worker_count, store="etcd", link_mbps=1000) as cluster:
             commit_batches(cluster.client, 3)
             function(cluster)
 
@@ -55,6 +55,26 @@ def test_deposed_leader_does_not_deny_a_commit(tmp_path, read_name):
                     assert client.copy_log(tmp_path / "log") >= head
 
     run_on_cluster(tmp_path, check)
+
+
+def test_deposed_leader_does_not_report_an_uncordoned_worker_as_released(tmp_path):
+    def check(cluster):
+        leader, workers = cluster.get_leader(), cluster.worker_names[:1]
+        others = [name for name in cluster.node_names if name != leader]
+        cluster.client.drain_workers(workers)
+        cluster.client.wait_for_release(workers, 30)
+        with create_client_of(cluster, leader) as client:
+            client.get_status(10)
+            cluster.network.block_routes([leader], others)
+            cluster.network.block_routes(others, [leader])
+            config = cluster.client.config
+            endpoints = tuple(endpoint for endpoint in config.coordinators if endpoint.name != leader)
+            with Client(msgspec.structs.replace(config, coordinators=endpoints)) as majority_client:
+                majority_client.uncordon_workers(workers)
+            with contextlib.suppress(UnavailableError):
+                assert not client.get_drain_statuses(workers)[0].is_released
+
+    run_on_cluster(tmp_path, check, worker_count=3)
 
 
 def test_timed_out_command_is_not_delivered_after_later_commands(tmp_path):

@@ -185,6 +185,18 @@ class Coordinator:
 
         self._run_request(confirm_term, callback)
 
+    def confirm_with_majority(self, callback: ResultCallback[None]) -> None:
+        """Answer once a majority of coordinators confirms the term, as a permission to stop a node needs."""
+
+        def confirm_term(leader: Leader, done: ResultCallback[None]) -> None:
+            term = leader.state.leadership.term
+            error = UnavailableError(f"no majority of coordinators confirms term {term}")
+            self._get_node().term_confirmer.request_confirmation(
+                term, lambda is_confirmed: done(None if is_confirmed else error)
+            )
+
+        self._run_request(confirm_term, callback)
+
     def get_last_ticket(self) -> int:
         """Return a ticket below that of every command that is given after this call, to any leader."""
         return max(self._issued_ticket, self.get_term() * TICKETS_PER_TERM)

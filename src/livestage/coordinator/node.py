@@ -16,6 +16,7 @@ from livestage.coordinator.peers import Peers
 from livestage.coordinator.replicated_store import ReplicatedStore
 from livestage.coordinator.schema import Leadership, StoredState
 from livestage.coordinator.store_copy import StoreCopy
+from livestage.coordinator.term_confirmer import TermConfirmer
 from livestage.coordinator.witnesses import Witnesses
 from livestage.protocol import messages, replication
 from livestage.protocol.environment import FileSystem
@@ -60,6 +61,7 @@ class Node:
         self.peers = Peers(context)
         self.copy = StoreCopy(context, file_system, disk.store_copy, self.send_heartbeats)
         self.witnesses = Witnesses(context, self.peers, self.copy)
+        self.term_confirmer = TermConfirmer(context, self.peers)
         self._local_log = LocalLog(
             context, file_system, self.peers, self.copy, verify_snapshot, disk.log, on_commit
         )
@@ -95,6 +97,7 @@ class Node:
             self._yield_if_isolated(self.leader)
         self._local_log.handle_tick(self.has_caught_up)
         self.copy.handle_tick()
+        self.term_confirmer.handle_tick()
         self.send_heartbeats()
 
     def handle_message(self, sender: str, message: messages.Message) -> None:
@@ -198,10 +201,19 @@ class Node:
             case replication.StoreContents():
                 self.election.observe_term(schema.decode_leadership(message.values).term)
                 self.copy.adopt_values(message.values)
+            case replication.ConfirmTerm():
+                self._handle_confirm_term(sender, message)
+            case replication.TermConfirmed():
+                self.term_confirmer.handle_confirmation(sender, message)
             case replication.BatchStored() if self.leader is not None:
                 self.leader.sequencer.handle_batch_stored(sender, message)
             case _:
                 self._local_log.handle_message(sender, message)
+
+    def _handle_confirm_term(self, sender: str, request: replication.ConfirmTerm) -> None:
+        is_current = self.copy.leadership == Leadership(request.term, sender, request.incarnation)
+        if is_current and self.has_caught_up and self.copy.missing is None:
+            self._context.environment.send(sender, replication.TermConfirmed(request))
 
     def _handle_peer_heartbeat(self, sender: str, heartbeat: replication.CoordinatorHeartbeat) -> None:
         self.peers.handle_heartbeat(sender, heartbeat)
@@ -259,6 +271,7 @@ class Node:
         self.leader.start()
 
     def _end_term(self) -> None:
+        self.term_confirmer.discard_requests()
         if self._replicated_store is not None:
             self._replicated_store.stop()
             self._replicated_store = None

@@ -45,6 +45,18 @@ class StoreContents(BulkMessage, frozen=True):
     values: dict[str, bytes]
 
 
+class ConfirmTerm(Message, frozen=True):
+    """Asks whether the recipient's copy of the store still has the sender's term."""
+
+    term: int
+    incarnation: int
+    request_number: int
+
+
+class TermConfirmed(Message, frozen=True):
+    request: ConfirmTerm
+
+
 class StoreWitness(Message, frozen=True):
     """Asks a worker to store `witness` if it is its highest, and then to report it in a heartbeat."""
 

@@ -132,7 +132,10 @@ class ClusterRoutes:
         await await_callback(self._coordinator.confirm_leadership)
         if self._coordinator.get_term() != term:
             raise UnavailableError(f"term {term} ended while the nodes were checked")
-        return create_json_response(assess_stop((await self._sampler.get_sample()).status, nodes))
+        assessment = assess_stop((await self._sampler.get_sample()).status, nodes)
+        if assessment.is_safe:
+            await await_callback(self._coordinator.confirm_with_majority)
+        return create_json_response(assessment)
 
     async def _get_metrics(self, request: web.Request) -> web.Response:
         try:
@@ -216,11 +219,17 @@ class ClusterRoutes:
                 body.workers, body.deadline_s, body.is_dry_run, done, _get_order(request, body)
             )
         )
-        return create_json_response(statuses)
+        return await self._create_drain_response(statuses)
 
     async def _get_drain_statuses(self, request: web.Request) -> web.Response:
         body = await parse_json_body(request, api.WorkersRequest)
-        return create_json_response(self._coordinator.get_drain_status(body.workers))
+        return await self._create_drain_response(self._coordinator.get_drain_status(body.workers))
+
+    async def _create_drain_response(self, statuses: list[DrainStatus]) -> web.Response:
+        if any(status.is_released for status in statuses):
+            # A successor can have uncordoned a worker that a deposed leader has released.
+            await await_callback(self._coordinator.confirm_with_majority)
+        return create_json_response(statuses)
 
     async def _uncordon_workers(self, request: web.Request) -> web.Response:
         body = await parse_json_body(request, api.UncordonRequest)
