@@ -4,6 +4,7 @@ import msgspec
 import pytest
 
 from livestage.protocol.messages import Role, Vote
+from tests.simulation.executor import ModelShape
 from tests.simulation.network import LinkFault
 from tests.simulation.operations import Operations
 from tests.simulation.recovery import offer_recovered_state
@@ -69,6 +70,19 @@ def test_tied_stage_gets_a_server_of_another_stage_when_there_is_no_spare() -> N
         simulation.warm_up()
         assert [len(cluster.get_holders(stage)) for stage in (0, 1)] == [3, 2]
         cluster.get_holders(1)[0].has_faulty_processor = True
+        simulation.require_progress("faulty_processor")
+
+
+@pytest.mark.parametrize("stages", [(1, 2), (2, 1), (0, 2), (2, 0)])
+def test_two_tied_stages_share_two_spares(stages: tuple[int, int]) -> None:
+    settings = Settings(ModelShape(3, 24, False, 2048, 0.06, 0), server_count=8, holders_per_stage=2)
+    with create_simulation(settings=settings) as simulation:
+        simulation.warm_up()
+        for node in simulation.cluster.workers:
+            node.ingress.bytes_per_s = 3e5
+        for stage in stages:
+            simulation.cluster.get_holders(stage)[0].has_faulty_processor = True
+            simulation.scheduler.run_for(1)
         simulation.require_progress("faulty_processor")
 
 

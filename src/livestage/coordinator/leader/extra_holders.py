@@ -22,14 +22,14 @@ class ExtraHolders:
         self, context: Context, state: StoredState, fleet: Fleet, committer: Committer, health: Health
     ) -> None:
         self.counts: dict[int, int] = {}
-        """Stage to its holders beyond `holders_per_stage`."""
+        """Stage to its holders beyond `holders_per_stage`. The last stage needed one most recently."""
         self._context = context
         self._state = state
         self._fleet = fleet
         self._committer = committer
         self._health = health
         self._added_time = self._needed_time = context.get_time()
-        self._added_step = 0
+        self._added_step = self._tied_generation = 0
         self._slow_times: dict[int, float] = {}
         """Since when each commit has waited for the stage's second vote."""
         self._slow_counts: Counter[int] = Counter()
@@ -57,7 +57,8 @@ class ExtraHolders:
 
     def handle_tick(self, halt: Halt | None) -> None:
         now, cause = self._context.get_time(), f"lacks two equal votes for step {self._state.head + 1}"
-        if self._committer.rerun_count > 1:
+        if self._committer.rerun_count > 1 and self._state.generation != self._tied_generation:
+            self._tied_generation = self._state.generation
             for stage in self._committer.tied_stages:
                 self._add_holder(stage, 1, cause)
         if halt is not None and halt.reason is HaltReason.MODEL_ERROR:
@@ -122,8 +123,10 @@ class ExtraHolders:
         )
 
     def _add_holder(self, stage: int, limit: int, cause: str) -> None:
-        if (count := self.counts.get(stage, 0)) < limit:
-            self.counts = self.counts | {stage: count + 1}
+        count = self.counts.get(stage, 0)
+        others = {index: other_count for index, other_count in self.counts.items() if index != stage}
+        self.counts = others | {stage: count + (count < limit)}
+        if count < limit:
             self._added_time, self._added_step = self._context.get_time(), self._state.head + 1
             self._context.report_incident("stage_stuck", f"stage {stage} {cause}; it gets a learner")
 

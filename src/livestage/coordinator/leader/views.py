@@ -31,6 +31,11 @@ def _create_peer(worker: WorkerState, retention_floor: int) -> Peer:
     return Peer(member.name, member.address, is_holder, worker.is_responsive, has_outputs)
 
 
+def _is_retiring_with_state(worker: WorkerState) -> bool:
+    """Such a worker is told only the outcome, so it still has its state in memory if it returns."""
+    return worker.member.is_retiring and worker.member.last_version != NO_VERSION
+
+
 class Views:
     def __init__(
         self, context: Context, state: StoredState, fleet: Fleet, clock: StepClock, migrations: Migrations
@@ -91,8 +96,7 @@ class Views:
         self._job_view, self._revoked = job_view, state.settings.revoked
         self._sequence += bool(names)
         for name in names:
-            # A retiring worker is told only the outcome, so it still has its state in memory if it returns.
-            if name in fleet.workers and not fleet.workers[name].member.is_retiring:
+            if name in fleet.workers and not _is_retiring_with_state(fleet.workers[name]):
                 self._send_view(fleet.workers[name])
             else:
                 self._sent_views.pop(name, None)

@@ -135,7 +135,8 @@ class LogReplica:
     def _repair_without_peers(self) -> None:
         if self._is_writing:
             return
-        if self._log.last_step < self._known_head:
+        # Unlike `known_head`, `head` advances with the commit records, which can rebuild a torn entry.
+        if self._log.last_step < self._log.head:
             self._skip_damaged_entry(self._log.last_step + 1)
         elif self._log.damaged_steps:
             self._repair_header(self._environment.random.choice(sorted(self._log.damaged_steps)))
@@ -168,19 +169,6 @@ class LogReplica:
 
         self._is_writing = True
         self._log.run_operation(lambda writer: writer.repair_header(step), handle_result)
-
-    def _repair_entries(self, entries: list[LogEntry]) -> None:
-        step = entries[0].record.step
-        self._log.damaged_steps.difference_update(entry.record.step for entry in entries)
-
-        def handle_result(result: LivestageError | None) -> None:
-            if result is None:
-                self._context.report_incident(
-                    "log_repaired", f"{self._context.name} repaired step {step} from a peer"
-                )
-                self._scrub_step, self._scrub_time = step, 0.0
-
-        self._log.run_operation(lambda writer: writer.repair_entries(entries), handle_result)
 
     def _report_problems(self, problems: list[str] | LivestageError) -> None:
         for problem in problems if isinstance(problems, list) else ():
