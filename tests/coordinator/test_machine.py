@@ -11,6 +11,7 @@ from livestage.coordinator.errors import (
     NotLeaderError,
     SequenceConflictError,
 )
+from livestage.coordinator.log.pending_batches import PendingBatches
 from livestage.coordinator.machine import Coordinator
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.messages import BulkMessage, CommitRequest, CommitResponse, Role
@@ -269,6 +270,25 @@ def test_restarted_coordinator_refuses_a_revoked_worker_before_it_hears_a_peer(
     for worker in (revoked, other):
         node.process.machine.handle_message(worker.name, CommitRequest(stage=0, first_step=1, last_step=1))
     assert [peer for peer, message in sent if isinstance(message, CommitResponse)] == [other.name]
+
+
+def test_single_coordinator_rewrites_a_torn_entry_from_its_pending_batch(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(PendingBatches, "discard_batches", lambda self, step: None)
+    with create_simulation(1, Settings(server_count=9, coordinator_count=1)) as simulation:
+        simulation.warm_up()
+        stop_feed(simulation)
+        simulation.scheduler.run_for(2)
+        cluster, head = simulation.cluster, simulation.history.head
+        (node,) = cluster.coordinators
+        batch, path = bytes(LogReader(node.disk).read_entry(head).batch), get_segment_path("log", head)
+        cluster.kill_node(node)
+        node.disk.write(path, bytes(node.disk.read(path)).rindex(batch), [bytes([batch[0] ^ 1])])
+        node.sync_s = 0.2  # Ticks then precede the start of the term.
+        cluster.start_node(node)
+        simulation.scheduler.run_for(10)
+        assert bytes(LogReader(node.disk).read_entry(head).batch) == batch
 
 
 @pytest.mark.parametrize("steps_before_head", [0, 1])
