@@ -64,6 +64,22 @@ def test_release_is_deferred_by_at_most_10_s_although_the_step_does_not_commit()
         assert history.head == head
 
 
+def test_vote_with_another_reduction_does_not_count_as_having_the_step() -> None:
+    """Its sender runs the step again, even if the reduction did not change its result."""
+    with create_simulation() as simulation:
+        cluster, votes = simulation.cluster, []
+        simulation.warm_up()
+        cluster.network.add_fault(LinkFault(matches=lambda m: isinstance(m, Vote) and votes.append(m)))
+        simulation.scheduler.run_for(2)
+        stop_feed(simulation)
+        term, name = cluster.get_leader().process.machine.node.leader, cluster.get_holders(0)[0].name
+        result = term.state.commits[term.state.head].results[0]
+        vote = next(vote for vote in votes if vote.result == result)
+        other = msgspec.structs.replace(vote, reduction=votes[0].reduction)
+        assert [check.is_faulty for check in term.committer.handle_vote(name, 0, vote)] == [False]
+        assert term.committer.handle_vote(name, 0, other) == []
+
+
 def test_tied_stage_gets_a_server_of_another_stage_when_there_is_no_spare() -> None:
     with create_simulation(settings=Settings(server_count=5)) as simulation:
         cluster = simulation.cluster

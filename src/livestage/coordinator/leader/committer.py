@@ -209,7 +209,7 @@ class Committer:
 
     def _check_vote(self, name: str, stage: int, vote: Vote, record: CommitRecord) -> list[VoteCheck]:
         result = record.results[stage]
-        if vote.result == result:
+        if vote.result == result and vote.reduction.encode() == record.reduction.encode():
             # A vote of an earlier generation was rolled back, so its step record may be gone.
             return (
                 [] if vote.generation < record.generation else [VoteCheck(name, vote.step, is_faulty=False)]

@@ -9,6 +9,7 @@ from livestage.coordinator.context import Context
 from livestage.coordinator.leader.committer import Committer
 from livestage.coordinator.leader.fleet import Fleet, StageWorkers, WorkerState
 from livestage.coordinator.leader.health import Health, get_current_failure
+from livestage.coordinator.leader.migrations import MigrationPhase, Migrations
 from livestage.coordinator.schema import StoredState
 from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.protocol.status import Halt, HaltReason
@@ -19,7 +20,13 @@ MAX_EXTRA_HOLDERS = 3
 
 class ExtraHolders:
     def __init__(
-        self, context: Context, state: StoredState, fleet: Fleet, committer: Committer, health: Health
+        self,
+        context: Context,
+        state: StoredState,
+        fleet: Fleet,
+        committer: Committer,
+        migrations: Migrations,
+        health: Health,
     ) -> None:
         self.counts: dict[int, int] = {}
         """Stage to its holders beyond `holders_per_stage`. The last stage needed one most recently."""
@@ -27,6 +34,7 @@ class ExtraHolders:
         self._state = state
         self._fleet = fleet
         self._committer = committer
+        self._migrations = migrations
         self._health = health
         self._added_time = self._needed_time = context.get_time()
         self._added_step = self._tied_generation = 0
@@ -100,7 +108,7 @@ class ExtraHolders:
             if len(stage_votes) < QUORUM_SIZE:
                 stage = self._fleet.stages[index]
                 working_count = sum(map(self._is_working, stage.get_live_holders()))
-                has_learner = any(w.is_live and w.version < self._state.head for w in stage.learners)
+                has_learner = any(map(self._is_catching_up, stage.learners))
                 extra_count = self.counts.get(index, 0)
                 candidates.append(
                     (working_count >= QUORUM_SIZE, has_learner, extra_count, working_count, index)
@@ -108,6 +116,10 @@ class ExtraHolders:
         if not candidates or min(candidates)[1]:
             return None
         return min(candidates)[-1]
+
+    def _is_catching_up(self, learner: WorkerState) -> bool:
+        is_converging = self._migrations.get_phase(learner.member.name) is MigrationPhase.CONVERGING
+        return learner.is_live and is_converging and learner.version < self._state.head
 
     def _is_working(self, worker: WorkerState) -> bool:
         report = worker.report

@@ -69,7 +69,9 @@ class Leader:
         self.controls = Controls(context, state, self.committer.discard_votes)
         self.migrations = Migrations(context, state, self.fleet)
         self.health = Health(context, state, peers, self.fleet, self.clock, self.committer)
-        self._extra_holders = ExtraHolders(context, state, self.fleet, self.committer, self.health)
+        self._extra_holders = ExtraHolders(
+            context, state, self.fleet, self.committer, self.migrations, self.health
+        )
         self.membership = Membership(
             context, state, self.fleet, self.clock, self.committer, self.migrations, self._extra_holders
         )
