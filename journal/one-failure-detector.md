@@ -35,3 +35,37 @@ It gets the remedy of a stuck stage: a further holder, and then the worst is ret
 stage's first and second vote. That time is the same in every stage of the slow holder's replica, so with a slow link the
 leader reinforced the wrong stages in turn for 80 s. Each payload now carries how far into its step the sender was, and
 the stage whose holders differ most in compute plus transfer time is chosen.
+
+That trigger fed itself in `saturated_handoff`. A holder that also serves a learner is half as fast, so its stage got a
+further holder, which slowed the next stage. Goodput fell from 0.92 to 0.72 in four of five seeds. The first guess was the
+throttle. While any stage has a learner, a leaver or an extra holder, the wait must now be two thirds of a step, not a third.
+
+| `saturated_handoff`, seeds 51 to 55 on 8 cores | Longest stall, s | Goodput | Longest drain, s |
+|---|---|---|---|
+| `88917a0` | 0.30 to 0.35 | 0.91 to 0.96 | 30 to 36 |
+| One threshold | 0.37 to 0.58 | 0.71 to 0.92 | 24 to 58 |
+| Two thresholds, and delays of up to 0.32 s (chosen) | 0.40 to 0.56 | 0.87 to 0.92 | 25 to 32 |
+| The same, up to 0.22 s | 0.38 to 0.56 | 0.71 to 0.96 | 26 to 91 |
+| The same, up to 0.16 s | 0.44 to 0.55 | 0.71 to 0.81 | 50 to 91 |
+| The same, without delays | 0.33 to 0.62 | 0.69 to 0.85 | 71 to 91 |
+| The chosen row, and a replaced leaver is last in the replica order | 0.76 to 1.21 | 0.87 to 0.92 | 22 to 24 |
+
+A new holder trails the head, and reaches it only in a gap between steps. Shorter delays leave the leaver until its deadline.
+
+## What one detector costs
+
+The leader cannot see a broken link between two workers. A subscriber finds it only when the step is overdue, so cut links in
+two of three replicas stall 0.70 to 0.97 s, against 0.16 s before. Polling every 0.25 s would restore that, at about the number of
+messages that the announcements cost. It was not built.
+
+## Two faults at once
+
+Seeds of `two_faults` found three ways to wait forever, all in fleets without a spare or with a useless learner.
+
+- Only the stage that got an extra holder last may take a server from another. A stage whose extra holder had been taken never
+  became last again. Now the stage that needed one most recently is last.
+- A tie that a quarantine had resolved still counted on every tick, so a server moved back and forth. A tie counts once a generation.
+- A stuck stage that had a learner got no other, even if that learner was stalled.
+
+Still open: without spares and with very unequal links, two stages can keep taking a server from each other as the remedy for a
+slow holder. Commits continue, and the backoff grows.

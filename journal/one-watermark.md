@@ -33,3 +33,9 @@ A review found these by reading. `tests/simulation/test_retirement.py` has each.
 | A leaver was released beside one live holder | Its cancelled retirement made it a learner without a report, which counted as a learner without a state |
 | 609 moves in 30 s, and no commit | A retiring server has no stored destination, and its own stage ranked first and took it back |
 | 1,167 membership writes in 30 s, and no commit | A holder that blocked the floor was demoted, and promoted again before its exit was confirmed |
+
+## A vote that only looked equal
+
+The floor checker failed in one seed of about 30,000. A holder had received a wrong total, which did not change its result, so
+the leader counted its vote and raised the floor to that step. The holder also compares the total, and ran the step again. The
+first guess was that heartbeats report unverified versions, but they do not. The leader now compares what the holder compares.

@@ -55,6 +55,13 @@ Seed 309 ran a product with five deliberate bugs:
 4. **A drain just after the other holders died halted the job** with `stage_lost` for 3.5 s. The retiring server had discarded its state in memory, and
    replayed 199 steps when its retirement was cancelled. No check forbids that: it was read from the record of seed 310, and other runs were not searched.
 
+Faults 2 to 4 are fixed: a new leader ignores revoked workers, etcd's members are compared (store-copies.md), and a retiring holder
+gets no view until its retirement ends.
+
+5. **A learner kept asking two crashed holders for step records** (seed 410), which stopped commits for 14 s. Each of 16 prefetched records
+   kept the sources that it had started with, and waited for its own timeout of up to 8 s. Sources now follow the view. The failed migration
+   then made the job unhealthy for as long as that spare was not needed, so it is now reported only during the cooldown and the next migration.
+
 No run lost a commit or an acknowledged batch, skipped a good batch, or replayed to other bits.
 
 ## Runs

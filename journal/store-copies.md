@@ -94,3 +94,8 @@ etcd, one host with a load average of 40 to 60 from other work. Runs alternated.
 
 The load varies more than the versions differ. By construction a transaction gains one round trip and one sync, and
 two of each while a coordinator is down. Holders compute the next step meanwhile.
+
+## A torn entry of the only coordinator
+
+A coordinator without peers skips a log entry that it cannot rebuild. With the copy of the store, it knew the head before it had
+loaded the commit records, and so skipped a torn entry whose batch it still had. It now waits for the records.

@@ -10,6 +10,8 @@ from livestage.protocol.streams import PayloadStream
 from livestage.storage.step_records import decode_step_record, encode_step_record
 from livestage.storage.worker_disk import get_record_path
 from tests.simulation.executor import ModelShape
+from tests.simulation.network import LinkFault
+from tests.simulation.scenarios import stop_feed
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import create_simulation
 
@@ -90,3 +92,26 @@ def test_payloads_from_outside_the_adjacent_stage_are_ignored() -> None:
         cluster.network.observers[StreamPayload] = send_wrong_payload
         simulation.require_progress("wrong_payloads")
     assert not any("votes_disagree" in line for line in trace)
+
+
+def test_learner_stops_asking_crashed_holders_for_step_records() -> None:
+    settings = Settings(server_count=8, holders_per_stage=4, retained_record_bytes=8 << 20)
+    with create_simulation(settings=settings) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        returning, survivor, *crashed = cluster.get_holders(0)
+        cluster.kill_node(returning)
+        simulation.scheduler.run_for(8)
+        stop_feed(simulation)
+        cluster.kill_node(survivor)
+        simulation.scheduler.run_for(1)
+        receivers = frozenset(node.name for node in crashed)
+        cluster.network.add_fault(LinkFault(frozenset([returning.name]), receivers, loss_probability=1.0))
+        cluster.start_node(returning)
+        simulation.scheduler.run_for(0.5)
+        for node in crashed:
+            cluster.kill_node(node)
+        cluster.start_node(survivor)
+        simulation.wait_until(
+            lambda: returning in simulation.get_running_holders(0), 8, "test", "a promotion"
+        )

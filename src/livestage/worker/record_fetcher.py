@@ -144,9 +144,10 @@ class RecordFetcher:
         if fetch.download is None:
             fetch.download = _Download(step)
             self._reader.add_read(fetch.download.read)
+        sources = view.get_copy_sources()
+        fetch.download.read.sources = [name for name in fetch.download.read.sources if name in sources]
         if not fetch.download.read.sources and now >= fetch.retry_time:
             # A source that lacked the record may not have seen the commit yet.
-            sources = view.get_copy_sources()
             if sources and fetch.mismatch_count:  # Ask each one alone, since only some may be wrong.
                 sources = [sources[fetch.request_count % len(sources)]]
             fetch.download.read.sources = sources

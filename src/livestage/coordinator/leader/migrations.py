@@ -81,8 +81,9 @@ class Migrations:
         return self.running[name].phase if name in self.running else MigrationPhase.CONVERGING
 
     def get_problem(self, name: str) -> str | None:
-        """Return why the worker's last migration failed, until it restarts or becomes a holder."""
-        return self._failures[name].problem if name in self._failures else None
+        """Return why the worker's last migration failed, during its cooldown and its next migration."""
+        is_current = self.is_cooling_down(name) or (name in self._failures and name in self.running)
+        return self._failures[name].problem if is_current else None
 
     def is_cooling_down(self, name: str) -> bool:
         return name in self._failures and self._context.get_time() < self._failures[name].retry_time
