@@ -1,13 +1,17 @@
 """Each spelling of a time or a quantity gives its value, or an error that names it."""
 
 import numpy as np
+import pandas as pd
 import pytest
 
 from livestage.feed.csv_reader.cells import Column, ColumnKind
-from livestage.feed.csv_reader.options import CsvOptions
+from livestage.feed.csv_reader.options import CsvOptions, DateOrder
 from livestage.feed.csv_reader.tables import TableReader, infer_columns
 from livestage.feed.notices import Notices
+from livestage.forecasting.dataset import load_series
 from livestage.protocol.errors import InvalidInputError
+
+VALUES = [100 * (9 + 7 * index % 23) for index in range(96)]
 
 
 def read_cell(cell, kind=None):
@@ -99,3 +103,95 @@ def test_own_model_receives_other_cells_as_text(cell):
 )
 def test_quantity_is_converted_to_its_base_unit(cell, expected):
     assert read_cell(cell, ColumnKind.NUMBER) == expected
+
+
+def load_table(tmp_path, header, time_format, cells=VALUES, start="2024-03-01", interval="h", **options):
+    """Return the only series of the table, after checking its times."""
+    times = pd.date_range(start, periods=len(cells), freq=interval)
+    rows = [f"{time:{time_format}},{cell}" for time, cell in zip(times, cells, strict=True)]
+    (tmp_path / "a.csv").write_text("\n".join([header, *rows, ""]))
+    (series,) = load_series(tmp_path / "a.csv", CsvOptions(**options))
+    assert series.interval_s == pytest.approx((times[1] - times[0]).total_seconds())
+    last_time = series.axis.scale.origin_time + series.axis.last_time * series.axis.scale.unit_s
+    assert last_time == pytest.approx(times[-1].timestamp(), abs=0.01)
+    return series
+
+
+@pytest.mark.parametrize("time_format", ["%Y%m%d%H", "%Y%m%d%H%M", "%Y%m%d%H%M%S"])
+def test_stated_time_column_of_compact_dates_is_not_read_as_unix_times(tmp_path, time_format):
+    series = load_table(tmp_path, "collected,volume", time_format, time_column="collected")
+    assert series.values.tolist() == VALUES
+
+
+@pytest.mark.parametrize(
+    "time_format", ["%y%m%d%H", "%y%m%d%H%M", "%d%m%Y%H%M", "%m%d%Y%H%M%S", "%Y%m%d%H%M%S000", "%Y%m%d%H%M.0"]
+)
+def test_number_that_may_be_a_date_or_a_unix_time_is_refused(tmp_path, time_format):
+    with pytest.raises(InvalidInputError, match="may be a date without separators, a Unix time"):
+        load_table(tmp_path, "time,volume", time_format)
+
+
+@pytest.mark.parametrize(
+    ("date_format", "order"), [("%d.%m.%Y", "dmy"), ("%m.%d.%Y", "mdy"), ("%y.%m.%d", "ymd")]
+)
+def test_dotted_date_with_two_readings_needs_its_order(tmp_path, date_format, order):
+    arguments = (tmp_path, "time,volume", f"{date_format} %H:%M")
+    with pytest.raises(InvalidInputError, match="pass --date-order dmy, mdy or ymd"):
+        load_table(*arguments)
+    assert load_table(*arguments, date_order=DateOrder(order)).values.tolist() == VALUES
+
+
+@pytest.mark.parametrize("time_format", ["%d.%m.%Y %H:%M", "%m.%d.%Y %H:%M"])
+def test_later_cell_decides_the_order_of_dotted_dates(tmp_path, time_format):
+    assert load_table(tmp_path, "time,volume", time_format, start="2024-03-11").values.tolist() == VALUES
+
+
+@pytest.mark.parametrize(
+    ("titles", "time_format", "interval"),
+    [
+        ("DATE_ID,HOUR_ID", "%F,%-H", "h"),
+        ("Hour,Date", "%H,%Y%m%d", "h"),
+        ("DATE_ID,HOUR_ID,MIN_ID", "%F,%-H,%-M", "5min"),
+        ("day,hr,minute,tz", "%d %b %Y,%-H,%-M,UTC", "15min"),
+    ],
+)
+def test_hour_and_minute_columns_complete_a_date(tmp_path, titles, time_format, interval):
+    assert load_table(tmp_path, f"{titles},volume", time_format, interval=interval).values.tolist() == VALUES
+
+
+SIZES = [f"{value / 1000:g}G" if value >= 1000 else f"{value}M" for value in VALUES]
+
+
+@pytest.mark.parametrize("first_cells", [["2G"], ["2G", "3G"], ["1.5G", "2G", "3G"]])
+def test_suffix_g_among_other_quantities_is_a_multiplier(tmp_path, first_cells):
+    expected = [float(cell[:-1]) * 1e9 for cell in first_cells] + [value * 1e6 for value in VALUES]
+    assert load_table(tmp_path, "time,volume", "%F %T", first_cells + SIZES).values.tolist() == expected
+
+
+@pytest.mark.parametrize("first_cell", ["2G", "offline"])
+def test_suffix_g_in_a_column_that_starts_like_text_needs_an_option(tmp_path, first_cell):
+    arguments = (tmp_path, "time,volume", "%F %T", [first_cell] * 3 + SIZES)
+    with pytest.raises(InvalidInputError, match="radio generations; pass --value-column volume"):
+        load_table(*arguments)
+    series = load_table(*arguments, value_columns=("volume",))
+    assert series.values.tolist()[-len(VALUES) :] == [value * 1e6 for value in VALUES]
+
+
+def test_column_of_radio_generations_is_no_series(tmp_path):
+    assert load_table(tmp_path, "time,rat,volume", "%F %T,4G").values.tolist() == VALUES
+
+
+@pytest.mark.parametrize(
+    ("header", "row_format"),
+    [
+        (
+            ",result,table,_time,_field,_measurement,result,table,field,_value",
+            ",_result,0,%FT%TZ,f,m,web,t,x",
+        ),
+        ("__name__,name,timestamp,value", "memory,web,%FT%TZ"),
+    ],
+)
+def test_label_may_have_the_name_of_an_export_column(tmp_path, header, row_format):
+    series = load_table(tmp_path, header, row_format)
+    assert "web" in series.name.split("/")
+    assert series.values.tolist() == VALUES

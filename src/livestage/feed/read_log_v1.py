@@ -7,7 +7,6 @@ values as release 0.1 parsed them, so this module parses them in that way too, a
 import warnings
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
-from functools import partial
 from typing import NamedTuple
 
 import blake3
@@ -77,9 +76,8 @@ class Version1Replay:
         return [entry._replace(rows=_drop_v1_columns(entry.rows)) for entry in self._read_ahead.values()]
 
     def _select_columns(self, source_name: str, header: Header) -> list[Column]:
-        convert_times = partial(_convert_v1_times, self._reader.options.date_order is not None)
         return self._select_current_columns(source_name, header) + [
-            Column(f"{role}:{column.name}", column.kind, column.indices, role, ANY_TEXT, convert_times)
+            Column(f"{role}:{column.name}", column.kind, column.indices, role, ANY_TEXT, _convert_v1_times)
             for index, layout in enumerate(self._select_layouts(header))
             for role in [f"{_ROLE_PREFIX}{index}"]
             for column in layout
@@ -162,13 +160,13 @@ def _drop_v1_columns(rows: Rows) -> Rows:
     return replace(rows, columns={name: rows.columns[name] for name in names})
 
 
-def _convert_v1_times(is_order_stated: bool, cells: Sequence[str], order: DateOrder) -> FloatArray:
+def _convert_v1_times(cells: Sequence[str], order: DateOrder) -> FloatArray:
     """Release 0.1 left the clock time and the zone to pandas, which inverts the sign of UTC+02:00."""
     import pandas as pd
 
     texts = []
     for cell in cells:
-        date = split_date(cell, order, is_order_stated)
+        date = split_date(cell, order)
         separator = " " if date and date.rest[:1].isdigit() else ""
         texts.append(
             date and f"{date.year}-{date.month:02}-{date.day:02}{separator}{date.rest.removeprefix(',')}"

@@ -6,7 +6,7 @@ from dataclasses import replace
 
 from livestage.feed.csv_reader import influx
 from livestage.feed.csv_reader.cells import ANY_TEXT, Column, ColumnKind
-from livestage.feed.csv_reader.numbers import split_quantity
+from livestage.feed.csv_reader.numbers import are_quantities
 from livestage.feed.csv_reader.options import FILE_COLUMN, NO_COLUMN, CsvOptions
 from livestage.feed.csv_reader.records import Header
 from livestage.feed.csv_reader.rows import AUXILIARY_PREFIX
@@ -17,8 +17,8 @@ from livestage.feed.csv_reader.tables import (
     get_sample_cells,
     infer_columns,
 )
-from livestage.feed.csv_reader.times import has_zone, is_clock_time, is_date
-from livestage.feed.csv_reader.zones import find_zone
+from livestage.feed.csv_reader.time_columns import UNIX_TIME, complete_time_column
+from livestage.feed.csv_reader.times import is_date
 from livestage.protocol.errors import InvalidInputError
 
 ID_NAME = re.compile(
@@ -40,12 +40,10 @@ _TEXT_TAG_NAME = re.compile(
 """With numbers, these may be measurements."""
 _FREQUENCY_NAME = re.compile(r"band|carrier|channel")
 _PORT_NAME = re.compile(r"(.*_)?(port|interface)(_.*)?")
-_ZONE_NAME = re.compile(r"tz|(time_?)?zone|(utc|tz|gmt)_?offset")
 _PREFERRED_TIME_NAMES = ("timestamp", "datetime", "time", "date", "start_time")
 _WORDS = re.compile(r"\D*")
 _NOT_A_QUANTITY = re.compile(r"(?![(<>~]? ?[-+$]?\d[\d,]*(\.\d+)?(\)| \D*)?$).*", re.DOTALL)
 _UNIX_TIME_NAME = re.compile(r"clock|.*(time|timestamp|_ts|_at)")
-_UNIX_TIME = re.compile(r"1\d{9}(\d{3}){0,3}(\.\d*)?")
 
 
 class Role(enum.StrEnum):
@@ -70,7 +68,7 @@ def choose_series_columns(header: Header, options: CsvOptions) -> tuple[list[Col
     if len(columns) == 2 and [column.kind for column in candidates] == [ColumnKind.TIME, ColumnKind.NUMBER]:
         return [replace(candidates[0], role=Role.TIME), replace(candidates[1], role=Role.TIME_INDEX)], []
     candidates = candidates or _list_implicit_times(header)
-    time = _join_time_cells(header, columns, choose_time_column(columns, candidates, options))
+    time = complete_time_column(header, columns, choose_time_column(columns, candidates, options), options)
     others = [_recognize_units(header, column) for column in columns if column.indices[0] not in time.indices]
     reserved_names = {NO_COLUMN} | ({FILE_COLUMN} - set(header.names))
     id_names = [name for name in options.id_columns if name not in reserved_names]
@@ -129,7 +127,7 @@ def _list_implicit_times(header: Header) -> list[Column]:
         sample = get_sample_cells(header, index) or [""]
         if not name and all(map(is_date, sample)):
             columns.append(Column(f"column {index + 1}", ColumnKind.TIME, (index,)))
-        elif _UNIX_TIME_NAME.fullmatch(name) and all(map(_UNIX_TIME.fullmatch, sample)):
+        elif _UNIX_TIME_NAME.fullmatch(name) and all(map(UNIX_TIME.fullmatch, sample)):
             columns.append(Column(name, ColumnKind.NUMBER, (index,)))
     return columns
 
@@ -148,23 +146,6 @@ def choose_time_column(columns: list[Column], candidates: list[Column], options:
     return candidates[0]
 
 
-def _join_time_cells(header: Header, columns: list[Column], time: Column) -> Column:
-    """Add the columns of the clock time and the zone, where the dates lack them."""
-    if time.kind is not ColumnKind.TIME:
-        return time
-    samples = {
-        column: sample for column in columns if (sample := get_sample_cells(header, column.indices[0]))
-    }
-    indices = time.indices
-    if not any(":" in cell for cell in get_sample_cells(header, indices[0])):
-        indices += next((c.indices for c in samples if all(map(is_clock_time, samples[c]))), ())
-    texts = map(" ".join, zip(*(header.list_sample_cells(index) for index in indices), strict=False))
-    if not any(map(has_zone, texts)):
-        zones = (c for c in samples if _ZONE_NAME.fullmatch(c.name) and all(map(find_zone, samples[c])))
-        indices += next((column.indices for column in zones), ())
-    return replace(time, indices=indices)
-
-
 def _recognize_units(header: Header, column: Column) -> Column:
     if (
         column.kind is not ColumnKind.TEXT
@@ -172,7 +153,7 @@ def _recognize_units(header: Header, column: Column) -> Column:
         or _FREQUENCY_NAME.fullmatch(column.name)
     ):
         return column
-    has_units = all(map(split_quantity, get_sample_cells(header, column.indices[0])))
+    has_units = are_quantities(get_sample_cells(header, column.indices[0]))
     return replace(column, kind=ColumnKind.NUMBER) if has_units else column
 
 

@@ -7,7 +7,14 @@ from decimal import Decimal
 
 import numpy as np
 
-from livestage.feed.csv_reader.cells import CellError, Column, FloatArray, convert_distinct_cells, is_missing
+from livestage.feed.csv_reader.cells import (
+    ANY_TEXT,
+    CellError,
+    Column,
+    FloatArray,
+    convert_distinct_cells,
+    is_missing,
+)
 from livestage.feed.csv_reader.options import DecimalMark
 from livestage.feed.csv_reader.units import Unit, find_unit
 
@@ -18,7 +25,8 @@ _NOT_INTEGER = re.compile(r"[^0-9+-]")
 _NOT_FLOAT = re.compile(r"[^0-9.eE+-]")
 _NUMBER_WITH_SUFFIX = re.compile(r"(.*\d)(\s*)((?:[^\W\d_]|[%\u2030\u00b0$\u20ac\u00a3\u00a5])\D*)")
 _NUMBER_WITH_CURRENCY = re.compile(r"(-?)([$\u20ac\u00a3\u00a5])\s?(.+)")
-_RADIO_GENERATION = re.compile(r"[2-6]G")
+_RADIO_GENERATION = re.compile(r"[2-6](\.5|\.75)?G")
+_RADIO_GENERATION_UNIT = "radio generation"
 
 
 def _compile_number_pattern(mark: str, separator: str) -> re.Pattern[str]:
@@ -42,14 +50,19 @@ def is_number(cell: str) -> bool:
     return any(pattern.fullmatch(cell) for pattern in _NUMBER_PATTERNS.values())
 
 
-def split_quantity(cell: str) -> tuple[str, Unit] | None:
+def are_quantities(cells: Sequence[str]) -> bool:
+    """Cells such as 2G and 3G are quantities only beside one that cannot be a radio generation."""
+    return all(map(_split_quantity, cells)) and not all(map(_RADIO_GENERATION.fullmatch, cells))
+
+
+def _split_quantity(cell: str) -> tuple[str, Unit] | None:
     """Return the number and the unit of `cell`. After a space, any word is a unit."""
     if is_number(cell):
         return cell, Unit("")
     unit: Unit | None
     if match := _NUMBER_WITH_CURRENCY.fullmatch(cell):
         number, unit = match[1] + match[3], Unit(match[2])
-    elif (match := _NUMBER_WITH_SUFFIX.fullmatch(cell)) and not _RADIO_GENERATION.fullmatch(cell):
+    elif match := _NUMBER_WITH_SUFFIX.fullmatch(cell):
         number, space, suffix = match.groups()
         unit = find_unit(suffix) or (Unit(suffix.removesuffix("s")) if space else None)
     else:
@@ -88,7 +101,7 @@ class NumberConverter:
 
     def _convert_cell(self, column: Column, cell: str, mark: DecimalMark) -> float:
         reason = "is not a finite number; correct it, or leave the cell empty"
-        if quantity := split_quantity(cell):
+        if (quantity := _split_quantity(cell)) and not self._is_radio_generation(column, cell):
             number, unit = quantity
             text = self._normalize_number(cell, number, mark)
             value = float(text)
@@ -109,6 +122,23 @@ class NumberConverter:
             raise CellError(cell, f"{reason}. If the column is not numeric, pass {option}")
         self._on_word(column, cell)
         return math.nan
+
+    def _is_radio_generation(self, column: Column, cell: str) -> bool:
+        """Whether the quantity `cell` is text. A column that may be text cannot have both 4G and 900M."""
+        if column.missing_pattern is None or not column.missing_pattern.fullmatch("4G"):
+            return False
+        is_generation = _RADIO_GENERATION.fullmatch(cell) is not None
+        if column.missing_pattern is ANY_TEXT or cell == "0":
+            return is_generation
+        if is_generation:
+            self.base_units.setdefault(column.name, _RADIO_GENERATION_UNIT)
+        if is_generation != (self.base_units.get(column.name) == _RADIO_GENERATION_UNIT):
+            raise CellError(
+                cell,
+                "is in a column whose cells like 3G may be quantities or radio generations; pass "
+                f"--value-column {column.name} for quantities, or --value-column for only the other columns",
+            )
+        return is_generation
 
     def _normalize_number(self, cell: str, number: str, mark: DecimalMark) -> str:
         is_grouped_with_point = mark is DecimalMark.COMMA and "." in number and "," not in number

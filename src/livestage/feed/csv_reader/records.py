@@ -219,9 +219,10 @@ class RecordReader:
                 self._notices.report_once(f"{self._source_name}: the summary row {label!r} is skipped", label)
                 return False
             if influx.is_influx_header(cells):
-                self._block_titles = None if cells == header.titles else cells
+                titles = _rename_labels(cells)
+                self._block_titles = None if titles == header.titles else titles
                 return False
-            if normalize_name(label) in names and [normalize_name(cell) for cell in cells] == names:
+            if normalize_name(label) in names and list(map(normalize_name, _rename_labels(cells))) == names:
                 return False
         names = self._block_titles or names
         if len(cells) != len(names):
@@ -246,7 +247,19 @@ class RecordReader:
 
 
 def _create_header(delimiter: str, titles: list[str], sample: list[Record]) -> Header:
+    titles = _rename_labels(titles)
     return Header(delimiter, titles, [normalize_name(title) for title in titles], sample)
+
+
+def _rename_labels(titles: list[str]) -> list[str]:
+    """Append `_2` to an InfluxDB tag or a Prometheus label that is named like a column of the tool itself."""
+    if not influx.is_influx_header(titles) and "__name__" not in titles:
+        return titles
+    reserved = {title.strip("_") for title in titles if title.startswith("_")}
+    return [
+        f"{title}_2" if title and (title in reserved or title in titles[:index]) else title
+        for index, title in enumerate(titles)
+    ]
 
 
 def _is_filler(cells: Sequence[str]) -> bool:

@@ -159,7 +159,7 @@ class TableReader:
         # A program that writes decimal commas and groups digits with points does not delimit with commas.
         can_group_with_point = self._options.decimal_mark is not None or header.delimiter != ","
         number = numbers.NumberConverter(can_group_with_point, state.base_units, self._report_word)
-        time = times.TimeConverter(header.titles, self._options.date_order is not None)
+        time = times.TimeConverter(header.titles)
         number_parser = CellParser(
             state.decimal_marks, number.convert_cells, number.convert_integers, numbers.AMBIGUITY_REASON
         )

@@ -4,7 +4,7 @@ import math
 import re
 from collections.abc import Sequence
 from datetime import UTC, datetime, timedelta, tzinfo
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import numpy as np
 
@@ -53,7 +53,7 @@ _OTHER_DATES = _compile_patterns(
 _CLOCK_AND_ZONE = re.compile(
     rf"\.?(?:,? \(?{_WEEKDAY}\)?)?"
     r"(?:(?:[-T_:,@\s]|at)*(?P<hour>\d\d?)"
-    r"(?:(?P<separator>[-:._h]?)(?P<minute>\d\d|(?<=:)\d)"
+    r"(?:(?P<separator>[-:._h ]?)(?P<minute>\d\d|(?<=[: ])\d)"
     r"(?:(?:(?P=separator)|m)(?P<second>\d\d|(?<=:)\d)(?:[.,](?P<fraction>\d+))?s?)?|h)?"
     r"(?:\s?(?P<half>[ap])\.?m\b\.?)?"
     r"(?: [-\u2013] (?:[-/.\d]{8,10} )?\d\d?:\d\d(?::\d\d)?(?: ?[ap]m)?)?)?"  # The end of a time range.
@@ -83,15 +83,16 @@ def is_date(cell: str) -> bool:
     if has_common_date(cell):
         return True
     try:
-        return not _DECIMAL_NUMBER.fullmatch(cell) and not math.isnan(_convert_time(cell, None, False, UTC))
+        time = _convert_time(cell, DateOrder.DAY_FIRST, UTC)
     except CellError:
         return False
+    return not _DECIMAL_NUMBER.fullmatch(cell) and not math.isnan(time)
 
 
-def has_zone(cell: str) -> bool:
-    date = split_date(cell, None, False)
+def has_time_part(cell: str, part: Literal["hour", "zone"]) -> bool:
+    date = split_date(cell, DateOrder.DAY_FIRST)
     clock = date and _CLOCK_AND_ZONE.fullmatch(date.rest)
-    return bool(clock and clock["zone"])
+    return bool(clock and clock[part])
 
 
 def is_clock_time(cell: str) -> bool:
@@ -99,12 +100,10 @@ def is_clock_time(cell: str) -> bool:
     return bool(clock and (clock["zone"][:1] in "+-" or find_zone(clock["zone"])))
 
 
-def split_date(cell: str, order: DateOrder | None, is_order_stated: bool) -> DateParts | None:
+def split_date(cell: str, order: DateOrder) -> DateParts | None:
     """Return `None` if `cell` does not start with a date. The parts are not validated."""
     if match := _UNORDERED_DATE.fullmatch(cell):
-        first, separator, second, third, rest = match.groups()
-        if order is None or (separator == "." and not is_order_stated):
-            order = DateOrder.DAY_FIRST
+        first, _, second, third, rest = match.groups()
         year, month, day = {
             DateOrder.DAY_FIRST: (third, second, first),
             DateOrder.MONTH_FIRST: (third, first, second),
@@ -124,9 +123,8 @@ def split_date(cell: str, order: DateOrder | None, is_order_stated: bool) -> Dat
 class TimeConverter:
     """Converts the time columns of one file. A time without a zone has that of its column's title, or UTC."""
 
-    def __init__(self, titles: Sequence[str], is_order_stated: bool) -> None:
+    def __init__(self, titles: Sequence[str]) -> None:
         self._titles = titles
-        self._is_order_stated = is_order_stated
 
     def convert_iso_times(self, column: Column, cells: Sequence[str]) -> FloatArray | None:
         if self._get_zone(column) != UTC or not _ISO_COLUMN.fullmatch("\n".join(cells) + "\n"):
@@ -140,16 +138,14 @@ class TimeConverter:
         if column.convert_times is not None:
             return column.convert_times(cells, order)
         zone = self._get_zone(column)
-        return convert_distinct_cells(
-            cells, lambda cell: _convert_time(cell, order, self._is_order_stated, zone)
-        )
+        return convert_distinct_cells(cells, lambda cell: _convert_time(cell, order, zone))
 
     def _get_zone(self, column: Column) -> tzinfo:
         return next(filter(None, (find_title_zone(self._titles[index]) for index in column.indices)), UTC)
 
 
-def _convert_time(cell: str, order: DateOrder | None, is_order_stated: bool, default_zone: tzinfo) -> float:
-    date = split_date(cell, order, is_order_stated)
+def _convert_time(cell: str, order: DateOrder, default_zone: tzinfo) -> float:
+    date = split_date(cell, order)
     clock = date and _CLOCK_AND_ZONE.fullmatch(date.rest)
     if not date or not clock:
         if is_missing(cell):
