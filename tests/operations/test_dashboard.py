@@ -1,18 +1,26 @@
 """The dashboard in Chromium, through `livestage dashboard`, against a running cluster."""
 
+import asyncio
 import contextlib
+import functools
 import http.client
+import http.server
 import shutil
 import subprocess
+import threading
 from datetime import UTC, datetime
 from urllib.parse import urlsplit
 
+import msgspec
 import pytest
 from selenium import webdriver
 from selenium.webdriver.support.ui import WebDriverWait
 
+from livestage.coordinator import dashboard
+from livestage.coordinator.api.curve import Curve
 from livestage.testbed.cluster import LocalCluster
 from tests.commands import COMMAND
+from tests.coordinator.test_curve import SyntheticLog
 from tests.operations.helpers import commit_batches, create_batch, create_job
 from tests.operations.model import POISON_MESSAGE
 
@@ -32,6 +40,17 @@ def start_proxy(cluster):
             yield process.stdout.readline().strip()
         finally:
             process.kill()
+
+
+@contextlib.contextmanager
+def serve_static_files():
+    handler = functools.partial(http.server.SimpleHTTPRequestHandler, directory=dashboard.__path__[0])
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}/"
+        finally:
+            server.shutdown()
 
 
 def start_browser():
@@ -174,6 +193,31 @@ def test_migration_ends_with_its_learner_and_events_are_dated_across_midnight(tm
             "Friday 8 January 2027",
             "23:59:59",
         ]
+
+
+@needs_chromium
+def test_charts_show_one_stall_and_one_loss_spike_at_full_height():
+    curve = Curve(SyntheticLog(outlier_step=3_225).read_commits)
+    script = """
+        (await import("./charts.js")).renderCharts(arguments[0], false);
+        const shapes = [...document.querySelectorAll("#loss-chart .band, #step-time-chart .line")];
+        return shapes.map((shape) => shape.getBBox().y);
+    """
+    with serve_static_files() as url, start_browser() as browser:
+        browser.get(url)
+
+        def refresh_charts():
+            return browser.execute_script(
+                script, msgspec.to_builtins(asyncio.run(curve.read_points(1, 8_000)))
+            )
+
+        refresh_charts()
+        wait_for_text(browser, "#curve-progress", "Reading the log: 50%")
+        wait_for_text(browser, "#longest-interval", "at least")
+        top_offsets = refresh_charts()
+        assert get_texts(browser, "#longest-interval, #curve-progress") == ["75 s"]
+        assert get_texts(browser, ".axis-y span:last-child") == ["40", "100 s"]
+        assert top_offsets == pytest.approx([0, 0.25])
 
 
 def test_proxy_needs_its_token_and_a_loopback_host_and_only_reads(tmp_path):

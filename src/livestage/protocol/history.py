@@ -25,6 +25,10 @@ class CurvePoint(Struct, frozen=True, kw_only=True):
     step: int
     step_count: int
     unix_time: float
+    last_unix_time: float
+    max_interval_s: float
+    """The longest time between two consecutive commits of these steps."""
+    loss_count: int
     mean_loss: float | None
     min_loss: float | None
     max_loss: float | None

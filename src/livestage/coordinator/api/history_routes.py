@@ -1,11 +1,11 @@
 """Handlers for the event history and the training curve."""
 
 import asyncio
-import statistics
 
 from aiohttp import web
 from msgspec import Struct
 
+from livestage.coordinator.api.curve import Curve
 from livestage.coordinator.api.http import (
     OPERATION_TIMEOUT_S,
     await_callback,
@@ -16,14 +16,8 @@ from livestage.coordinator.errors import UnavailableError
 from livestage.coordinator.machine import Coordinator
 from livestage.coordinator.stores.event_history import EventHistory
 from livestage.protocol import api
-from livestage.protocol.history import MAX_EVENTS_PER_RESPONSE, CurvePoint
+from livestage.protocol.history import MAX_EVENTS_PER_RESPONSE
 from livestage.protocol.records import CommitRecord
-from livestage.protocol.summaries import summarize_commit
-
-MAX_CURVE_POINTS = 256
-MAX_STEPS_PER_POINT = 16
-"""A longer curve samples the log, so its cost does not grow with the job."""
-MAX_CACHED_POINTS = 16 * MAX_CURVE_POINTS
 
 
 class _EventsQuery(Struct, forbid_unknown_fields=True):
@@ -40,8 +34,7 @@ class HistoryRoutes:
     def __init__(self, coordinator: Coordinator, history: EventHistory) -> None:
         self._coordinator = coordinator
         self._history = history
-        self._points: dict[tuple[int, int], CurvePoint] = {}
-        """By first and last step, the least recently used first."""
+        self._curve = Curve(self._read_commits)
 
     def list_routes(self) -> list[web.RouteDef]:
         return [web.get("/v1/events", self._get_events), web.get("/v1/curve", self._get_curve)]
@@ -59,33 +52,7 @@ class HistoryRoutes:
 
     async def _get_curve(self, request: web.Request) -> web.Response:
         first_step = max(parse_query(request, _CurveQuery).first_step, self._coordinator.get_first_log_step())
-        head = self._coordinator.get_head()
-        # Points start at multiples of a power of two, so that they stay valid as the head advances.
-        stride = 1 << (max(0, head - first_step) // MAX_CURVE_POINTS).bit_length()
-        starts = range(first_step + (1 - first_step) % stride, head + 1, stride)
-        count = min(stride, MAX_STEPS_PER_POINT)
-        return create_json_response(
-            [await self._get_point(start, min(head, start + count - 1)) for start in starts]
-        )
+        return create_json_response(await self._curve.read_points(first_step, self._coordinator.get_head()))
 
-    async def _get_point(self, first_step: int, last_step: int) -> CurvePoint:
-        key = (first_step, last_step)
-        cached = self._points.pop(key, None)
-        point = self._points[key] = cached or await self._read_point(*key)
-        if len(self._points) > MAX_CACHED_POINTS:
-            del self._points[next(iter(self._points))]
-        return point
-
-    async def _read_point(self, first_step: int, last_step: int) -> CurvePoint:
-        records: list[CommitRecord] = await await_callback(
-            lambda done: self._coordinator.read_commits(first_step, last_step, done)
-        )
-        losses = [commit.loss for commit in map(summarize_commit, records) if commit.loss is not None]
-        return CurvePoint(
-            step=first_step,
-            step_count=len(records),
-            unix_time=records[0].committed_unix_s,
-            mean_loss=statistics.fmean(losses) if losses else None,
-            min_loss=min(losses, default=None),
-            max_loss=max(losses, default=None),
-        )
+    async def _read_commits(self, first_step: int, last_step: int) -> list[CommitRecord]:
+        return await await_callback(lambda done: self._coordinator.read_commits(first_step, last_step, done))

@@ -5,6 +5,9 @@ import { formatDateTime, formatInteger, formatNumber, formatSeconds } from "./fo
 
 const TREND_WINDOW_SHARE = 0.04;
 
+const formatSteps = (first, last) =>
+  (first === last ? `Step ${formatInteger(first)}` : `Steps ${formatInteger(first)} to ${formatInteger(last)}`);
+
 // Return about `count` intervals with round ends that cover the range.
 function listTicks(low, high, count) {
   const minimumSpacing = (high - low || Math.abs(high) || 1) / count;
@@ -15,14 +18,14 @@ function listTicks(low, high, count) {
   return Array.from({ length }, (_, index) => (first + index) * spacing);
 }
 
-// Each point has x, y, a title and, for the band, low and high.
-function drawChart(id, points, { labelsX, formatY, tickCount, includedValues }) {
+// Each point has x, a title, and y between low and high. The y-axis covers them all.
+function drawChart(id, points, { labelsX, formatY, tickCount }) {
   if (points.length < 2) return setContent(id, createElement("p", {}, "Not enough steps yet."));
-  const values = [...points.map((point) => point.y), ...includedValues];
+  const values = points.flatMap((point) => [point.low, point.high]);
   const ticks = listTicks(Math.min(...values), Math.max(...values), tickCount);
   const scaleX = (x) => (x - points[0].x) / (points.at(-1).x - points[0].x);
   const scaleY = (y) => 1 - (y - ticks[0]) / (ticks.at(-1) - ticks[0]);
-  const listCoordinates = (field) => points.map((point) => `${scaleX(point.x)},${scaleY(point[field] ?? point.y)}`);
+  const listCoordinates = (field) => points.map((point) => `${scaleX(point.x)},${scaleY(point[field])}`);
   const width = 1 / (points.length - 1);
   const svg = createElement("svg", { viewBox: "0 0 1 1", preserveAspectRatio: "none" },
     ...ticks.map(scaleY).map((y) => createElement("polyline", { class: "grid", points: `0,${y} 1,${y}` })),
@@ -49,8 +52,9 @@ function drawLoss(curve, isLogarithmic) {
   const samples = curve.filter((point) => point.mean_loss !== null && (!isLogarithmic || point.min_loss > 0));
   const means = samples.map((point) => transform(point.mean_loss));
   const points = computeTrend(means).map((y, index) => {
-    const { step, min_loss, max_loss, mean_loss, unix_time } = samples[index];
-    const title = `Step ${formatInteger(step)}, ${formatDateTime(unix_time)}: ${mean_loss.toPrecision(4)}`;
+    const { step, step_count, min_loss, max_loss, mean_loss, unix_time } = samples[index];
+    const title = `${formatSteps(step, step + step_count - 1)}, ${formatDateTime(unix_time)}: ${mean_loss.toPrecision(4)}`
+      + (step_count > 1 ? ` on average, at most ${max_loss.toPrecision(4)}` : "");
     return { x: step, y, low: transform(min_loss), high: transform(max_loss), title };
   });
   const steps = samples.length ? [samples[0].step, samples.at(-1).step + samples.at(-1).step_count - 1] : [];
@@ -58,17 +62,30 @@ function drawLoss(curve, isLogarithmic) {
     labelsX: steps.map((step) => `step ${formatInteger(step)}`),
     formatY: (value) => (isLogarithmic ? formatNumber(invert(value)) : Number(value.toPrecision(6)).toString()),
     tickCount: 6,
-    includedValues: means,
   });
 }
 
+// Steps that the leader has not read yet count with their mean interval, which is a lower bound.
 function drawIntervals(curve) {
-  const points = curve.slice(1).map((point, index) => {
-    const y = Math.max(0, point.unix_time - curve[index].unix_time) / (point.step - curve[index].step);
-    return { x: point.step, y, title: `${formatDateTime(point.unix_time)}: ${formatSeconds(y)}` };
+  const points = curve.flatMap((point, index) => {
+    const [next, lastStep] = [curve[index + 1], point.step + point.step_count - 1];
+    if (!next && point.step_count === 1) return [];
+    const y = Math.max(point.max_interval_s, next ? (next.unix_time - point.last_unix_time) / (next.step - lastStep) : 0);
+    const title = `${formatSteps(point.step, next?.step ?? lastStep)}, ${formatDateTime(point.unix_time)}: ${formatSeconds(y)}`;
+    return { x: point.step, y, low: 0, high: y, title };
   });
-  const labelsX = [curve[0], curve.at(-1)].map((point) => point && formatDateTime(point.unix_time));
-  drawChart("step-time-chart", points, { labelsX, formatY: formatSeconds, tickCount: 2, includedValues: [0] });
+  const labelsX = points.length ? [curve[0].unix_time, curve.at(-1).last_unix_time].map(formatDateTime) : [];
+  drawChart("step-time-chart", points, { labelsX, formatY: formatSeconds, tickCount: 2 });
+  const readShare = points.length ? computeReadShare(curve) : 1;
+  setContent("longest-interval", points.length
+    && `${readShare < 1 ? "at least " : ""}${formatSeconds(Math.max(...points.map((point) => point.y)))}`);
+  setContent("curve-progress", readShare < 1
+    && `Reading the log: ${Math.floor(100 * readShare)}%. Stalls and loss spikes may still be missing.`);
+}
+
+function computeReadShare(curve) {
+  const stepCount = curve.at(-1).step + curve.at(-1).step_count - curve[0].step;
+  return curve.reduce((sum, point) => sum + point.step_count, 0) / stepCount;
 }
 
 export function renderCharts(curve, isLogarithmic) {

@@ -8,7 +8,7 @@ from itertools import groupby
 from typing import Any
 
 from livestage.protocol.text import format_names, format_size, format_stages
-from livestage.testbed.checking.timeline import Timeline
+from livestage.testbed.checking.timeline import StepTiming, Timeline
 from livestage.testbed.scenarios.injector import InjectedEvent
 from livestage.testbed.scenarios.report_plots import render_plots
 
@@ -21,6 +21,7 @@ white-space: pre-wrap } .passed { color: #17692c } .failed { color: #b3261e }
 @media (max-width: 640px) { .wide { display: none } } @media (min-width: 641px) { .narrow { display: none } }
 """
 _PLOT_WIDTHS_INCHES = {"wide": 10.0, "narrow": 4.6}
+_MIN_STOP_S = 1.0
 _PROMISES = {
     "P1": "Every committed step is stored on two servers per stage",
     "P2": "The log has no gaps, and replays to the same weights",
@@ -68,6 +69,9 @@ def format_figure(value: object) -> str:
 
 def render_report(report: dict[str, Any], timeline: Timeline, events: Sequence[InjectedEvent]) -> str:
     title, result = html.escape(report["name"]), "passed" if report["passed"] else "failed"
+    violated = [name for name in _PROMISES if any(item["promise"] == name for item in report["violations"])]
+    verdict = f"{result}, {' and '.join(violated)} violated" if violated else result
+    promises = {name: (f"{name}: {text}", _judge_promise(name, report)) for name, text in _PROMISES.items()}
     errors = [[item["message"]] for item in report["violations"] if item["promise"] not in _PROMISES]
     unexercised = [
         ["; ".join(f"{key.replace('_', ' ')}: {value}" for key, value in item.items())]
@@ -85,12 +89,13 @@ def render_report(report: dict[str, Any], timeline: Timeline, events: Sequence[I
         '<!doctype html><html lang="en"><meta charset="utf-8">',
         '<meta name="viewport" content="width=device-width, initial-scale=1">',
         f"<title>{title}</title><style>{_STYLE}</style>",
-        f'<h1>{title}: <span class="{result}">{result}</span></h1>',
-        *(f"<p>{html.escape(text)}</p>" for text in _summarize_run(report, timeline)),
+        f'<h1>{title}: <span class="{result}">{verdict}</span></h1>',
+        _render_table("Violated promises", [promises[name] for name in violated]),
         _render_table("Errors of the run", errors),
+        *(f"<p>{html.escape(text)}</p>" for text in _summarize_run(report, timeline)),
         _render_table(
-            "Promises",
-            [(f"{name}: {text}", _judge_promise(name, report)) for name, text in _PROMISES.items()],
+            "Other promises" if violated else "Promises",
+            [row for name, row in promises.items() if name not in violated],
         ),
         _render_table(
             "What happened",
@@ -102,7 +107,7 @@ def render_report(report: dict[str, Any], timeline: Timeline, events: Sequence[I
             f'<div class="{name}">{render_plots(report, timeline, events, width)}</div>'
             for name, width in _PLOT_WIDTHS_INCHES.items()
         ),
-        _render_table("Figures", _list_figures(report)),
+        _render_table("Figures", _list_figures(report, timeline)),
         _render_table("Steps with the longest stalls", slowest_steps, ("Step", "Took", "Events near it")),
         "<p>report.json has every figure.</p>",
     ]
@@ -117,6 +122,12 @@ def _expand_roles(text: str) -> str:
     return re.sub(r"(\w+):(\d+)", r"\1 of stage \2", text.replace("owner:", "holder:")).replace("_", " ")
 
 
+def _find_longest_stop(timeline: Timeline) -> tuple[StepTiming | None, float]:
+    """Return the slowest step and its seconds above the baseline, including time without a live copy."""
+    slowest = max(timeline.measured_steps, key=lambda timing: timing.service_s, default=None)
+    return slowest, max(0.0, slowest.service_s - timeline.baseline_s) if slowest else 0.0
+
+
 def _summarize_run(report: dict[str, Any], timeline: Timeline) -> Iterator[str]:
     outcome, expected = _OUTCOMES[report["outcome"]], _OUTCOMES[report["expected_outcome"]]
     comparison = (
@@ -124,10 +135,9 @@ def _summarize_run(report: dict[str, Any], timeline: Timeline) -> Iterator[str]:
     )
     step_count = report["committed_step_count"]
     yield f"In {timeline.history.end_s:.0f} s and {step_count:,} steps, {outcome}{comparison}."
-    slowest = max(timeline.measured_steps, key=lambda timing: timing.service_s, default=None)
+    slowest, stopped_s = _find_longest_stop(timeline)
     if slowest is None:
         return
-    stopped_s = max(0.0, slowest.service_s - timeline.baseline_s)
     lost_s = slowest.service_s - timeline.baseline_s - timeline.compute_stall(slowest)
     end = "" if slowest.is_committed else ", which had not committed when the run ended"
     text = f"The longest that training stopped was {stopped_s:.2f} s, at step {slowest.step}{end}."
@@ -170,12 +180,15 @@ def _list_occurrences(report: dict[str, Any], events: Sequence[InjectedEvent]) -
         yield change["at_s"], f"{change['leader']} became the leader."
 
 
-def _list_figures(report: dict[str, Any]) -> list[tuple[str, str]]:
+def _list_figures(report: dict[str, Any], timeline: Timeline) -> list[tuple[str, str]]:
     migrations = report["migrations"]
     completed_s = [item["duration_s"] for item in migrations if item["completed"]]
+    stop_count = sum(step.service_s - timeline.baseline_s > _MIN_STOP_S for step in timeline.measured_steps)
     return [
         ("Usual step time", _format_seconds(report["baseline_step_s"], 3)),
-        ("Steps committed on time", f"{report['goodput']:.0%}"),
+        ("Longest stop of training", _format_seconds(_find_longest_stop(timeline)[1], 2)),
+        (f"Stops longer than {_MIN_STOP_S:g} s", str(stop_count)),
+        ("Longest wait of a batch for its commit", _format_seconds(report["max_commit_latency_s"], 2)),
         ("Largest backlog, in steps", str(report["max_backlog_steps"])),
         ("Time with a stage below two holders", _format_seconds(report["seconds_below_two_holders"], 1)),
         ("Longest drain", _format_seconds(report["max_drain_s"], 1) if report["drains"] else "none"),

@@ -1,0 +1,52 @@
+"""The curve keeps every stall and loss spike, and reads each record once."""
+
+import asyncio
+import itertools
+import math
+
+import pytest
+
+from livestage.coordinator.api.curve import MAX_CURVE_POINTS, MAX_STEPS_PER_READ, Curve
+from livestage.protocol.records import BatchRecord, CommitRecord, Reduction, StepSpec
+
+
+class SyntheticLog:
+    """Steps take 2 s with loss 1. `outlier_step` takes 75 s with loss 40, and the next loss is NaN."""
+
+    def __init__(self, outlier_step):
+        self.outlier_step = outlier_step
+        self.read_count = 0
+
+    async def read_commits(self, first_step, last_step):
+        self.read_count += last_step - first_step + 1
+        return [self.create_record(step) for step in range(first_step, last_step + 1)]
+
+    def create_record(self, step):
+        reduction = Reduction(loss={0: 40.0, 1: math.nan}.get(step - self.outlier_step, 1.0))
+        unix_time = 2.0 * step + 73 * (step >= self.outlier_step)
+        batch, spec = BatchRecord(step, b"", 1, "feed", step), StepSpec(step, b"", 1, 1)
+        return CommitRecord(b"", batch, spec, reduction, (), (), (), 1, 0, unix_time)
+
+
+@pytest.mark.parametrize("outlier_step", [2, 64, 65, 128, 129, 7_777, 19_999])
+def test_points_cover_every_step_once_while_the_log_grows(outlier_step):
+    log = SyntheticLog(outlier_step)
+    curve = Curve(log.read_commits)
+    for head in [300, 9_000, 16_000, *[20_000] * 8]:
+        previous_count = log.read_count
+        points = asyncio.run(curve.read_points(1, head))
+        assert len(points) <= MAX_CURVE_POINTS
+        assert log.read_count - previous_count <= MAX_CURVE_POINTS * MAX_STEPS_PER_READ
+    assert sum(point.step_count for point in points) == 20_000
+    intervals = [second.unix_time - first.last_unix_time for first, second in itertools.pairwise(points)]
+    assert sorted(intervals + [point.max_interval_s for point in points])[-2:] == [2, 75]
+    assert max(point.max_loss for point in points) == 40
+    assert sum(point.mean_loss * point.loss_count for point in points) == pytest.approx(19_998 + 40)
+
+
+def test_complete_points_are_not_read_again_when_the_stride_doubles():
+    log = SyntheticLog(1)
+    curve = Curve(log.read_commits)
+    for head in range(10, 2_001, 10):
+        assert sum(point.step_count for point in asyncio.run(curve.read_points(1, head))) == head
+    assert log.read_count == 2_000
