@@ -60,7 +60,9 @@ class ExportClient:
             for worker in status.workers:
                 self._process.set_address(worker.name, worker.address)
             members = [stage.holders + stage.learners for stage in status.stages]
-            self._process.call_later(API_LATENCY_S, self.exporter.update_cluster, status.head, members)
+            self._process.call_later(
+                API_LATENCY_S, self.exporter.update_cluster, status.head, members, status.throttle_s > 0
+            )
             self._fetch_digests()
         self._process.call_later(STATUS_INTERVAL_S, self._poll_status)
 

@@ -53,10 +53,7 @@ def drain_workers(
         deadline = time.monotonic() + deadline_s
         statuses = client.drain_workers(workers, deadline_s, is_dry_run)
         if should_wait and not is_dry_run:
-            for status in statuses:
-                if status.risk:
-                    print(escape_text(f"warning: {status.worker}: {status.risk}"), file=sys.stderr)
-            statuses = _wait_for_release(client, workers, deadline)
+            statuses = _wait_for_release(client, statuses, deadline)
     if is_json:
         print_json(statuses)
     else:
@@ -70,15 +67,23 @@ def drain_workers(
         )
 
 
-def _wait_for_release(client: Client, workers: list[str], deadline: float) -> list[DrainStatus]:
+def _wait_for_release(client: Client, forecast: list[DrainStatus], deadline: float) -> list[DrainStatus]:
+    """Warn once for each worker at risk. A risk can first appear when the copy has measured the link."""
+    workers = [status.worker for status in forecast]
+    warned_workers: set[str] = set()
     with show_progress("Released") as update_progress:
+
+        def report_statuses(statuses: list[DrainStatus]) -> None:
+            for status in statuses:
+                if status.risk and status.worker not in warned_workers:
+                    warned_workers.add(status.worker)
+                    print(escape_text(f"warning: {status.worker}: {status.risk}"), file=sys.stderr)
+            update_progress(sum(status.is_released for status in statuses), len(workers))
+
+        report_statuses(forecast)
         try:
             return client.wait_for_release(
-                workers,
-                max(deadline - time.monotonic(), RELEASE_GRACE_S),
-                lambda statuses: update_progress(
-                    sum(status.is_released for status in statuses), len(workers)
-                ),
+                workers, max(deadline - time.monotonic(), RELEASE_GRACE_S), report_statuses
             )
         except WaitTimeoutError:
             return client.get_drain_statuses(workers)

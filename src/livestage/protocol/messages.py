@@ -190,6 +190,8 @@ class View(Message, frozen=True, kw_only=True):
     """Names whose certificates are no longer accepted."""
     is_copy_deferred: bool = False
     """Commits wait for another learner, which gets the whole link of the stage's only holder."""
+    has_learner_priority: bool = False
+    """Steps are delayed so that the stage's learners meet a deadline. Its members serve no export."""
 
     @property
     def is_holder(self) -> bool:

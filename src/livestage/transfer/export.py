@@ -171,9 +171,14 @@ class Exporter:
     def _is_active(self) -> bool:
         return self.phase in (ExportPhase.PINNING, ExportPhase.DOWNLOADING)
 
-    def update_cluster(self, head: int, members: Sequence[Sequence[str]]) -> None:
-        """`members` has the live members of each stage, whose addresses the environment knows."""
+    def update_cluster(self, head: int, members: Sequence[Sequence[str]], is_throttled: bool = False) -> None:
+        """`members` has the live members of each stage, whose addresses the environment knows.
+
+        `is_throttled` suspends the progress timeout, since members may then serve only learners.
+        """
         now_s = self._environment.get_time()
+        if is_throttled:
+            self._progress_time_s = now_s
         for stage, names in zip(self._stages, members, strict=True):
             stage.members = names
             stage.reader.reserved_sources = stage.get_reserved_sources()

@@ -100,7 +100,7 @@ class CatchUp:
         self._sampled_bytes = self._reader.received_bytes
         download = estimate_catch_up(0, 1, record_bytes, 0.0, self._get_rate())
         is_slow = download.compute_time_to_head(view.step_period_s) > MIN_GAIN_FACTOR * download.work_s
-        self._reader.is_urgent = view.is_urgent or is_slow
+        self._reader.is_urgent = view.is_urgent or view.has_learner_priority or is_slow
 
     def is_copy_needed(self, view: View, own: OwnState) -> bool:
         """A holder keeps its state, since adjacent holders may need its outputs of every later step."""

@@ -92,13 +92,16 @@ class PinSource:
         """Return a version whose image was found corrupt.
 
         A member can pin one more version than operators, so that exports never keep it waiting. If commits
-        wait for its copy, it gets yet another version, and the whole link.
+        wait for its copy, it gets yet another version, and the whole link. It also gets the whole link while
+        steps are delayed for its deadline.
         """
         now, is_only_holder = self._context.outbox.now, not view.get_other_holders()
         if isinstance(message, ReadRequest):
             if not is_operator(sender):
                 self._member_read_time = now
-            elif is_only_holder and now - self._member_read_time < TIMEOUTS.silence_s:
+            elif view.has_learner_priority or (
+                is_only_holder and now - self._member_read_time < TIMEOUTS.silence_s
+            ):
                 return None  # The read times out, and the operator asks again later.
             descriptor = self._server.get_spilled_descriptor(message.version)
             if descriptor is not None and is_range_valid(message, self._context.stage, descriptor.size):

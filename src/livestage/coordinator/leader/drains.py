@@ -3,9 +3,11 @@
 import math
 from collections.abc import Mapping, Sequence
 
+from livestage.coordinator.leader.deadlines import MAX_PLANNED_DELAY_S, compute_handoff_time
+from livestage.coordinator.leader.migrations import Migrations
 from livestage.coordinator.members import DrainKind, Member
 from livestage.coordinator.placement.planner import plan_assignments
-from livestage.coordinator.placement.roster import Roster, Server
+from livestage.coordinator.placement.roster import Roster, Server, StageServers
 from livestage.protocol.catch_up import ASSUMED_LINK_BYTES_PER_S
 from livestage.protocol.job import JobManifest
 from livestage.protocol.messages import NO_VERSION, Role
@@ -53,12 +55,15 @@ def start_recovery(roster: Roster, stage_index: int) -> None:
 class DrainForecast:
     """Estimates releases. It adds to `roster` the learners that placement would add."""
 
-    def __init__(self, roster: Roster, times_to_head_s: Mapping[str, float], manifest: JobManifest) -> None:
+    def __init__(
+        self, roster: Roster, migrations: Migrations, step_period_s: float, manifest: JobManifest
+    ) -> None:
         for name, stage in plan_assignments(roster).items():
             roster.assign_stage(roster.servers[name], stage, "learner_added")
         servers = roster.servers.values()
         self._roster = roster
-        self._times_to_head_s = times_to_head_s
+        self._times_to_head_s = migrations.estimate_times_to_head(step_period_s)
+        self._throttled_times_s = migrations.estimate_times_to_head(max(step_period_s, MAX_PLANNED_DELAY_S))
         self._manifest = manifest
         self._has_spares = any(
             s.member.role is Role.SPARE and s.is_staying and not s.is_refused for s in servers
@@ -82,27 +87,42 @@ class DrainForecast:
             if not roster.stages[member.stage].get_live_holders():
                 risk = f"stage {member.stage} has no live holder, and this server may have its only copy"
             elif member.role is Role.HOLDER:
-                expected_s, risk = self._forecast_stage(member.stage)
-        time_left_s = max(0.0, (member.drain_deadline or math.inf) - roster.unix_time)
-        if risk is None and expected_s > time_left_s:
-            risk = (
-                f"stage {member.stage} needs a copy of about {expected_s:.0f} s, but the deadline is in "
-                f"{time_left_s:.0f} s; commits will wait for the copy"
-            )
+                time_left_s = roster.get_time_left(roster.servers[member.name])
+                expected_s, risk = self._forecast_stage(member.stage, time_left_s)
         is_released = member.role is Role.RELEASED
         return DrainStatus(
             worker=member.name, is_released=is_released, expected_release_s=expected_s, risk=risk
         )
 
-    def _forecast_stage(self, index: int) -> tuple[float, str | None]:
-        stage = self._roster.stages[index]
-        missing_count = QUORUM_SIZE - len(stage.get_staying_holders())
-        if missing_count <= 0:
+    def _forecast_stage(self, index: int, time_left_s: float) -> tuple[float, str | None]:
+        stage, state_bytes = self._roster.stages[index], self._manifest.stages[index].state_bytes
+        if len(stage.get_staying_holders()) >= QUORUM_SIZE:
             return 0.0, None
-        copy_s = CATCH_UP_FACTOR * self._manifest.stages[index].state_bytes * 8e-6 / self._link_mbps
-        times_s = [self._times_to_head_s.get(s.member.name, copy_s) for s in stage.learners if s.is_staying]
+        copy_s = CATCH_UP_FACTOR * state_bytes * 8e-6 / self._link_mbps
+        expected_s = self._estimate_replacement(stage, self._times_to_head_s, copy_s)
+        if expected_s == math.inf:
+            return copy_s, f"no server can take over stage {index}, which would have fewer than two holders"
+        throttled_s = self._estimate_replacement(stage, self._throttled_times_s, copy_s)
+        needed_s = throttled_s + compute_handoff_time(state_bytes)
+        if needed_s <= time_left_s:
+            return min(expected_s, time_left_s), None
+        consequence = (
+            "commits will wait for the copy"
+            if stage.get_staying_holders()
+            else "training may stop for more than 5 s to keep the stage, "
+            "which is lost if all its holders stop before a copy ends"
+        )
+        return throttled_s, (
+            f"the notice is too short: stage {index} needs about {needed_s:.1f} s, but the deadline is in "
+            f"{max(0.0, time_left_s):.1f} s; {consequence}"
+        )
+
+    def _estimate_replacement(
+        self, stage: StageServers, times_to_head_s: Mapping[str, float], copy_s: float
+    ) -> float:
+        """Return the time until `stage` has `QUORUM_SIZE` staying holders, which can be infinite."""
+        missing_count = QUORUM_SIZE - len(stage.get_staying_holders())
+        times_s = [times_to_head_s.get(s.member.name, copy_s) for s in stage.learners if s.is_staying]
         if len(times_s) >= missing_count:
-            return sorted(times_s)[missing_count - 1], None
-        if times_s and self._has_spares:
-            return max(times_s) + copy_s, None
-        return copy_s, f"no server can take over stage {index}, which would have fewer than two holders"
+            return sorted(times_s)[missing_count - 1]
+        return max(times_s) + copy_s if times_s and self._has_spares else math.inf

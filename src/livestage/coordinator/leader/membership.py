@@ -116,8 +116,7 @@ class Membership:
         return roster
 
     def create_forecast(self, roster: Roster) -> DrainForecast:
-        times_to_head_s = self._migrations.estimate_times_to_head(self._clock.step_period_s)
-        return DrainForecast(roster, times_to_head_s, self._context.manifest)
+        return DrainForecast(roster, self._migrations, self._clock.step_period_s, self._context.manifest)
 
     def get_forecast(self) -> DrainForecast:
         """Return a forecast that is as recent as the last pass, so that polling it costs little."""

@@ -75,8 +75,8 @@ class Leader:
         self.membership = Membership(
             context, state, self.fleet, self.clock, self.committer, self.migrations, self._extra_holders
         )
-        self.throttle = Throttle(context, self.fleet, self.migrations)
-        self._views = Views(context, state, self.fleet, self.clock, self.migrations)
+        self.throttle = Throttle(context, self.fleet, self.clock, self.migrations)
+        self._views = Views(context, state, self.fleet, self.clock, self.migrations, self.throttle)
         self._pending = pending
         self._replica = replica
         self._on_stored = on_stored
@@ -138,7 +138,7 @@ class Leader:
         self.sequencer.handle_tick()
         self._apply_vote_checks(self.committer.handle_tick(step_time_s))
         self.migrations.handle_tick()
-        self.throttle.handle_tick(step_time_s, self.clock.step_period_s)
+        self.throttle.handle_tick(self.state.head)
         halt = self.health.handle_tick(self._get_batch(self.state.head + 1) is not None)
         self._extra_holders.handle_tick(halt)
         self._report_missed_deadlines()

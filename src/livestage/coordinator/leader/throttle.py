@@ -1,14 +1,24 @@
 """Delays each step while a learner would otherwise reach the head too late, or never.
 
 The learner's estimate gives the step period with which it arrives in time. The delay approaches the missing
-part of that period gradually, because slower steps also leave the copy more of the link.
+part of that period gradually, because slower steps also leave the copy more of the link. The delay that a
+deadline requires (`deadlines.py`) applies at once if the stage could be lost, or the deadline is near.
 """
 
 import math
 
 from livestage.coordinator.context import Context
+from livestage.coordinator.leader.deadlines import (
+    MAX_PLANNED_DELAY_S,
+    MIN_HANDOFF_S,
+    SAFETY_FACTOR,
+    compute_handoff_time,
+    compute_planned_delay,
+    should_hold_head,
+)
 from livestage.coordinator.leader.fleet import Fleet, StageWorkers, WorkerState
 from livestage.coordinator.leader.migrations import MigrationPhase, Migrations
+from livestage.coordinator.leader.step_clock import StepClock
 from livestage.protocol.catch_up import CatchUpEstimate
 from livestage.protocol.messages import NO_VERSION
 from livestage.protocol.quorum import QUORUM_SIZE
@@ -18,7 +28,8 @@ DELAY_INCREMENT_S = 0.04
 SOFT_MAX_DELAY_S = 0.32
 MAX_DELAY_S = 2.0
 """Delays beyond `SOFT_MAX_DELAY_S` are used only if they meet a deadline at which commits would stop."""
-SAFETY_FACTOR = 1.25
+RAMP_DURATION_S = 20.0
+"""The gradual delay takes almost this long to reach `MAX_DELAY_S`."""
 
 
 def compute_delay(estimate: CatchUpEstimate, step_time_s: float, time_left_s: float | None) -> float:
@@ -33,43 +44,84 @@ def compute_delay(estimate: CatchUpEstimate, step_time_s: float, time_left_s: fl
 
 
 class Throttle:
-    def __init__(self, context: Context, fleet: Fleet, migrations: Migrations) -> None:
+    def __init__(self, context: Context, fleet: Fleet, clock: StepClock, migrations: Migrations) -> None:
         self.delay_s = 0.0
         """The time between a commit and the start of the next step."""
+        self.priority_stages: set[int] = set()
+        """Those whose learners have priority over exports, because steps are delayed for a deadline."""
         self._context = context
         self._fleet = fleet
+        self._clock = clock
         self._migrations = migrations
+        self._gradual_delay_s = 0.0
         self._adjustment_time = -math.inf
         self._replaced_stages: set[int] = set()
         """Those whose leavers, at the last adjustment, waited only for a gap between two steps."""
 
-    def handle_tick(self, step_time_s: float, step_period_s: float) -> None:
-        now = self._context.get_time()
-        if now - self._adjustment_time < TIMEOUTS.silence_s:
-            return
-        self._adjustment_time = now
-        replaced = {index for index, stage in enumerate(self._fleet.stages) if _has_replaced_leaver(stage)}
-        needed_s = max(self._find_stage_delay(stage, step_time_s) for stage in self._fleet.stages)
-        if replaced:
-            needed_s = max(needed_s, self.delay_s, SOFT_MAX_DELAY_S * bool(replaced & self._replaced_stages))
-        if not self.delay_s and step_time_s + needed_s <= step_period_s:
-            needed_s = 0.0  # The feed leaves that gap anyway.
-        delay_s = round(min(needed_s, max(self.delay_s + DELAY_INCREMENT_S, self.delay_s * SAFETY_FACTOR)), 3)
+    def handle_tick(self, head: int) -> None:
+        now, stages = self._context.get_time(), self._fleet.stages
+        if now - self._adjustment_time >= TIMEOUTS.silence_s:
+            self._adjustment_time = now
+            self._adjust_gradual_delay()
+        deadline_delay_s = max(self._find_deadline_delay(index, head) for index in range(len(stages)))
+        if deadline_delay_s < MAX_PLANNED_DELAY_S and self._is_within_feed_gap(deadline_delay_s):
+            deadline_delay_s = 0.0
+        delay_s = max(self._gradual_delay_s, round(deadline_delay_s, 2))
         if delay_s != self.delay_s:
             self._context.environment.log_event("throttle_changed", delay_s=delay_s)
-        self.delay_s, self._replaced_stages = delay_s, replaced
+        self.delay_s = delay_s
+        # Exports yield before the delay reaches the stall that a planned change may add.
+        indexes = range(len(stages)) if delay_s > TIMEOUTS.lag_s / 2 else ()
+        self.priority_stages = {
+            index
+            for index in indexes
+            if len(_list_staying_holders(stages[index])) < QUORUM_SIZE
+            and self._list_times_left(stages[index])
+            and self._list_estimates(stages[index])
+        }
 
-    def _find_stage_delay(self, stage: StageWorkers, step_time_s: float) -> float:
-        learners = [worker for worker in stage.learners if self._is_catching_up(worker)]
-        if not learners:
+    def _adjust_gradual_delay(self) -> None:
+        old_delay_s = self._gradual_delay_s
+        replaced = {index for index, stage in enumerate(self._fleet.stages) if _has_replaced_leaver(stage)}
+        needed_s = max(map(self._find_gradual_delay, self._fleet.stages))
+        if replaced:
+            needed_s = max(needed_s, old_delay_s, SOFT_MAX_DELAY_S * bool(replaced & self._replaced_stages))
+        if self._is_within_feed_gap(needed_s):
+            needed_s = 0.0
+        limit_s = max(old_delay_s + DELAY_INCREMENT_S, old_delay_s * SAFETY_FACTOR)
+        self._gradual_delay_s, self._replaced_stages = round(min(needed_s, limit_s), 3), replaced
+
+    def _is_within_feed_gap(self, delay_s: float) -> bool:
+        return not self.delay_s and (self._clock.step_time_s or 0.0) + delay_s <= self._clock.step_period_s
+
+    def _find_deadline_delay(self, index: int, head: int) -> float:
+        stage = self._fleet.stages[index]
+        if not (times_left_s := self._list_times_left(stage)):
             return 0.0
-        holders = [worker.member for worker in stage.get_live_holders()]
-        missing_count = QUORUM_SIZE - sum(member.drain is None for member in holders)
-        estimates = [self._migrations.running[worker.member.name].progress.estimate for worker in learners]
+        staying, estimates = _list_staying_holders(stage), self._list_estimates(stage)
+        handoff_s = compute_handoff_time(self._context.manifest.stages[index].state_bytes)
+        missing_count = QUORUM_SIZE - len(staying)
+        if missing_count <= 0:
+            can_retire = sum(worker.version >= head for worker in staying) >= QUORUM_SIZE
+            return 0.0 if can_retire or times_left_s[0] > MIN_HANDOFF_S else MAX_PLANNED_DELAY_S
+        if not estimates or len(stage.get_live_holders()) < QUORUM_SIZE:
+            return 0.0
+        step_time_s = self._clock.step_time_s or 0.0
+        if not staying and should_hold_head(estimates, step_time_s, times_left_s[-1], handoff_s):
+            return self._context.get_time() + times_left_s[-1] - self._clock.last_commit_time
+        quorum_left_s = times_left_s[-missing_count:][0]
+        if staying and quorum_left_s > RAMP_DURATION_S:
+            return 0.0
+        delays_s = (compute_planned_delay(item, step_time_s, quorum_left_s - handoff_s) for item in estimates)
+        return sorted(delays_s)[:missing_count][-1]
+
+    def _find_gradual_delay(self, stage: StageWorkers) -> float:
+        if not (estimates := self._list_estimates(stage)):
+            return 0.0
+        holders, step_time_s = stage.get_live_holders(), self._clock.step_time_s or 0.0
+        missing_count = QUORUM_SIZE - sum(worker.member.drain is None for worker in holders)
         if missing_count > 0:
-            unix_time = self._context.environment.get_unix_time()
-            times_left_s = [(member.drain_deadline or unix_time) - unix_time for member in holders]
-            time_left_s = min((time_s for time_s in times_left_s if time_s > 0), default=None)
+            time_left_s = min(self._list_times_left(stage), default=None)
             delays_s = sorted(compute_delay(estimate, step_time_s, time_left_s) for estimate in estimates)
             return delays_s[:missing_count][-1] if len(holders) >= QUORUM_SIZE else 0.0
         # A learner that could not keep up as a holder is helped only as a stage's new third holder.
@@ -78,8 +130,18 @@ class Throttle:
             if estimate.replay_step_s <= SAFETY_FACTOR * step_time_s
             or (missing_count == 0 and worker.member.last_version == NO_VERSION)
             else 0.0
-            for worker, estimate in zip(learners, estimates, strict=True)
+            for worker, estimate in zip(filter(self._is_catching_up, stage.learners), estimates, strict=True)
         )
+
+    def _list_times_left(self, stage: StageWorkers) -> list[float]:
+        """Return the seconds to each future deadline of a live holder, in ascending order."""
+        unix_time = self._context.environment.get_unix_time()
+        deadlines = (worker.member.drain_deadline for worker in stage.get_live_holders())
+        return sorted(deadline - unix_time for deadline in deadlines if deadline and deadline > unix_time)
+
+    def _list_estimates(self, stage: StageWorkers) -> list[CatchUpEstimate]:
+        learners = filter(self._is_catching_up, stage.learners)
+        return [self._migrations.running[worker.member.name].progress.estimate for worker in learners]
 
     def _is_catching_up(self, worker: WorkerState) -> bool:
         is_converging = self._migrations.get_phase(worker.member.name) is MigrationPhase.CONVERGING
@@ -89,3 +151,11 @@ class Throttle:
 def _has_replaced_leaver(stage: StageWorkers) -> bool:
     holders = stage.get_live_holders()
     return not stage.learners and len(holders) > sum(w.member.drain is None for w in holders) >= QUORUM_SIZE
+
+
+def _list_staying_holders(stage: StageWorkers) -> list[WorkerState]:
+    return [
+        worker
+        for worker in stage.get_live_holders()
+        if worker.member.drain is None and (worker.report is None or worker.report.disk_error is None)
+    ]

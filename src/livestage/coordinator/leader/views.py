@@ -10,6 +10,7 @@ from livestage.coordinator.leader.fleet import Fleet, StageWorkers, WorkerState
 from livestage.coordinator.leader.migrations import Migrations
 from livestage.coordinator.leader.replica_order import order_replicas
 from livestage.coordinator.leader.step_clock import StepClock
+from livestage.coordinator.leader.throttle import Throttle
 from livestage.coordinator.schema import StoredState
 from livestage.protocol.messages import NO_VERSION, Heartbeat, Peer, Role, View
 from livestage.protocol.quorum import QUORUM_SIZE
@@ -38,13 +39,21 @@ def _is_retiring_with_state(worker: WorkerState) -> bool:
 
 class Views:
     def __init__(
-        self, context: Context, state: StoredState, fleet: Fleet, clock: StepClock, migrations: Migrations
+        self,
+        context: Context,
+        state: StoredState,
+        fleet: Fleet,
+        clock: StepClock,
+        migrations: Migrations,
+        throttle: Throttle,
     ) -> None:
         self._context = context
         self._state = state
         self._fleet = fleet
         self._clock = clock
         self._migrations = migrations
+        self._throttle = throttle
+        self._priority_stages: set[int] = set()
         self._sequence = 0
         self._stages: dict[int, _StageView] = {}
         self._learner_floors: dict[int, int] = {}
@@ -72,7 +81,8 @@ class Views:
     def publish_members(self, changed_workers: Iterable[str] = ()) -> None:
         """Also send views to stages whose members changed, their neighbors and `changed_workers`."""
         recent_head = self._clock.get_recent_head(self._context.get_time())
-        stages: set[int] = set()
+        stages = self._priority_stages ^ self._throttle.priority_stages
+        self._priority_stages = self._throttle.priority_stages
         for index, stage in enumerate(self._fleet.stages):
             if (stage_view := self._create_stage_view(stage, recent_head)) != self._stages.get(index):
                 self._stages[index] = stage_view
@@ -144,6 +154,7 @@ class Views:
             step_period_s=self._clock.step_period_s,
             revoked=self._revoked,
             is_copy_deferred=member.name in own.deferred_learners,
+            has_learner_priority=stage in self._priority_stages,
         )
         self._sent_views[member.name] = (view, self._context.get_time() if worker.is_live else -math.inf)
         if worker.is_live:
