@@ -16,9 +16,11 @@ import torch
 
 from benchmarks.peers.launch import create_job
 from benchmarks.peers.workload import BLOCK_BUILDERS, Workload
-from livestage.compute import executor, gradients, images, stage_state
+from livestage.compute import executor
 from livestage.compute.model import load_model
 from livestage.compute.numerics import activate_profile
+from livestage.compute.state import images, stage_state
+from livestage.compute.step import gradients
 from livestage.compute.tensors import encode_payload
 from livestage.protocol.records import LossMode, StepPlan, StepSpec
 

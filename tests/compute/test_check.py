@@ -4,7 +4,7 @@ import pytest
 
 from livestage.cli.fleet_estimate import estimate_fleet
 from livestage.cli.main import main
-from livestage.compute.check import JobProfile, StageProfile, profile_job
+from livestage.compute.check.job_check import JobProfile, StageProfile, profile_job
 from livestage.protocol.config_files import save_config
 from livestage.protocol.errors import InvalidInputError
 from tests.compute import components, composed

@@ -7,7 +7,7 @@ import numpy as np
 import pandas as pd
 import torch
 
-from livestage.compute.check import profile_job
+from livestage.compute.check.job_check import profile_job
 from livestage.compute.model import load_model
 from livestage.protocol.batches import encode_batch, validate_batch
 from livestage.protocol.config_files import load_config

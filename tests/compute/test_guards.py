@@ -2,7 +2,7 @@
 
 import pytest
 
-from livestage.compute.check import profile_job
+from livestage.compute.check.job_check import profile_job
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.state import describe_state
 from tests.compute.composed import assert_restarts_keep_the_bits, create_batch, create_job, start_pipeline

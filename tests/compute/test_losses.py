@@ -6,7 +6,7 @@ import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from livestage.compute.check import profile_job
+from livestage.compute.check.job_check import profile_job
 from livestage.compute.manifest import build_manifest
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.records import BatchRecord, LossMode

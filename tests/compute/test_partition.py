@@ -6,7 +6,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 from torch import nn
 
-from livestage.compute.check import profile_job
+from livestage.compute.check.job_check import profile_job
 from livestage.compute.executor import TorchStageExecutor
 from livestage.compute.manifest import build_manifest
 from livestage.compute.partition.planning import balance_stages, resolve_stage_layers

@@ -11,8 +11,8 @@ from pathlib import Path
 import pytest
 import torch
 
-from livestage.compute.check import profile_job
-from livestage.compute.global_flags import read_flags
+from livestage.compute.check.job_check import profile_job
+from livestage.compute.guards.global_flags import read_flags
 from livestage.compute.numerics.profile import find_changed_settings
 from livestage.protocol.errors import InvalidInputError
 from tests.compute import process_state

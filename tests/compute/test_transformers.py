@@ -80,7 +80,8 @@ def test_job_starts_from_a_tied_bfloat16_checkpoint(tmp_path, pretrained):
 
 
 def test_core_does_not_import_transformers():
-    code = "import sys, livestage.compute.check, livestage.replay; sys.exit('transformers' in sys.modules)"
+    modules = "livestage.compute.check.job_check, livestage.replay"
+    code = f"import sys, {modules}; sys.exit('transformers' in sys.modules)"
     subprocess.run([sys.executable, "-c", code], check=True)
 
 

@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 import torch
 
-from livestage.compute.adam import compute_coefficients
 from livestage.compute.numerics import _native, activate_profile, compute_squared_norm
+from livestage.compute.state.adam import compute_coefficients
 
 OPTIMIZERS = {
     "adamw": (torch.optim.AdamW, {}),

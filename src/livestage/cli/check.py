@@ -10,7 +10,7 @@ from livestage.cli.options import JsonOption
 from livestage.cli.output import create_progress_bar, print_json
 
 if TYPE_CHECKING:
-    from livestage.compute.check import JobProfile
+    from livestage.compute.check.job_check import JobProfile
 
 
 app = typer.Typer()
@@ -30,7 +30,7 @@ def check_job(
 
     config = load_config(job_file, JobConfig)
 
-    from livestage.compute.check import profile_job
+    from livestage.compute.check.job_check import profile_job
     from livestage.compute.numerics import activate_profile
 
     activate_profile(cores)

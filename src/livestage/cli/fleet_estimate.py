@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING
 from msgspec import Struct
 
 if TYPE_CHECKING:
-    from livestage.compute.check import JobProfile
+    from livestage.compute.check.job_check import JobProfile
 
 SECONDS_PER_DAY = 86_400
 

@@ -7,23 +7,23 @@ from pathlib import Path
 import torch
 from torch import nn
 
-from livestage.compute.attributes import StoredAttributes
-from livestage.compute.generators import seed_generators
-from livestage.compute.global_flags import read_flags, use_flags
-from livestage.compute.gradients import StageGradients
-from livestage.compute.host_inputs import HostInputs, RecordedInputs, SubstitutedInputs
-from livestage.compute.images import ImagePool
-from livestage.compute.model import PipelineModel, isolate_from_host, load_model
-from livestage.compute.numerics import activate_profile, get_core_count
-from livestage.compute.passes import MODEL_CODE_LOCK, BuiltStage, Phase, StepPasses, derive_seed
-from livestage.compute.repetition import (
+from livestage.compute.guards.generators import seed_generators
+from livestage.compute.guards.global_flags import read_flags, use_flags
+from livestage.compute.guards.host_inputs import HostInputs, RecordedInputs, SubstitutedInputs
+from livestage.compute.guards.repetition import (
     StepTranscript,
     create_cache_error,
     create_host_input_error,
     suppress_output,
 )
-from livestage.compute.stage_state import StageState
-from livestage.compute.successor import create_successor_image
+from livestage.compute.model import PipelineModel, isolate_from_host, load_model
+from livestage.compute.numerics import activate_profile, get_core_count
+from livestage.compute.state.attributes import StoredAttributes
+from livestage.compute.state.images import ImagePool
+from livestage.compute.state.stage_state import StageState
+from livestage.compute.state.successor import create_successor_image
+from livestage.compute.step.gradients import StageGradients
+from livestage.compute.step.passes import MODEL_CODE_LOCK, BuiltStage, Phase, StepPasses, derive_seed
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvalidInputError, InvariantError, check_invariant
 from livestage.protocol.job import JobConfig
@@ -177,7 +177,7 @@ class TorchStageExecutor:
         self._host_inputs = inputs or SubstitutedInputs(seed, spec.step)
         self._transcript = StepTranscript(spec, batch)
         self.built.state.begin_step(spec)
-        self.built.gradients.is_exact = spec.loss_mode is not LossMode.MICROBATCH_MEAN
+        self.built.gradients.mode.is_exact = spec.loss_mode is not LossMode.MICROBATCH_MEAN
         self._passes = StepPasses(self.built, spec, batch, self._host_inputs)
 
     def forward(self, index: int, activation: Buffer) -> Buffer:

@@ -8,9 +8,9 @@ from pathlib import Path
 
 import msgspec
 
+from livestage.compute.check.job_trial import JobTrial
+from livestage.compute.check.trial import report_model_errors
 from livestage.compute.executor import TorchStageExecutor
-from livestage.compute.job_trial import JobTrial
-from livestage.compute.losses import UnsplittableError
 from livestage.compute.model import PipelineModel, load_model
 from livestage.compute.numerics import NUMERICS_PROFILE, activate_profile, compute_fingerprint, get_core_count
 from livestage.compute.partition.planning import resolve_stage_layers
@@ -19,7 +19,7 @@ from livestage.compute.sources import (
     describe_library,
     find_libraries,
 )
-from livestage.compute.trial import report_model_errors
+from livestage.compute.step.losses import UnsplittableError
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.job import JobConfig, JobManifest
 from livestage.protocol.state import StateImage

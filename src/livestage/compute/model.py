@@ -12,9 +12,9 @@ import numpy.typing as npt
 import torch
 from torch import nn
 
-from livestage.compute.global_flags import lock_profile
-from livestage.compute.host_inputs import LoadingInputs
-from livestage.compute.interception import rebind_imported_functions
+from livestage.compute.guards.global_flags import lock_profile
+from livestage.compute.guards.host_inputs import LoadingInputs
+from livestage.compute.guards.interception import rebind_imported_functions
 from livestage.compute.partition.stage import build_module_stage
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig

@@ -9,7 +9,7 @@ import numpy as np
 import torch
 from msgspec import Struct
 
-from livestage.compute.aliases import TensorView, create_view
+from livestage.compute.step.aliases import TensorView, create_view
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import CorruptDataError, InvalidInputError
 from livestage.storage.state_layout import DTYPE_SIZES, Shape

@@ -14,7 +14,7 @@ from pathlib import Path
 import msgspec
 
 from livestage.compute.executor import TorchStageExecutor
-from livestage.compute.images import ImagePool, export_memory, find_shared_memory
+from livestage.compute.state.images import ImagePool, export_memory, find_shared_memory
 from livestage.executor.channel import Channel, ChannelClosedError, Envelope
 from livestage.executor.lifetime import STACK_DUMP_SIGNAL, ignore_drain_signals
 from livestage.executor.messages import PRESERVED_ERRORS, Failure, ImageReference, Reply, Request

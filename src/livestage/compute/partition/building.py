@@ -10,7 +10,7 @@ from torch import nn
 from torch.overrides import TorchFunctionMode
 from torch.utils.weak import WeakIdKeyDictionary
 
-from livestage.compute.generators import seed_python_generators
+from livestage.compute.guards.generators import seed_python_generators
 from livestage.protocol.errors import InvalidInputError
 
 _RANDOM_FACTORIES = (torch.rand, torch.randn, torch.randint, torch.randperm)

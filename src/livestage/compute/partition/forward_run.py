@@ -26,7 +26,7 @@ from torch import nn
 from torch.autograd.function import _SingleLevelFunction
 from torch.overrides import TorchFunctionMode, _pop_mode_temporarily
 
-from livestage.compute.generators import seed_python_generators
+from livestage.compute.guards.generators import seed_python_generators
 from livestage.compute.partition.absent import METADATA_FUNCTIONS, AbsentTensor, AbsentValueError
 from livestage.compute.partition.results import ResultTable, TensorRecord
 from livestage.protocol.errors import InvalidInputError

@@ -14,17 +14,17 @@ from msgspec import UNSET
 from msgspec.structs import replace
 from torch import nn
 
+from livestage.compute.check.trial import report_model_errors
 from livestage.compute.executor import construct_model
-from livestage.compute.generators import seed_generators
-from livestage.compute.global_flags import read_flags, use_flags
+from livestage.compute.guards.generators import seed_generators
+from livestage.compute.guards.global_flags import read_flags, use_flags
 from livestage.compute.model import ModuleModel, isolate_from_host
 from livestage.compute.partition.building import build_partial_module
 from livestage.compute.partition.forward_run import call_module
 from livestage.compute.partition.stage import list_prefixes
 from livestage.compute.partition.tracing import ModuleTrace
 from livestage.compute.partition.verification import check_split_output
-from livestage.compute.passes import MODEL_CODE_LOCK
-from livestage.compute.trial import report_model_errors
+from livestage.compute.step.passes import MODEL_CODE_LOCK
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig
 from livestage.storage.snapshots import SnapshotReader

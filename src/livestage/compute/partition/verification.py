@@ -7,7 +7,7 @@ import torch
 from torch import nn
 from torch.utils._pytree import tree_leaves
 
-from livestage.compute.generators import seed_generators
+from livestage.compute.guards.generators import seed_generators
 from livestage.compute.partition.stage import ModuleStage
 from livestage.protocol.errors import InvalidInputError
 

@@ -11,8 +11,8 @@ from typing import Self
 import safetensors
 
 from livestage.compute.executor import TorchStageExecutor
-from livestage.compute.losses import UnsplittableError
 from livestage.compute.model import Batch, PipelineModel
+from livestage.compute.step.losses import UnsplittableError
 from livestage.compute.tensors import decode_payload, encode_payload
 from livestage.protocol.batches import decode_batch, encode_batch
 from livestage.protocol.digests import Buffer, compute_secure_digest

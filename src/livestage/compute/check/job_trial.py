@@ -6,15 +6,10 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
-from livestage.compute.executor import TorchStageExecutor, construct_model
-from livestage.compute.global_variables import list_user_classes
-from livestage.compute.losses import UnsplittableError, declares_loss_weight, find_row_mismatch
-from livestage.compute.numerics import find_unportable_operators
-from livestage.compute.registry import TensorRegistry
-from livestage.compute.side_channels import SideChannels
-from livestage.compute.splitting import find_microbatch_effect
-from livestage.compute.stage_state import StageState
-from livestage.compute.trial import (
+from livestage.compute.check.registry import TensorRegistry
+from livestage.compute.check.side_channels import SideChannels
+from livestage.compute.check.splitting import find_microbatch_effect
+from livestage.compute.check.trial import (
     ExampleStep,
     create_batch_schema,
     free_stage,
@@ -22,6 +17,11 @@ from livestage.compute.trial import (
     run_forward_passes,
     run_stage_passes,
 )
+from livestage.compute.executor import TorchStageExecutor, construct_model
+from livestage.compute.guards.global_variables import list_user_classes
+from livestage.compute.numerics import find_unportable_operators
+from livestage.compute.state.stage_state import StageState
+from livestage.compute.step.losses import UnsplittableError, declares_loss_weight, find_row_mismatch
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig, StageManifest

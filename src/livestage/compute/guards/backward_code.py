@@ -71,7 +71,7 @@ def _intercept_backward_code() -> None:
 
     def apply_and_record(context: Any, *gradients: Any) -> Any:
         function = context._forward_cls
-        if function.__module__ not in ("livestage.compute.gradients", torch.utils.checkpoint.__name__):
+        if function.__module__ not in ("livestage.compute.step.linear", torch.utils.checkpoint.__name__):
             _expose_gradients(*gradients)
             name = f"{function.__qualname__}.backward"
             _record_call(BackwardCall(name, functools.partial(apply_backward, context), gradients))

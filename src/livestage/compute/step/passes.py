@@ -14,13 +14,15 @@ import torch
 from torch import nn
 from torch.utils._pytree import tree_leaves
 
-from livestage.compute.aliases import create_view, merge_aliases
-from livestage.compute.batch_edits import BatchEdits
-from livestage.compute.global_flags import Flags
-from livestage.compute.gradients import StageGradients
-from livestage.compute.guards import ExactStepGuard, StepGuard
-from livestage.compute.host_inputs import HostInputs
-from livestage.compute.losses import (
+from livestage.compute.guards.global_flags import Flags
+from livestage.compute.guards.host_inputs import HostInputs
+from livestage.compute.guards.step_guard import ExactStepGuard, StepGuard
+from livestage.compute.model import PipelineModel
+from livestage.compute.state.stage_state import StageState
+from livestage.compute.step.aliases import create_view, merge_aliases
+from livestage.compute.step.batch_edits import BatchEdits
+from livestage.compute.step.gradients import StageGradients
+from livestage.compute.step.losses import (
     Tensors,
     UnsplittableError,
     compute_flat_gradient,
@@ -31,8 +33,6 @@ from livestage.compute.losses import (
     may_be_time_major,
     normalize_loss_weights,
 )
-from livestage.compute.model import PipelineModel
-from livestage.compute.stage_state import StageState
 from livestage.compute.tensors import PayloadLayout, decode_arguments, decode_payload, encode_payload
 from livestage.protocol.digests import Buffer, compute_digest
 from livestage.protocol.errors import CorruptDataError, InvariantError

@@ -18,7 +18,7 @@ import torch
 from torch import nn
 from torch.utils._pytree import tree_leaves
 
-from livestage.compute.generators import get_generator_state, is_generator, set_generator_state
+from livestage.compute.guards.generators import get_generator_state, is_generator, set_generator_state
 from livestage.compute.tensors import read_tensor_bytes
 from livestage.protocol.digests import compute_digest
 

@@ -20,8 +20,12 @@ from contextvars import ContextVar
 from types import FrameType
 from typing import Any
 
-from livestage.compute.interception import intercept_function, rebind_imported_functions, set_type_attribute
-from livestage.compute.logged_values import CallSite
+from livestage.compute.guards.interception import (
+    intercept_function,
+    rebind_imported_functions,
+    set_type_attribute,
+)
+from livestage.compute.guards.logged_values import CallSite
 
 _LOAD_TIME = 700_000_000.123
 _FIRST_STEP_TIME = 1_000_000_000.456

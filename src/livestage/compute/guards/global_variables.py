@@ -16,11 +16,13 @@ import torch
 from torch import nn
 from torch.utils._pytree import tree_leaves
 
-from livestage.compute.generators import Generator, is_generator
-from livestage.compute.interception import rebind_imported_functions
-from livestage.compute.logged_values import LoggedValues
+from livestage.compute.guards.generators import Generator, is_generator
+from livestage.compute.guards.interception import rebind_imported_functions
+from livestage.compute.guards.logged_values import LoggedValues
+from livestage.compute.guards.source_index import SourceIndex
 from livestage.compute.model import PipelineModel
-from livestage.compute.object_graph import (
+from livestage.compute.sources import list_source_modules
+from livestage.compute.state.object_graph import (
     MISSING,
     SCALAR_TYPES,
     Change,
@@ -28,8 +30,6 @@ from livestage.compute.object_graph import (
     ObjectGraph,
     get_user_package,
 )
-from livestage.compute.source_index import SourceIndex
-from livestage.compute.sources import list_source_modules
 from livestage.compute.tensors import read_tensor_bytes
 from livestage.protocol.digests import compute_digest
 from livestage.protocol.errors import InvalidInputError

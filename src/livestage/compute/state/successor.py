@@ -8,9 +8,9 @@ from typing import Any
 
 from torch.optim.lr_scheduler import LambdaLR, ReduceLROnPlateau
 
-from livestage.compute.optimizer import StageOptimizer
-from livestage.compute.stage_state import ATTRIBUTES_KEY, StageState
-from livestage.compute.values import decode_values, encode_values
+from livestage.compute.state.optimizer import StageOptimizer
+from livestage.compute.state.stage_state import ATTRIBUTES_KEY, StageState
+from livestage.compute.state.values import decode_values, encode_values
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.state import StateImage, describe_state
 from livestage.storage.files import allocate_buffer

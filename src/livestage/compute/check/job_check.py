@@ -8,11 +8,11 @@ from collections.abc import Callable
 from msgspec import Struct
 from msgspec.structs import replace
 
+from livestage.compute.check.splitting import find_microbatch_effect
+from livestage.compute.check.trial import ExampleStep, report_model_errors, run_stage_passes
 from livestage.compute.executor import TorchStageExecutor, construct_model
 from livestage.compute.manifest import build_manifest
-from livestage.compute.splitting import find_microbatch_effect
 from livestage.compute.tensors import decode_payload, get_dtype_name
-from livestage.compute.trial import ExampleStep, report_model_errors, run_stage_passes
 from livestage.protocol.digests import Buffer, compute_stream_digest
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig, JobManifest

@@ -9,7 +9,7 @@ from typing import Any, Literal
 
 import torch
 
-from livestage.compute.interception import intercept_function
+from livestage.compute.guards.interception import intercept_function
 from livestage.protocol.errors import InvalidInputError
 
 Flags = tuple[Any, ...]

@@ -10,7 +10,7 @@ from collections.abc import Callable
 from types import CodeType
 from typing import NamedTuple
 
-from livestage.compute.source_index import SourceIndex, get_name
+from livestage.compute.guards.source_index import SourceIndex, get_name
 
 _OUTPUT_FUNCTIONS = {
     *("print", "debug", "info", "warn", "warning", "error", "critical", "log", "getLogger"),

@@ -12,7 +12,7 @@ import numpy as np
 import numpy.random.bit_generator
 import torch
 
-from livestage.compute.interception import intercept_function, set_type_attribute
+from livestage.compute.guards.interception import intercept_function, set_type_attribute
 from livestage.protocol.digests import compute_digest
 
 Generator = random.Random | np.random.RandomState | np.random.Generator | torch.Generator

@@ -9,9 +9,9 @@ import numpy as np
 import torch
 from torch.utils._python_dispatch import TorchDispatchMode
 
+from livestage.compute.check.trial import ExampleStep, free_stage, run_forward_passes, run_stage_passes
 from livestage.compute.executor import TorchStageExecutor
 from livestage.compute.numerics.audit import get_operator_name
-from livestage.compute.trial import ExampleStep, free_stage, run_forward_passes, run_stage_passes
 from livestage.protocol.batches import decode_batch
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import LivestageError

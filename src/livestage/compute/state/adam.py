@@ -12,8 +12,8 @@ import numpy as np
 import torch
 from torch import nn
 
-from livestage.compute.images import ImageBuffer
 from livestage.compute.numerics import _native, get_core_count, run_parallel
+from livestage.compute.state.images import ImageBuffer
 from livestage.storage.state_layout import StateLayout, TensorEntry, TensorKind
 
 BLOCK_ELEMENT_COUNT = 1 << 17

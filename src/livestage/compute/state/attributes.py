@@ -14,7 +14,7 @@ from typing import Any
 
 import torch
 
-from livestage.compute.attribute_values import (
+from livestage.compute.state.attribute_values import (
     DISCARDED,
     MAX_ATTRIBUTE_CHARACTERS,
     UnsupportedValueError,
@@ -23,7 +23,7 @@ from livestage.compute.attribute_values import (
     decode_attribute,
     encode_attribute,
 )
-from livestage.compute.object_graph import (
+from livestage.compute.state.object_graph import (
     MISSING,
     Change,
     NamespaceNode,

@@ -11,8 +11,8 @@ from typing import Any, NoReturn
 import numpy as np
 import torch
 
-from livestage.compute.host_inputs import StartTime
-from livestage.compute.object_graph import MISSING, ObjectGraph, fill_container, list_items
+from livestage.compute.guards.host_inputs import StartTime
+from livestage.compute.state.object_graph import MISSING, ObjectGraph, fill_container, list_items
 from livestage.compute.tensors import view_as_bytes
 from livestage.protocol.errors import InvalidInputError
 

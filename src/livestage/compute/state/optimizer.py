@@ -8,7 +8,7 @@ from torch import nn
 from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
 from livestage.compute.model import PipelineModel
-from livestage.compute.object_graph import ObjectGraph, get_user_package
+from livestage.compute.state.object_graph import ObjectGraph, get_user_package
 from livestage.compute.tensors import get_dtype_name
 from livestage.protocol.errors import InvalidInputError
 from livestage.storage.state_layout import TensorEntry, TensorKind

@@ -10,7 +10,7 @@ from collections.abc import Iterator, Mapping
 import torch
 from torch import nn
 
-from livestage.compute.images import ImageBuffer
+from livestage.compute.state.images import ImageBuffer
 from livestage.compute.tensors import get_dtype_name
 from livestage.protocol.errors import InvalidInputError
 from livestage.storage.state_layout import TensorEntry, TensorKind

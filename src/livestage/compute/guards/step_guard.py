@@ -5,16 +5,16 @@ from collections.abc import Iterable, Iterator
 
 import torch
 
-from livestage.compute.backward_code import BackwardCall, BackwardRecorder, record_backward_calls
-from livestage.compute.generators import seed_generators
-from livestage.compute.global_flags import Flags, refuse_flag_changes, use_flags
-from livestage.compute.gradients import StageGradients
-from livestage.compute.host_inputs import HostInputs
-from livestage.compute.losses import Tensors, UnsplittableError
-from livestage.compute.object_graph import Change
-from livestage.compute.parameter_hooks import SuspendedHooks
-from livestage.compute.parameter_writes import ParameterWrites
-from livestage.compute.stage_state import StageState
+from livestage.compute.guards.backward_code import BackwardCall, BackwardRecorder, record_backward_calls
+from livestage.compute.guards.generators import seed_generators
+from livestage.compute.guards.global_flags import Flags, refuse_flag_changes, use_flags
+from livestage.compute.guards.host_inputs import HostInputs
+from livestage.compute.guards.parameter_hooks import SuspendedHooks
+from livestage.compute.guards.parameter_writes import ParameterWrites
+from livestage.compute.state.object_graph import Change
+from livestage.compute.state.stage_state import StageState
+from livestage.compute.step.gradients import StageGradients
+from livestage.compute.step.losses import Tensors, UnsplittableError
 from livestage.protocol.errors import InvalidInputError
 
 

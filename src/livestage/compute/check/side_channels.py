@@ -2,9 +2,9 @@
 
 from torch import nn
 
-from livestage.compute.guards import create_lost_tensor_error
-from livestage.compute.object_graph import Node
-from livestage.compute.passes import BuiltStage
+from livestage.compute.guards.step_guard import create_lost_tensor_error
+from livestage.compute.state.object_graph import Node
+from livestage.compute.step.passes import BuiltStage
 from livestage.protocol.errors import InvalidInputError
 
 

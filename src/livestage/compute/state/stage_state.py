@@ -6,16 +6,16 @@ So capturing a version and loading one copy no weights, and a failed update cann
 import torch
 from torch import nn
 
-from livestage.compute.adam import BlockwiseAdam, create_adam_entries, is_blockwise_adam
-from livestage.compute.attributes import AttributeState, StoredAttributes
-from livestage.compute.global_variables import GlobalVariables
-from livestage.compute.images import MAX_POOLED_IMAGE_COUNT, ImageBuffer, ImagePool
-from livestage.compute.initial_weights import read_weight
+from livestage.compute.guards.global_variables import GlobalVariables
 from livestage.compute.model import PipelineModel
-from livestage.compute.module_state import ModuleState
-from livestage.compute.object_graph import ObjectGraph
-from livestage.compute.optimizer import StageOptimizer
-from livestage.compute.values import decode_values, encode_values
+from livestage.compute.state.adam import BlockwiseAdam, create_adam_entries, is_blockwise_adam
+from livestage.compute.state.attributes import AttributeState, StoredAttributes
+from livestage.compute.state.images import MAX_POOLED_IMAGE_COUNT, ImageBuffer, ImagePool
+from livestage.compute.state.initial_weights import read_weight
+from livestage.compute.state.module_state import ModuleState
+from livestage.compute.state.object_graph import ObjectGraph
+from livestage.compute.state.optimizer import StageOptimizer
+from livestage.compute.state.values import decode_values, encode_values
 from livestage.protocol.digests import compute_digest
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.records import LossMode, StepSpec

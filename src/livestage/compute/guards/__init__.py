@@ -1,0 +1,1 @@
+"""Runs model code so that it gives the same result on every holder, or refuses it."""

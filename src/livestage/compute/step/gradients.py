@@ -1,0 +1,120 @@
+"""Weight gradients, with those of linear layers deferred to one product per step.
+
+The backward pass of a microbatch then computes only what the previous stage waits for. One product
+over all rows also writes the gradient once, where autograd reads and writes it once per microbatch.
+"""
+
+import contextlib
+import functools
+from collections.abc import Callable, Iterator, Mapping
+from typing import Any
+
+import torch
+from torch import nn
+from torch.overrides import TorchFunctionMode, redispatch_function
+
+from livestage.compute.numerics import compute_squared_norm
+from livestage.compute.step.linear import DeferredLinear, LinearMode
+
+
+class StageGradients:
+    """Replaces the `forward` of each `nn.Linear` and `nn.MultiheadAttention`. Other layers use autograd."""
+
+    def __init__(self, module: nn.Module) -> None:
+        self.mode = LinearMode()
+        self._parameters = list(module.parameters())
+        self._layers: list[DeferredLinear] = []
+        for layer in module.modules():
+            if "forward" in vars(layer):
+                continue
+            if type(layer) is nn.Linear and (deferred := self._add_layer(layer, "weight", "bias")):
+                vars(layer)["forward"] = functools.partial(_run_linear, layer, deferred)
+            elif type(layer) is nn.MultiheadAttention:
+                input_layer = self._add_layer(layer, "in_proj_weight", "in_proj_bias")
+                output_layer = self._add_layer(layer.out_proj, "weight", "bias")
+                mode = _DeferringMode([item for item in (input_layer, output_layer) if item is not None])
+                vars(layer)["forward"] = functools.partial(mode.run_function, layer.forward)
+
+    def _add_layer(self, module: nn.Module, weight_name: str, bias_name: str) -> DeferredLinear | None:
+        # Reading a parametrized attribute would compute it, which can advance a spectral norm's buffers.
+        weight, bias = module._parameters.get(weight_name), module._parameters.get(bias_name)
+        if weight is None or not all(_is_deferrable(item) for item in (weight, bias) if item is not None):
+            return None
+        self._layers.append(DeferredLinear(weight, bias, self.mode))
+        return self._layers[-1]
+
+    def select_layers(self) -> None:
+        """Leave to autograd the layers that `create_optimizer` has frozen or given hooks."""
+        for layer in self._layers:
+            layer.is_selected = all(
+                _is_deferrable(item) for item in (layer.weight, layer.bias) if item is not None
+            )
+
+    @contextlib.contextmanager
+    def defer_weight_gradients(self) -> Iterator[None]:
+        self.mode.is_deferring = True
+        try:
+            yield
+        finally:
+            self.mode.is_deferring = False
+            self.mode.recent_gradients.clear()
+
+    def copy_saved_gradient(self, exposed: torch.Tensor) -> None:
+        """Model code is about to receive `exposed`, and may write to it."""
+        address = exposed.untyped_storage().data_ptr()
+        for gradients, index in self.mode.recent_gradients:
+            if gradients[index].untyped_storage().data_ptr() == address:
+                gradients[index] = gradients[index].clone()
+
+    def clear(self) -> None:
+        for parameter in self._parameters:
+            parameter.grad = None
+        for layer in self._layers:
+            layer.inputs.clear()
+            layer.output_gradients.clear()
+
+    def compute_deferred(self, storage: Mapping[nn.Parameter, torch.Tensor]) -> None:
+        """Complete every `grad`. A deferred one is written to its tensor in `storage`, if there is one."""
+        for layer in self._layers:
+            layer.compute_gradients(storage)
+
+    def compute_squared_norm(self) -> float:
+        squared_norm = 0.0
+        for parameter in reversed(self._parameters):  # The last gradients written are still in the cache.
+            if (gradient := parameter.grad) is not None:
+                if gradient.is_sparse:
+                    parameter.grad = gradient.coalesce()
+                    gradient = parameter.grad.values()
+                squared_norm += compute_squared_norm(gradient)
+        return squared_norm
+
+
+def _is_deferrable(parameter: nn.Parameter) -> bool:
+    return (
+        parameter.requires_grad
+        and parameter.dtype is torch.float32
+        and parameter.numel() > 0
+        and not parameter._backward_hooks
+    )
+
+
+def _run_linear(layer: nn.Linear, deferred: DeferredLinear, input: torch.Tensor) -> torch.Tensor:
+    return deferred.compute_output(input, layer.weight, layer.bias)
+
+
+class _DeferringMode(TorchFunctionMode):
+    """Finds the projections inside `multi_head_attention_forward`, which calls no module."""
+
+    def __init__(self, layers: list[DeferredLinear]) -> None:
+        self._layers = {layer.weight: layer for layer in layers}
+
+    def run_function(self, function: Callable[..., Any], /, *arguments: Any, **options: Any) -> Any:
+        with self:
+            return function(*arguments, **options)
+
+    def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        if func is nn.functional.multi_head_attention_forward:
+            return self.run_function(redispatch_function, func, types, args, kwargs)
+        if func is nn.functional.linear and len(args) == 3 and (layer := self._layers.get(args[1])):
+            return layer.compute_output(*args)
+        return func(*args, **(kwargs or {}))

@@ -1,0 +1,104 @@
+"""A linear layer's three products. The weight gradient's is deferred, and covers all microbatches."""
+
+import functools
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from typing import Any
+
+import torch
+from torch import nn
+
+from livestage.compute.numerics import multiply_matrices
+from livestage.storage.files import allocate_buffer
+
+
+@dataclass
+class LinearMode:
+    """What the linear layers of one stage share."""
+
+    is_deferring: bool = False
+    """True during the pipeline's backward pass, and false during one that model code starts."""
+    is_exact: bool = True
+    """False for steps of version 0.1, which also deferred frozen layers and `autograd.grad` calls."""
+    recent_gradients: list[tuple[list[torch.Tensor], int]] = field(default_factory=list)
+    """The list and index of each output gradient that the current backward pass has saved."""
+
+
+class DeferredLinear:
+    def __init__(self, weight: nn.Parameter, bias: nn.Parameter | None, mode: LinearMode) -> None:
+        self.mode = mode
+        self.is_selected = True
+        self.inputs: list[torch.Tensor] = []
+        self.output_gradients: list[torch.Tensor] = []
+        self.weight = weight
+        self.bias = bias
+
+    @functools.cached_property
+    def _own_storage(self) -> torch.Tensor:
+        memory = allocate_buffer(self.weight.nbytes)
+        return torch.frombuffer(memory, dtype=torch.float32).view(self.weight.shape)
+
+    def compute_output(
+        self, input: torch.Tensor, weight: torch.Tensor, bias: torch.Tensor | None
+    ) -> torch.Tensor:
+        if (
+            not self.is_selected
+            or weight is not self.weight
+            or bias is not self.bias
+            or (self.mode.is_exact and not (weight.requires_grad and (bias is None or bias.requires_grad)))
+            or input.dtype is not torch.float32
+            or input.layout != torch.strided
+            or torch.is_autocast_enabled("cpu")
+            or torch._C._are_functorch_transforms_active()
+        ):
+            return nn.functional.linear(input, weight, bias)
+        output: torch.Tensor = _LinearFunction.apply(input, weight, bias, self)  # type: ignore[no-untyped-call]
+        return output
+
+    def compute_gradients(self, storage: Mapping[nn.Parameter, torch.Tensor]) -> None:
+        if not self.inputs:
+            return
+        inputs, output_gradients = _concatenate_rows(self.inputs), _concatenate_rows(self.output_gradients)
+        self.inputs.clear()
+        self.output_gradients.clear()
+        if self.weight.grad is None:
+            target = storage.get(self.weight)
+            self.weight.grad = self._own_storage if target is None else target
+            multiply_matrices(output_gradients.T, inputs, out=self.weight.grad)
+        else:  # The weight is tied to another layer.
+            self.weight.grad = self.weight.grad.to_dense().contiguous()
+            multiply_matrices(output_gradients.T, inputs, out=self.weight.grad, accumulate=True)
+        if self.bias is not None:
+            gradient = output_gradients.sum(0)
+            self.bias.grad = gradient if self.bias.grad is None else gradient + self.bias.grad
+
+
+class _LinearFunction(torch.autograd.Function):
+    @staticmethod
+    def forward(
+        context: Any, input: torch.Tensor, weight: torch.Tensor, bias: torch.Tensor | None, layer: Any
+    ) -> torch.Tensor:
+        context.save_for_backward(input, weight)
+        context.layer = layer
+        # Autograd forbids in-place operators on a view that a Function returns, and linear can return one.
+        return nn.functional.linear(input, weight, bias).detach()
+
+    @staticmethod
+    def backward(context: Any, *gradients: torch.Tensor) -> tuple[torch.Tensor | None, ...]:
+        (input, weight), (gradient,), layer = context.saved_tensors, gradients, context.layer
+        input_gradient = gradient.matmul(weight) if context.needs_input_grad[0] else None
+        # `_is_checkpoint_valid` is false inside `autograd.grad`, whose results must not reach `grad`.
+        if layer.mode.is_deferring and (torch.autograd._is_checkpoint_valid() or not layer.mode.is_exact):  # type: ignore[no-untyped-call]
+            layer.mode.recent_gradients.append((layer.output_gradients, len(layer.output_gradients)))
+            layer.inputs.append(input.detach())
+            layer.output_gradients.append(gradient)
+            return input_gradient, None, None, None
+        rows = _concatenate_rows([gradient])
+        bias_gradient = rows.sum(0) if context.needs_input_grad[2] else None
+        return input_gradient, rows.T @ _concatenate_rows([input]), bias_gradient, None
+
+
+def _concatenate_rows(tensors: list[torch.Tensor]) -> torch.Tensor:
+    if len({tensor.shape[1:] for tensor in tensors}) > 1 or tensors[0].ndim < 2:
+        tensors = [tensor.reshape(-1, tensor.shape[-1]) for tensor in tensors]
+    return torch.cat(tensors).flatten(end_dim=-2)
