@@ -88,6 +88,11 @@ def _print_notes(profile: "JobProfile") -> None:
     for index, stage in enumerate(profile.stages):
         if stage.attributes:
             print(f"\nThe state of stage {index} includes the attributes {', '.join(stage.attributes)}.")
+        if stage.evaluation_modules:
+            print(
+                f"\nIn stage {index}, {', '.join(stage.evaluation_modules)} will run in eval mode, without "
+                "dropout or updates of running statistics. To change that, call their train() method."
+            )
         if stage.host_reads:
             print(
                 f"\nStage {index} will compute each step twice, to verify that the result does not depend on "

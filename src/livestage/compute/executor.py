@@ -18,12 +18,14 @@ from livestage.compute.guards.repetition import (
 )
 from livestage.compute.model import PipelineModel, isolate_from_host, load_model
 from livestage.compute.numerics import activate_profile, get_core_count
+from livestage.compute.partition.stage import ModuleStage
 from livestage.compute.state.attributes import StoredAttributes
 from livestage.compute.state.images import ImagePool
 from livestage.compute.state.stage_state import StageState
 from livestage.compute.state.successor import create_successor_image
 from livestage.compute.step.gradients import StageGradients
 from livestage.compute.step.passes import MODEL_CODE_LOCK, BuiltStage, Phase, StepPasses, derive_seed
+from livestage.compute.training_mode import set_training_mode
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvalidInputError, InvariantError, check_invariant
 from livestage.protocol.job import JobConfig
@@ -96,6 +98,8 @@ class TorchStageExecutor:
             module = self._model.build_stage(self._stage, config.stage_count)
             if not isinstance(module, nn.Module):
                 raise InvalidInputError(f"build_stage returned {module!r}; expected an nn.Module")
+            if config.training_mode is True:
+                set_training_mode(module.get_root() if isinstance(module, ModuleStage) else module)
             gradients = StageGradients(module)
             state = StageState(self._model, module, self._expects_pins, self._image_pool)
             with torch.enable_grad():

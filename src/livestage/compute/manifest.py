@@ -44,6 +44,7 @@ def build_manifest(config: JobConfig, on_stage: Callable[[int], None] | None = N
         config = msgspec.structs.replace(
             config, initial_snapshot=str(Path(config.initial_snapshot).absolute())
         )
+    config = msgspec.structs.replace(config, training_mode=config.training_mode is not False)
     config = resolve_stage_layers(config)
     report_stage = functools.cache(on_stage or (lambda stage: None))
     reason: str | msgspec.UnsetType = msgspec.UNSET

@@ -1,13 +1,18 @@
 """The job file, and the manifest that fixes a job's identity for all nodes and for replay."""
 
 from collections.abc import Sequence
-from typing import Annotated, Any
+from typing import Annotated, Any, Literal
 
 from msgspec import UNSET, Meta, Struct, UnsetType
 
 MAX_STAGE_COUNT = 256
-MAX_MICROBATCH_COUNT = 256
+MAX_MICROBATCH_COUNT = 1024
+MAX_SHARD_COUNT = 16
 MANIFEST_FORMAT_VERSION = 1
+
+MatmulPrecision = Literal["float32", "int8"]
+GradientBits = Literal[32, 8, 4, 2]
+BoundaryBits = Literal[32, 16]
 
 
 class JobConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -19,7 +24,16 @@ class JobConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     stage_count: Annotated[int, Meta(ge=1, le=MAX_STAGE_COUNT)]
     seed: Annotated[int, Meta(ge=0)] = 0
     microbatch_count: Annotated[int, Meta(ge=1, le=MAX_MICROBATCH_COUNT)] = 4
-    """An upper bound: a batch with fewer rows has one microbatch per row."""
+    """Of all shards together, and at least one for each. A batch with fewer rows has one per row."""
+    data_parallel_size: Annotated[int, Meta(ge=1, le=MAX_SHARD_COUNT)] = 1
+    """The shards of each batch."""
+    computations_per_shard: Literal[1, 2] = 2
+    """With several shards, the servers that must compute each shard and each sum before a commit."""
+    gradient_bits: GradientBits = 32
+    matmul_precision: MatmulPrecision = "float32"
+    boundary_bits: BoundaryBits = 32
+    training_mode: bool | UnsetType = UNSET
+    """Whether to call `train()` on the built modules. `build_manifest` sets it, unless the job file does."""
     holders_per_stage: Annotated[int, Meta(ge=2, le=16)] = 5
     max_lag_steps: Annotated[int, Meta(ge=1, le=64)] = 4
     max_gradient_norm: Annotated[float, Meta(gt=0)] | None = None

@@ -10,10 +10,11 @@ from msgspec import Struct
 
 from livestage.protocol.catch_up import CatchUpEstimate
 from livestage.protocol.records import Reduction, StageCommit, StageResult, StepSpec
+from livestage.protocol.shards import ShardResult, StepAssignment, SumResult
 from livestage.protocol.state import StateDescriptor
 from livestage.protocol.witness import Witness
 
-PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 3
 NO_VERSION = -1
 VERIFIED_GENERATION = -1
 """The generation of a tensor that matches a commit record, and so is valid in every generation."""
@@ -107,6 +108,8 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     is_waiting_for_input: bool
     """No member of an adjacent stage answers this worker, or none delivers what it announces."""
     is_computing: bool
+    unavailable_step: int = 0
+    """A committed sharded step of which no peer supplies the step record or the streams, or 0."""
     link_mbps: float | None
     """The highest receive rate measured in a copy."""
     counters: WorkerCounters
@@ -124,6 +127,9 @@ class Vote(Message, frozen=True):
     parent_digest: bytes
     result: StageResult
     reduction: Reduction
+    shards: tuple[ShardResult, ...] = ()
+    sums: tuple[SumResult, ...] = ()
+    """With `shards`, what the sender itself computed of a sharded step. A later vote can have more."""
 
 
 class CommitRequest(Message, frozen=True):
@@ -186,6 +192,10 @@ class View(Message, frozen=True, kw_only=True):
     """The usual time from a step's start to its commit, or 0 before this leader has measured one."""
     step_period_s: float
     """The usual time between two commits, or infinity."""
+    assignments: tuple[StepAssignment, ...] = ()
+    """In a job with several shards, one for each step of `pending`."""
+    rerun_step: int = 0
+    """If not 0, a stage lacks the step records from this step on, so members supply all shards' streams."""
     revoked: tuple[str, ...] = ()
     """Names whose certificates are no longer accepted."""
     is_copy_deferred: bool = False

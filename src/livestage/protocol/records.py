@@ -8,6 +8,7 @@ import msgspec
 from msgspec import Struct
 
 from livestage.protocol.digests import Buffer, compute_secure_digest
+from livestage.protocol.job import BoundaryBits, GradientBits, MatmulPrecision
 
 _REDUCTION_LAYOUT = struct.Struct("<dd")
 
@@ -43,6 +44,12 @@ class StepPlan(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tr
 
     microbatch_count: int = msgspec.field(name="microbatches")
     loss_mode: LossMode = msgspec.field(name="loss")
+    shard_count: int = msgspec.field(default=1, name="shards")
+    slice_count: int = msgspec.field(default=0, name="slices")
+    """The slices of each stage's encoded gradient. 0 with one shard, which exchanges no gradient."""
+    gradient_bits: GradientBits = 32
+    matmul_precision: MatmulPrecision = "float32"
+    boundary_bits: BoundaryBits = 32
 
 
 class StepSpec(Struct, frozen=True, array_like=True):
@@ -59,11 +66,28 @@ class StepSpec(Struct, frozen=True, array_like=True):
     @property
     def microbatch_count(self) -> int:
         """0 for a skipped step, which exchanges no tensors and leaves the state unchanged."""
-        return self.plan if isinstance(self.plan, int) else self.plan.microbatch_count
+        return self.full_plan.microbatch_count
 
     @property
     def loss_mode(self) -> LossMode:
-        return LossMode.MICROBATCH_MEAN if isinstance(self.plan, int) else self.plan.loss_mode
+        return self.full_plan.loss_mode
+
+    @property
+    def full_plan(self) -> StepPlan:
+        return StepPlan(self.plan, LossMode.MICROBATCH_MEAN) if isinstance(self.plan, int) else self.plan
+
+    @property
+    def shard_count(self) -> int:
+        return self.full_plan.shard_count
+
+    @property
+    def slice_count(self) -> int:
+        return self.full_plan.slice_count
+
+    @property
+    def is_sharded(self) -> bool:
+        """False for a skipped step."""
+        return self.shard_count > 1
 
     @property
     def is_skipped(self) -> bool:
@@ -101,6 +125,10 @@ class StageResult(Struct, frozen=True, array_like=True):
     A forward digest covers the activation payloads in microbatch order. A backward digest covers the
     gradient payloads, then the encoded partial `Reduction`. At the ends of the pipeline the payloads
     are empty, and the last stage's partial input is `Reduction()`. A skipped step's streams are empty.
+
+    In a sharded step, `forward_input` covers the gradient's sums in slice order, and the backward digests
+    cover only the partial `Reduction`. `forward_output` is `shards.join_output_digests` of all shards, which
+    only the leader knows: in a vote it is empty.
     """
 
     forward_input: bytes

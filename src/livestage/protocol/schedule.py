@@ -3,6 +3,8 @@
 A stage runs all forward passes in order, then all backward passes in order. The order is part of the
 result, because a backward pass may write a buffer, as batch normalization does under activation
 checkpointing. The last stage computes the loss at the start of its first backward pass.
+
+A shard is a range of the step's microbatches. Each shard runs in that order, from the parent version.
 """
 
 from collections.abc import Iterator
@@ -10,8 +12,13 @@ from typing import NamedTuple
 
 from msgspec import UNSET
 
-from livestage.protocol.job import JobManifest
+from livestage.protocol.job import JobConfig, JobManifest
 from livestage.protocol.records import BatchRecord, LossMode, StepPlan, StepSpec
+
+_SLICE_BYTES = 1 << 20
+_MAX_SLICES_PER_SHARD = 32
+_STATE_BITS_PER_PARAMETER = 96
+"""With Adam. The estimate only sizes the slices."""
 
 
 class StagePass(NamedTuple):
@@ -19,35 +26,59 @@ class StagePass(NamedTuple):
     microbatch: int
 
 
-def count_passes(spec: StepSpec) -> int:
-    return 2 * spec.microbatch_count
+def _split_range(length: int, part_count: int, index: int) -> range:
+    """Split as `torch.tensor_split` does: the first parts get one more."""
+    size, remainder = divmod(length, part_count)
+    start = index * size + min(index, remainder)
+    return range(start, start + size + (index < remainder))
 
 
-def get_pass(spec: StepSpec, position: int) -> StagePass | None:
+def get_shard_microbatches(spec: StepSpec, shard: int) -> range:
+    """The last shards are empty if the batch has fewer rows than shards."""
+    return _split_range(spec.microbatch_count, spec.shard_count, shard)
+
+
+def get_pass(spec: StepSpec, position: int, shard: int = 0) -> StagePass | None:
     """Return the pass that follows `position` completed ones, or `None` after the last."""
-    if position >= count_passes(spec):
+    microbatches = get_shard_microbatches(spec, shard)
+    if position >= 2 * len(microbatches):
         return None
-    return StagePass(position < spec.microbatch_count, position % spec.microbatch_count)
+    return StagePass(position < len(microbatches), microbatches[position % len(microbatches)])
 
 
-def iterate_passes(spec: StepSpec) -> Iterator[StagePass]:
-    """Yield a stage's passes between `begin_step` and `finish_backward`. A skipped step has none."""
+def iterate_passes(spec: StepSpec, shard: int = 0) -> Iterator[StagePass]:
+    """Yield a stage's passes of one shard. A skipped step has none."""
     position = 0
-    while (stage_pass := get_pass(spec, position)) is not None:
+    while (stage_pass := get_pass(spec, position, shard)) is not None:
         yield stage_pass
         position += 1
 
 
 def get_microbatch_rows(spec: StepSpec, microbatch: int) -> range:
-    """Split the rows as `torch.tensor_split` does: the first microbatches get one more."""
-    size, remainder = divmod(spec.row_count, spec.microbatch_count)
-    start = microbatch * size + min(microbatch, remainder)
-    return range(start, start + size + (microbatch < remainder))
+    return _split_range(spec.row_count, spec.microbatch_count, microbatch)
 
 
 def get_max_microbatch_count(manifest: JobManifest) -> int:
     return (
         manifest.config.microbatch_count if manifest.microbatch_count is UNSET else manifest.microbatch_count
+    )
+
+
+def create_plan(
+    config: JobConfig, row_count: int, max_microbatch_count: int, loss_mode: LossMode, state_bytes: int
+) -> StepPlan:
+    """`state_bytes` is the size of the largest stage."""
+    shard_count = config.data_parallel_size
+    shard_bytes = state_bytes * config.gradient_bits // _STATE_BITS_PER_PARAMETER // shard_count
+    slice_count = shard_count * min(_MAX_SLICES_PER_SHARD, 1 + shard_bytes // _SLICE_BYTES)
+    return StepPlan(
+        min(max(max_microbatch_count, shard_count), row_count),
+        loss_mode,
+        shard_count,
+        slice_count if shard_count > 1 else 0,
+        config.gradient_bits if shard_count > 1 else 32,
+        config.matmul_precision,
+        config.boundary_bits,
     )
 
 
@@ -58,5 +89,10 @@ def plan_step(
     loss_mode = (
         LossMode.WHOLE_BATCH_IF_JOINABLE if manifest.microbatch_count is UNSET else LossMode.WHOLE_BATCH
     )
-    plan = StepPlan(0 if is_skipped else min(get_max_microbatch_count(manifest), batch.row_count), loss_mode)
+    plan = StepPlan(0, loss_mode)
+    if not is_skipped:
+        state_bytes = max(stage.state_bytes for stage in manifest.stages)
+        plan = create_plan(
+            manifest.config, batch.row_count, get_max_microbatch_count(manifest), loss_mode, state_bytes
+        )
     return StepSpec(batch.step, batch.batch_digest, batch.row_count, plan, learning_rate_scale)

@@ -1,5 +1,6 @@
 """A stage's state as chunked bytes, and the executor interface that produces and consumes it."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Protocol
 
@@ -116,3 +117,24 @@ class StageExecutor(Protocol):
 
     def abort_step(self) -> None:
         """Discard the step in progress, if any, and restore the buffers that it changed."""
+
+
+class ShardExecutor(StageExecutor, Protocol):
+    """The calls of a sharded step, in which `begin_step` gets an empty batch and starts no shard.
+
+    A shard is `begin_shard`; its passes; `compute_piece` for each slice in order. `finish_backward` is not
+    used. A step computes any number of shards, one at a time, and can leave one unfinished. `sum_pieces` and
+    `load_sum` can come at any time between `begin_step` and `apply`, which needs every sum loaded.
+    """
+
+    def begin_shard(self, shard: int, batch: Buffer) -> None:
+        """Start a shard from the parent version's buffers and attributes. `batch` is the whole step's."""
+
+    def compute_piece(self, slice_index: int) -> Buffer:
+        """Return a slice of the shard's encoded gradient. Slices also carry loss, buffers and attributes."""
+
+    def sum_pieces(self, slice_index: int, pieces: Sequence[Buffer]) -> Buffer:
+        """Return the encoded sum of all shards' pieces, given in shard order."""
+
+    def load_sum(self, slice_index: int, payload: Buffer) -> Reduction:
+        """Keep a sum for `apply`, and return its part of the `Reduction`. The parts add in slice order."""

@@ -23,6 +23,18 @@ class _ManifestIdentity(msgspec.Struct):
     job_id: str
 
 
+def _encode_manifest(manifest: JobManifest) -> bytes:
+    return msgspec.json.format(msgspec.json.encode(manifest))
+
+
+def _normalize_manifest(data: bytes) -> bytes | None:
+    """A manifest of an earlier release lacks the job keys that were added since."""
+    try:
+        return _encode_manifest(msgspec.json.decode(data, type=JobManifest))
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return None
+
+
 class LogWriter:
     """Creates or opens a log. Methods block, and one thread calls them.
 
@@ -36,7 +48,7 @@ class LogWriter:
         self._file_system = file_system
         self._directory = directory
         self._job_id = manifest.job_id
-        self._manifest_data = msgspec.json.format(msgspec.json.encode(manifest))
+        self._manifest_data = _encode_manifest(manifest)
         self._genesis_hash = log_format.compute_genesis_hash(manifest.job_id)
         self.segments = LogSegments(file_system, directory)
         self.problems: list[str] = []
@@ -99,7 +111,7 @@ class LogWriter:
             data = bytes(self._file_system.read(path))
         except FileNotFoundError:
             data = None
-        if data != self._manifest_data:
+        if data is None or _normalize_manifest(data) != self._manifest_data:
             if data is not None:
                 problems.append(f"{path} differed from the job's manifest, and was rewritten")
             write_file_atomically(self._file_system, path, [self._manifest_data])

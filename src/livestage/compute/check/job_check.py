@@ -13,6 +13,7 @@ from livestage.compute.check.trial import ExampleStep, report_model_errors, run_
 from livestage.compute.executor import TorchStageExecutor, construct_model
 from livestage.compute.manifest import build_manifest
 from livestage.compute.tensors import decode_payload, get_dtype_name
+from livestage.compute.training_mode import iterate_evaluation_modules
 from livestage.protocol.digests import Buffer, compute_stream_digest
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig, JobManifest
@@ -37,6 +38,8 @@ class StageProfile(Struct, frozen=True, kw_only=True):
     """The plain attributes that are part of the state."""
     host_reads: list[str] = []
     """The reads of a clock or the like for which the stage computes each step twice."""
+    evaluation_modules: list[str] = []
+    """The submodules that stay in evaluation mode."""
 
     @property
     def compute_s(self) -> float:
@@ -124,6 +127,7 @@ def _run_step(
         update_s=update_s,
         attributes=list(attributes),
         host_reads=host_reads,
+        evaluation_modules=[name for name, _ in iterate_evaluation_modules(executor.module)],
     )
     digests = {
         "activations": compute_stream_digest(run.outputs),

@@ -25,6 +25,7 @@ from livestage.compute.partition.stage import list_prefixes
 from livestage.compute.partition.tracing import ModuleTrace
 from livestage.compute.partition.verification import check_split_output
 from livestage.compute.step.passes import MODEL_CODE_LOCK
+from livestage.compute.training_mode import set_training_mode
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig
 from livestage.storage.snapshots import SnapshotReader
@@ -59,7 +60,8 @@ def resolve_stage_layers(config: JobConfig) -> JobConfig:
 
 def _create_trace(model: ModuleModel, config: JobConfig) -> ModuleTrace:
     with torch.random.fork_rng([]), seed_generators(0), isolate_from_host(config.model, 0):
-        return ModuleTrace(build_partial_module(model.build_module, config.seed, lambda name: False))
+        root = build_partial_module(model.build_module, config.seed, lambda name: False)
+        return ModuleTrace(set_training_mode(root) if config.training_mode is True else root)
 
 
 def _create_inputs(model: ModuleModel) -> tuple[Any, ...]:

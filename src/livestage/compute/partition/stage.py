@@ -67,6 +67,10 @@ class ModuleStage(nn.Module):
             self._add_member(root, name, owner == stage)
         vars(self)["_root"] = root
 
+    def get_root(self) -> nn.Module:
+        root: nn.Module = vars(self)["_root"]
+        return root
+
     def _add_member(self, root: nn.Module, name: str, is_own: bool) -> None:
         *path, attribute = name.split(".")
         original = root.get_submodule(".".join(path))
@@ -87,7 +91,7 @@ class ModuleStage(nn.Module):
         # Both the executor and the original `forward` may assign other tensors to buffers.
         for original, source, name in self._outer_buffers:
             original._buffers[name] = source._buffers[name] if isinstance(source, nn.Module) else source
-        output = ForwardRun(inputs, self._is_first, self._is_last).run_module(vars(self)["_root"])
+        output = ForwardRun(inputs, self._is_first, self._is_last).run_module(self.get_root())
         for original, source, name in self._outer_buffers:
             if isinstance(source, nn.Module):
                 source._buffers[name] = original._buffers[name]

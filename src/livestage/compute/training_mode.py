@@ -1,0 +1,23 @@
+"""Puts a stage in training mode, as a training loop does. `from_pretrained` returns evaluation mode."""
+
+from collections.abc import Iterator
+
+from torch import nn
+
+
+def iterate_evaluation_modules(module: nn.Module, path: str = "") -> Iterator[tuple[str, nn.Module]]:
+    """Yield the outermost modules that are in evaluation mode, with their names."""
+    if not module.training:
+        yield path, module
+    else:
+        for name, child in module.named_children():
+            yield from iterate_evaluation_modules(child, f"{path}.{name}".lstrip("."))
+
+
+def set_training_mode(root: nn.Module) -> nn.Module:
+    """Only a frozen submodule, or a single layer with running statistics, stays in evaluation mode."""
+    for _, module in list(iterate_evaluation_modules(root)):
+        is_frozen = {parameter.requires_grad for parameter in module.parameters()} == {False}
+        if not (is_frozen or getattr(module, "track_running_stats", False)):
+            module.train()
+    return root
