@@ -456,7 +456,7 @@ def test_gauge_that_rises_in_its_first_rows_is_fed_as_a_gauge(tmp_path, name):
     [
         ("{0},b,1,{1}", {"counter_columns": ("load",)}),
         ("{0},b,1,{1}", {"counter_columns": ("none",)}),
-        ("{0},a,2,{2}", {"id_columns": ("host",)}),
+        ("{0},a,1,{2}\n{0}.01,a,2,{2}", {"id_columns": ("host",)}),
     ],
 )
 @pytest.mark.usefixtures("read_whole_files")
@@ -470,7 +470,7 @@ def test_feed_that_meets_an_ambiguous_column_continues_with_the_option(tmp_path,
     assert len(cluster.batches) == 5
     for _ in range(2):
         run_feed(tmp_path, FileSource(path), cluster, True, **options)
-        assert len(cluster.batches) == 15
+        assert len(cluster.batches) == 5 + 10 * len(row_format.splitlines())
 
 
 def test_counter_gives_the_same_batches_across_crashes(tmp_path):

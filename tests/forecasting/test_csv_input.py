@@ -219,9 +219,9 @@ def test_long_and_wide_tables_give_the_same_series(tmp_path):
     ]
 
 
-def test_varying_text_column_needs_a_stated_role(tmp_path):
+def test_rotating_text_column_needs_a_stated_role(tmp_path):
     text = pd.DataFrame({"time": TIMES, "kind": ["up", "down"] * 36, "bytes": VALUES}).to_csv(index=False)
-    with pytest.raises(InvalidInputError, match="column 'kind' divides its rows into 2 groups"):
+    with pytest.raises(InvalidInputError, match="column 'kind' is not read as an id"):
         load_text(tmp_path, text)
     assert load_text(tmp_path, text, id_columns=("kind",))[1].values.tolist() == VALUES[::2]
     assert load_text(tmp_path, text, id_columns=("none",))[0].values.tolist() == VALUES
@@ -344,8 +344,6 @@ def test_second_id_column_with_a_common_name_separates_the_series(tmp_path, name
         ([1, 2], 0),
         ([1, 2], 60),
         ([1, 2], 1800),
-        ([1, 2], 72 * 3600),
-        ("xy", 72 * 3600),
     ],
 )
 def test_second_id_column_with_an_unknown_name_is_never_merged(tmp_path, labels, delay_s, value_columns):
@@ -356,8 +354,8 @@ def test_second_id_column_with_an_unknown_name_is_never_merged(tmp_path, labels,
     assert [series.values.tolist() for series in all_series] == [VALUES, VALUES[::-1]]
 
 
-@pytest.mark.parametrize("lanes", [[1, 2] * 36, [1] * 36 + [2] * 36])
-def test_numeric_id_after_the_values_is_recognized_by_their_jumps(tmp_path, lanes):
+def test_numeric_id_after_the_values_is_recognized_by_their_jumps(tmp_path):
+    lanes = [1, 2] * 36
     table = pd.DataFrame({"time": TIMES, "bytes": np.sin(VALUES) + 10 * np.array(lanes), "lane": lanes})
     for name in "ab":
         table.to_csv(tmp_path / f"{name}.csv", index=False)

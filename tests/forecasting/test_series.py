@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from livestage.forecasting.counters import is_cumulative
+from livestage.forecasting.counters import Trend, classify_trend, is_linear
 from livestage.forecasting.series import TimeScale, build_series
 from livestage.forecasting.synthetic import generate_traffic
 
@@ -14,7 +14,8 @@ RATES = np.rint(1000 + 600 * np.sin(np.arange(500) / 20) + np.random.default_rng
 
 def build_regular_series(values):
     times, values = START_TIME + 300 * np.arange(len(values)), values.astype(float)
-    return build_series("a", times, values, SECONDS, is_cumulative(times, values))
+    is_counter = classify_trend(times, values) is Trend.RISING and not is_linear(times, values)
+    return build_series("a", times, values, SECONDS, is_counter)
 
 
 @pytest.mark.parametrize("seed", range(5))

@@ -37,6 +37,9 @@ BatchBuilder = Callable[[], bytes]
 class Batcher(abc.ABC):
     """Makes one batch per `rows_per_batch` rows."""
 
+    min_rebuild_version = 2
+    """The oldest read log version whose release made the same batches from the same rows."""
+
     def __init__(self, options: CsvOptions, rows_per_batch: int, notices: Notices) -> None:
         self.options = options
         self.rows_per_batch = rows_per_batch
@@ -44,6 +47,9 @@ class Batcher(abc.ABC):
         self.row_count = 0
         self.waiting_row_count = 0
         """The rows since the last full `rows_per_batch`."""
+
+    def inspect_rows(self, rows: Rows) -> None:  # noqa: B027
+        """Check all rows of one read, before `add_rows` takes the first of them."""
 
     def add_rows(self, rows: Rows) -> tuple[int, bool]:
         """Take `rows` up to the end of a batch. Return their number, and whether the batch is complete."""

@@ -25,12 +25,14 @@ class Notices:
         if self._add_subject(subject or message):
             self._report(message)
 
-    def report_names(self, description: str, names: Sequence[str]) -> None:
+    def report_names(
+        self, description: str, names: Sequence[str], max_name_count: int = MAX_LISTED_NAMES
+    ) -> None:
         """Report those `names` that have not been reported with this `description`."""
         if new_names := [name for name in names if self._add_subject((description, name))]:
-            extra_count = len(new_names) - MAX_LISTED_NAMES
+            extra_count = len(new_names) - max_name_count
             suffix = f" and {extra_count} more" if extra_count > 0 else ""
-            self._report(f"{description}: {', '.join(new_names[:MAX_LISTED_NAMES])}{suffix}")
+            self._report(f"{description}: {', '.join(new_names[:max_name_count])}{suffix}")
 
     def _add_subject(self, subject: Hashable) -> bool:
         if subject in self._subjects:

@@ -25,7 +25,7 @@ from livestage.protocol.digests import compute_digest
 from livestage.protocol.errors import CorruptDataError, InvalidInputError
 from livestage.storage.files import TEMPORARY_SUFFIX, LocalFileSystem, publish_file
 
-READ_LOG_FORMAT_VERSION = 2
+READ_LOG_FORMAT_VERSION = 3
 MIN_UPDATE_BYTES = 1 << 20
 MAX_UPDATE_RATIO = 0.25
 """A checkpoint is due once the updates exceed both `MIN_UPDATE_BYTES` and this share of the last one."""

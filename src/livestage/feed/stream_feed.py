@@ -36,6 +36,8 @@ class StreamFeed:
         self._read_log = read_log
         self._queue: deque[Entry] = deque()
         """Rows that the batcher has not received."""
+        self._inspected_entry: Entry | None = None
+        """The rest of the last entry that the batcher has inspected."""
         self._batch_file_ids: set[int] = set()
         """The files with rows in the batch after the last acknowledged one."""
         self._can_rebuild_batch = True
@@ -46,7 +48,7 @@ class StreamFeed:
         if log.read_version() == 1:
             self._replay_version_1(log)
         else:
-            self._replay_version_2(log, should_discard_removed)
+            self._replay_checkpoint(log, should_discard_removed)
 
     def run(self, should_follow: bool = False) -> None:
         """Rows that complete no batch are left for the next run."""
@@ -95,9 +97,12 @@ class StreamFeed:
         while self._queue:
             entry = self._queue.popleft()
             self._batch_file_ids.add(entry.file_id)
+            if entry is not self._inspected_entry:
+                self.batcher.inspect_rows(entry.rows)
             row_count, is_complete = self.batcher.add_rows(entry.rows)
             if row_count < len(entry.rows):
-                self._queue.appendleft(entry.skip_rows(row_count))
+                self._inspected_entry = entry.skip_rows(row_count)
+                self._queue.appendleft(self._inspected_entry)
             if is_complete:
                 return True
         return False
@@ -124,7 +129,7 @@ class StreamFeed:
             )
             self._is_logging = True
 
-    def _replay_version_2(self, log: ReadLog, should_discard_removed: bool) -> None:
+    def _replay_checkpoint(self, log: ReadLog, should_discard_removed: bool) -> None:
         checkpoint, updates = log.read_checkpoint()
         batcher, progress, is_own_log = self.batcher, self._progress, log is self._read_log
         self._check_checkpoint(checkpoint, log)
@@ -144,6 +149,7 @@ class StreamFeed:
         # A running feed can ask for --counter-column, which changes the values of a batch but not its rows.
         self._can_rebuild_batch = (
             is_own_log
+            and (log.read_version() or 0) >= batcher.min_rebuild_version
             and checkpoint.options.counter_columns == batcher.options.counter_columns
             and (checkpoint.can_rebuild_batch or sequence > checkpoint.sequence)
         )

@@ -1,7 +1,7 @@
 """The forecaster's mapping from the feed's rows to batches."""
 
 import itertools
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 
 import msgspec
@@ -13,7 +13,7 @@ from livestage.feed.csv_reader.records import Header
 from livestage.feed.csv_reader.rows import Rows
 from livestage.feed.notices import Notices
 from livestage.feed.sources import Source
-from livestage.forecasting.dataset import SeriesStore, StoredObservations
+from livestage.forecasting.dataset import SeriesStore, StoredObservations, StoredSeries
 from livestage.forecasting.options import FORECASTER_MODEL, ForecasterOptions, get_forecaster_options
 from livestage.forecasting.series import Series
 from livestage.forecasting.series_columns import Role
@@ -29,9 +29,11 @@ MAX_RETAINED_OBSERVATIONS = 16_384
 class WindowBatcher(Batcher):
     """Each batch is drawn from the series as they are after its last row.
 
-    The other rows of the same read help to classify the series, so that an ambiguous column is refused before
+    The other rows of the same read help to decide the roles, so that an ambiguous column is refused before
     its rows are submitted, and a gauge that rises in its first rows is not taken for a counter.
     """
+
+    min_rebuild_version = 3
 
     def __init__(
         self,
@@ -45,14 +47,18 @@ class WindowBatcher(Batcher):
         self._model_options = model_options
         self._seed = seed
         self._store = SeriesStore(options, notices, MAX_RETAINED_OBSERVATIONS)
-        self._lookahead: Rows | None = None
-        self._classified_row_count = 0
+
+    def inspect_rows(self, rows: Rows) -> None:
+        self._store.inspect_rows([rows])
+
+    def restore_batch(self, parts: Sequence[Rows]) -> None:
+        self._store.decide_attributes(parts)
+        super().restore_batch(parts)
 
     def add_rows(self, rows: Rows) -> tuple[int, bool]:
         if rows.list_names(Role.TIME_INDEX):
             return len(rows), False
         row_count, is_complete = super().add_rows(rows)
-        self._lookahead = rows[row_count:]
         return row_count, is_complete and bool(self._store.trainable_keys)
 
     def check_usable(self, source_name: str) -> None:
@@ -69,11 +75,6 @@ class WindowBatcher(Batcher):
         return list_v1_layouts(header, self.options)
 
     def build_batch(self) -> bytes:
-        if self._lookahead is not None:
-            read_row_count = self.row_count + len(self._lookahead)
-            if read_row_count != self._classified_row_count:
-                self._store.classify_series(self._lookahead)
-                self._classified_row_count = read_row_count
         return self._draw_batch(self._get_series, len(self._store.trainable_keys), self.row_count)
 
     def iterate_fixed_batches(self, source: Source, train_fraction: float) -> Iterator[BatchBuilder]:
@@ -87,11 +88,11 @@ class WindowBatcher(Batcher):
     def _store_rows(self, rows: Rows) -> None:
         self._store.add_rows(rows)
 
-    def _export_rows(self) -> list[StoredObservations]:
-        return self._store.export_observations()
+    def _export_rows(self) -> StoredSeries:
+        return self._store.export_series()
 
     def _import_rows(self, encoded: msgspec.Raw) -> None:
-        self._store.import_observations(msgspec.json.decode(encoded, type=list[StoredObservations]))
+        self._store.import_series(msgspec.json.decode(encoded, type=StoredSeries | list[StoredObservations]))
 
     def _get_series(self, index: int) -> Series:
         series = self._store.get_series(self._store.trainable_keys[index])

@@ -1,5 +1,6 @@
 """Recognizes cumulative counters, such as SNMP's octet counts, and computes their increases."""
 
+import enum
 import re
 
 import numpy as np
@@ -10,72 +11,105 @@ COUNTER_MODULI = (2.0**32, 2.0**64)
 MAX_WRAP_RATE_RATIO = 2.0
 """A decrease is a wrap if it implies at most this multiple of the highest rate near it, and else a reset."""
 NEIGHBOR_COUNT = 8
+MAX_FIRST_INCREASE_RATIO = 100
+"""An increase from a leading 0 above this multiple of all later ones follows a failed poll."""
 MIN_INCREASE_COUNT = 12
-MIN_NAMED_INCREASE_COUNT = 3
-"""For a series with the name of a counter."""
+MIN_CHANGE_COUNT = 3
+"""Fewer increases or decreases are no evidence."""
+MIN_INCREASE_SHARE = 0.1
+"""A series changes rarely if a smaller share of its rows are increases."""
+MAX_WRAPPED_VARIATION = 0.8
 MIN_INCREASES_PER_RESET = 10
 MIN_INCREASES_PER_DIP = 100
 """A dip is a decrease by less than half. Gauges have many, and counters only after two close resets."""
 
 _DIRECTION = r"(out|rx|tx|sent|recv|received?|transmit(ted)?|read|written)"
 _COUNTER_NAME = re.compile(
-    r"octets|pkts|packets|errors|discards|drops|requests|counter|cumulative|(bytes|seconds)_total|"
+    r"(^|_)if_?(hc)?_?(in|out)_?(octets|[a-z]*_?pkts|errors|discards)$|counter$|cumulative"
+)
+_FLOW_NAME = re.compile(
+    r"octets|pkts|packets|errors|discards|drops|requests|counter|(bytes|seconds)_total|"
     rf"(^in|(^|_){_DIRECTION})_?bytes|bytes_?(in|{_DIRECTION})$"
 )
-_RATE_NAME = re.compile(r"(^|_)(rate|ratio|percent|pct|per|s|sec|delta)(_|$)")
+_RATE_NAME = re.compile(r"(^|_)(rate|ratio|percent|pct|per|s|sec|delta|max|limit|active|pending)(_|$)")
 
 
-def is_counter_name(name: str) -> bool:
-    """Whether the normalized `name` is that of a flow, which rises steadily only if it is accumulated."""
-    return _COUNTER_NAME.search(name) is not None and not _RATE_NAME.search(name)
+class Trend(enum.Enum):
+    RISING = enum.auto()
+    """Apart from wraps, failed polls and rare resets."""
+    WRAPPING = enum.auto()
+    """Like a 32-bit counter that wraps every few polls, or more often."""
+    FLUCTUATING = enum.auto()
+    UNKNOWN = enum.auto()
+
+
+def is_counter_name(metric: str) -> bool:
+    """Whether a part of `metric` says that it is cumulative."""
+    return _matches_name(_COUNTER_NAME, metric)
+
+
+def is_flow_name(metric: str) -> bool:
+    """Whether a part of `metric` names a flow, which may be accumulated or per interval."""
+    return _matches_name(_FLOW_NAME, metric)
 
 
 def compute_increases(times: FloatArray, values: FloatArray) -> FloatArray:
-    """Return the increase from each value to the next, with NaN across a reset. `times` increase strictly."""
+    """Return the increase from each value to the next, or NaN if unknown. `times` increase strictly."""
     increases, durations = np.diff(values), np.diff(times)
     decreases = np.flatnonzero(increases < 0)
-    neighbors = np.clip(
-        decreases[:, None] + np.arange(-NEIGHBOR_COUNT, NEIGHBOR_COUNT + 1), 0, len(increases) - 1
-    )
-    highest_rates = (increases[neighbors] / durations[neighbors]).max(axis=1)
+    # The step after a decrease, and one from 0, may be the return from a failed poll.
+    offsets = np.r_[-NEIGHBOR_COUNT:0, 2 : NEIGHBOR_COUNT + 1]
+    neighbors = np.clip(decreases[:, None] + offsets, 0, len(increases) - 1)
+    highest_rates = (increases[neighbors] * (values[neighbors] > 0) / durations[neighbors]).max(axis=1)
     modulus = next((modulus for modulus in COUNTER_MODULI if values.max() <= modulus), np.inf)
     wrapped = increases[decreases] + modulus
     is_wrap = wrapped <= MAX_WRAP_RATE_RATIO * highest_rates * durations[decreases]
+    is_wrap &= values[decreases + 1] > 0
+    changes = np.flatnonzero(increases)
     increases[decreases] = np.where(is_wrap, wrapped, np.nan)
+    # A failed poll looks like a reset, but the next change restores the counter's whole total.
+    for index in np.flatnonzero(np.isnan(increases[changes])):
+        reset, end = changes[index], changes[index + 1] + 1 if index + 1 < len(changes) else len(increases)
+        was_rising = values[reset] > values[max(reset - 1, 0)]
+        if values[end] >= values[reset] or (was_rising and values[reset + 1] <= 0):
+            increases[reset:end] = np.nan
+    if len(changes) and values[0] <= 0:
+        highest_increase = np.nanmax(increases[changes[1:]], initial=1)
+        if increases[changes[0]] > MAX_FIRST_INCREASE_RATIO * highest_increase:
+            increases[: changes[0] + 1] = np.nan
     return increases
 
 
-def is_cumulative(times: FloatArray, values: FloatArray, has_counter_name: bool = False) -> bool:
-    """Whether `values` only rise, apart from wraps and rare resets. `times` are sorted.
-
-    Without `has_counter_name`, they must rise more often, and by varying amounts.
-    """
-    is_first = np.diff(times, prepend=-np.inf) > 0
-    times, values = times[is_first], values[is_first]
-    is_decrease = values[1:] < values[:-1]
-    increase_count = np.count_nonzero(values[1:] > values[:-1])
-    min_increase_count = MIN_NAMED_INCREASE_COUNT if has_counter_name else MIN_INCREASE_COUNT
-    if increase_count < min_increase_count or values.min() < 0:
-        return False
-    can_wrap = any(modulus / 2 < values.max() <= modulus for modulus in COUNTER_MODULI)
-    if not can_wrap and np.count_nonzero(is_decrease) * MIN_INCREASES_PER_RESET > increase_count:
-        return False
-    increases = compute_increases(times, values)
+def classify_trend(times: FloatArray, values: FloatArray) -> Trend:
+    """`times` are sorted."""
+    times, values = _select_valid_polls(times, values)
+    if len(values) <= MIN_CHANGE_COUNT:
+        return Trend.UNKNOWN
+    steps = np.diff(values)
     # Any sequence is a counter that wraps in every interval, so only a wrap from high to low is evidence.
-    is_reset = is_decrease & ~(increases < values[:-1] - values[1:])
-    is_dip = is_reset & (values[1:] > values[:-1] / 2)
-    has_wrap = (is_decrease & ~is_reset).any()
-    # A counter of rare events has few increases, also on a device that has restarted.
-    reset_count = np.count_nonzero(is_reset) - has_counter_name
-    return bool(
-        reset_count * MIN_INCREASES_PER_RESET <= increase_count
-        and np.count_nonzero(is_dip) * MIN_INCREASES_PER_DIP <= increase_count
-        and (has_counter_name or has_wrap or not _is_linear(times, values))
-    )
+    is_reset = (steps < 0) & ~(compute_increases(times, values) < -steps)
+    increase_count, reset_count = np.count_nonzero(steps > 0), np.count_nonzero(is_reset)
+    dip_count = np.count_nonzero(is_reset & (values[1:] > values[:-1] / 2))
+    has_many_resets = reset_count * MIN_INCREASES_PER_RESET > increase_count
+    has_many_dips = dip_count >= MIN_CHANGE_COUNT and dip_count * MIN_INCREASES_PER_DIP > increase_count
+    if has_many_dips or (has_many_resets and reset_count >= MIN_CHANGE_COUNT) or values.min() < 0:
+        return Trend.WRAPPING if _may_wrap_often(values) else Trend.FLUCTUATING
+    # The first rows of traffic on an idle link may rise by chance.
+    min_increase_count = MIN_CHANGE_COUNT if np.median(values) else MIN_INCREASE_COUNT
+    is_rising = increase_count >= max(min_increase_count, int(dip_count) * MIN_INCREASES_PER_RESET)
+    return Trend.RISING if is_rising else Trend.UNKNOWN
 
 
-def _is_linear(times: FloatArray, values: FloatArray) -> bool:
+def has_varying_increases(times: FloatArray, values: FloatArray) -> bool:
+    """Whether rising `values` increase often and by varying amounts, as a counter of traffic does."""
+    increase_count = np.count_nonzero(np.diff(values) > 0)
+    is_frequent = increase_count >= max(MIN_INCREASE_COUNT, MIN_INCREASE_SHARE * len(values))
+    return bool(is_frequent) and not is_linear(times, values)
+
+
+def is_linear(times: FloatArray, values: FloatArray) -> bool:
     """Whether `values` rise by a constant per row or per time, as a row number or an uptime does."""
+    times, values = _select_valid_polls(times, values)
     steps, durations = np.diff(values), np.diff(times)
     steps, durations = steps[steps >= 0], durations[steps >= 0]
     resolutions = (10.0**-digits for digits in range(7) if (values == values.round(digits)).all())
@@ -83,4 +117,30 @@ def _is_linear(times: FloatArray, values: FloatArray) -> bool:
     return bool(steps.all()) and any(
         np.isclose(steps, expected, rtol=1e-6, atol=rounding_error).mean() > 0.9
         for expected in (np.median(steps), np.median(steps / durations) * durations)
+    )
+
+
+def _matches_name(pattern: re.Pattern[str], metric: str) -> bool:
+    return any(pattern.search(name) and not _RATE_NAME.search(name) for name in metric.split("/"))
+
+
+def _select_valid_polls(times: FloatArray, values: FloatArray) -> tuple[FloatArray, FloatArray]:
+    """Omit repeated times, and the values 0 and -1 if they are few enough to be failed polls."""
+    is_valid, is_failed = np.diff(times, prepend=-np.inf) > 0, (values == 0) | (values == -1)
+    if is_failed.mean() < 1 / 3:
+        is_valid &= ~is_failed
+    return times[is_valid], values[is_valid]
+
+
+def _may_wrap_often(values: FloatArray) -> bool:
+    """Whether `values` fill the 32-bit range evenly, or vary more than their increases modulo 2^32 do."""
+    shares = values / COUNTER_MODULI[0]
+    if shares.min() < 0 or not 0.5 < shares.max() < 1:
+        return False
+    steps = np.diff(shares)
+    # The Kolmogorov-Smirnov bound at 0.1%. Independent uniform values have a mean step of 1/3.
+    distance = np.abs(np.sort(shares) - np.linspace(0, 1, len(shares))).max()
+    is_uniform = bool(distance < 2 / np.sqrt(len(shares)) and np.abs(steps).mean() > 0.2)
+    return is_uniform or bool(
+        np.abs(np.diff(steps % 1)).mean() < MAX_WRAPPED_VARIATION * np.abs(steps).mean()
     )

@@ -1,109 +1,84 @@
-"""Recognizes columns that may separate several series within one id.
+"""Finds the columns without which several series would share the slots of one grid."""
 
-The values of an id are interleaved, each with a regular period, or consecutive, each in one time range.
-A measurement can have these patterns too, so a numeric column needs one more sign of an id.
-"""
-
-import re
 from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 
-from livestage.forecasting.counters import is_counter_name
-from livestage.forecasting.series import MIN_CONFLICT_COUNT, FloatArray
-from livestage.forecasting.series_columns import Role
-from livestage.forecasting.windows import MIN_OBSERVATION_COUNT
+from livestage.forecasting.series import MIN_CONFLICT_COUNT, MIN_UNIX_TIME, FloatArray, IndexArray
 
-MAX_CHANGE_DELAY = 0.6
-"""As a share of the time to recur. Among several series, every second change takes half of it or less."""
+MIN_CALENDAR_PERIOD_S = 23 * 3600
+MAX_PERIOD_DEVIATION = 0.25
+MAX_SLOT_OFFSET = 0.6
+"""Two rows share a slot if they are closer than this share of the mean time between rows."""
+MIN_CALENDAR_OFFSET = 0.1
+"""The same share for a calendar column, whose rows may cover only business hours."""
+MIN_CONFLICT_SHARE = 0.15
+MIN_ROTATION_SHARE = 0.6
 MIN_JUMP_RATIO = 3.0
 
-_CALENDAR_NAME = re.compile(
-    r"(.*_)?(minute|hour|hr|day|date|dow|dayofweek|weekday|weekend|holiday|week|month|quarter|season|year)(_.*)?"
-)
-_STATE_NAME = re.compile(r".*(status|state|version|firmware|speed|note|comment)s?")
 
+class ColumnSample(NamedTuple):
+    """Cells of one column, sorted by id and then by time. Text is replaced by checksums."""
 
-class SortedColumn(NamedTuple):
-    """One column of one id, sorted by time. Text is replaced by checksums."""
-
-    name: str
-    role: str
+    id_indices: IndexArray
     times: FloatArray
     values: FloatArray
 
 
-def find_hidden_ids(columns: Sequence[SortedColumn]) -> list[SortedColumn]:
-    """`columns` are in the order of the table."""
-    candidates: list[tuple[SortedColumn, bool]] = []
-    measurements: list[SortedColumn] = []
-    for column in columns:
-        if column.values.min() == column.values.max() or _CALENDAR_NAME.fullmatch(column.name):
-            continue
-        if _has_id_pattern(column):
-            candidates.append((column, not measurements))
-        elif column.role == Role.VALUE:
-            measurements.append(column)
-    value_names = {column.name for column in columns if column.role == Role.VALUE}
-    return [
-        column
-        for column, precedes_measurements in candidates
-        if value_names != {column.name}
-        and (
-            column.role == Role.TEXT_LABEL
-            or _has_uneven_offsets(column)
-            or any(precedes_measurements or _explains_jumps(column, other) for other in measurements)
-        )
-    ]
+def compute_conflict_share(
+    column: ColumnSample, is_text: bool, measurements: Sequence[ColumnSample] = ()
+) -> float:
+    """Return the share of the changes of `column` that are between concurrent series, or 0 for no id.
+
+    Each value of an id recurs periodically, and another value follows within its slot. If the rows are evenly
+    spaced, a numeric column may count them instead, and is an id only if one of `measurements` jumps with it.
+    """
+    id_indices, times, labels = column
+    if (labels != np.rint(labels)).any():
+        return 0.0
+    is_change = np.append((np.diff(id_indices) == 0) & (np.diff(labels) != 0), False)
+    if (change_count := np.count_nonzero(is_change)) < MIN_CONFLICT_COUNT:
+        return 0.0
+    rows, next_rows = _find_periodic_rows(column)
+    rows, next_rows = rows[is_change[rows]], next_rows[is_change[rows]]
+    periods = times[next_rows] - times[rows]
+    offsets = (times[rows + 1] - times[rows]) * (next_rows - rows) / periods
+    may_be_calendar = (periods >= MIN_CALENDAR_PERIOD_S) | (times[rows] < MIN_UNIX_TIME)
+    is_rotation = ~may_be_calendar | (offsets < MIN_CALENDAR_OFFSET)
+    rows, next_rows, offsets = rows[is_rotation], next_rows[is_rotation], offsets[is_rotation]
+    conflict_count = np.count_nonzero(offsets < MAX_SLOT_OFFSET)
+    is_id = conflict_count >= max(MIN_CONFLICT_COUNT, MIN_CONFLICT_SHARE * change_count) or (
+        len(rows) >= max(MIN_CONFLICT_COUNT, MIN_ROTATION_SHARE * change_count)
+        and (is_text or any(_has_jumps(item, int(np.median(next_rows - rows))) for item in measurements))
+    )
+    # A sparse series has no period, but text that differs at one time is no attribute.
+    is_id |= is_text and np.count_nonzero(is_change[:-1] & (np.diff(times) == 0)) >= MIN_CONFLICT_COUNT
+    return float(max(len(rows), 1) / change_count) if is_id else 0.0
 
 
-def _has_id_pattern(column: SortedColumn) -> bool:
-    row_counts = np.unique(column.values, return_counts=True)[1]
-    if column.role != Role.TEXT_LABEL and row_counts.mean() < MIN_CONFLICT_COUNT:
-        return False
-    change_delays = _compute_change_differences(column.times, column.values)
-    if len(change_delays) == len(row_counts) - 1:
-        # A state that has changed once, and a counter of rare events, have consecutive values too.
-        is_attribute = _STATE_NAME.fullmatch(column.name) or is_counter_name(column.name)
-        return not is_attribute and int((row_counts >= MIN_OBSERVATION_COUNT).sum()) > 1
-    if len(recurrences := _compute_recurrences(column)) < 2 * MIN_CONFLICT_COUNT:
-        return False
-    period, lower_quartile, upper_quartile = np.quantile(recurrences, [0.1, 0.25, 0.75])
-    conflict_count = np.count_nonzero(change_delays < MAX_CHANGE_DELAY * period)
-    # The values of an attribute that has many recur after a random time, and those of an id periodically.
-    return bool(conflict_count >= MIN_CONFLICT_COUNT and 2 * lower_quartile >= upper_quartile)
+def has_recurring_runs(column: ColumnSample) -> bool:
+    """Whether the values hold for runs of rows and return later, as those of an attribute do."""
+    id_indices, _, labels = column
+    run_count = 1 + np.count_nonzero((np.diff(id_indices) != 0) | (np.diff(labels) != 0))
+    series_count = len(set(zip(id_indices.tolist(), labels.tolist(), strict=True)))
+    return bool(series_count < run_count <= len(labels) / 4) and not compute_conflict_share(column, True)
 
 
-def _has_uneven_offsets(column: SortedColumn) -> bool:
-    """Whether the values follow each other sooner than if they were spread evenly over their period."""
-    if not len(recurrences := _compute_recurrences(column)):
-        return False
-    even_delay = np.median(recurrences) / len(np.unique(column.values))
-    change_delays = _compute_change_differences(column.times, column.values)
-    return bool(np.quantile(change_delays, 0.25) < MAX_CHANGE_DELAY * even_delay)
+def _find_periodic_rows(column: ColumnSample) -> tuple[IndexArray, IndexArray]:
+    """Return the rows midway between the previous and the next time of their value, and those next rows."""
+    id_indices, times, labels = column
+    order = np.lexsort((labels, id_indices))
+    is_last = np.append((np.diff(id_indices[order]) != 0) | (np.diff(labels[order]) != 0), True)
+    is_distinct = is_last | np.append(np.diff(times[order]) > 0, True)
+    order, is_last = order[is_distinct], is_last[is_distinct]
+    periods = np.where(is_last[:-1], np.nan, np.diff(times[order]))
+    is_periodic = np.abs(np.diff(periods)) <= MAX_PERIOD_DEVIATION * periods[1:]
+    return order[1:-1][is_periodic], order[2:][is_periodic]
 
 
-def _explains_jumps(column: SortedColumn, measurement: SortedColumn) -> bool:
-    """Whether `measurement` changes much more between the values of `column` than within each."""
-    values = np.interp(column.times, measurement.times, measurement.values)
-    between = np.abs(_compute_change_differences(values, column.values)).mean()
-    within = np.abs(_compute_label_differences(values, column.values)).mean()
-    return bool(between > max(MIN_JUMP_RATIO * within, values.std()))
-
-
-def _compute_recurrences(column: SortedColumn) -> FloatArray:
-    """Return the time from each row to the next later one with its value."""
-    differences = _compute_label_differences(column.times, column.values)
-    return np.asarray(differences[differences > 0])
-
-
-def _compute_change_differences(values: FloatArray, labels: FloatArray) -> FloatArray:
-    """Return the differences of `values` between adjacent rows with different labels."""
-    return np.asarray(np.diff(values)[np.diff(labels) != 0])
-
-
-def _compute_label_differences(values: FloatArray, labels: FloatArray) -> FloatArray:
-    """Return the differences of `values` from each row to the next with its label."""
-    order = np.argsort(labels, kind="stable")
-    return np.asarray(np.diff(values[order])[np.diff(labels[order]) == 0])
+def _has_jumps(measurement: ColumnSample, lag: int) -> bool:
+    """Whether adjacent values differ much more than those that are `lag` rows apart."""
+    values = measurement.values
+    lagged_difference = np.abs(values[lag:] - values[:-lag]).mean() if len(values) > lag else 0
+    return bool(0 < MIN_JUMP_RATIO * lagged_difference < np.abs(np.diff(values)).mean())

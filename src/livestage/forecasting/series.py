@@ -13,6 +13,8 @@ INTERVAL_BASELINE_ROWS = 64
 """The interval is measured across this many rows, which divides the effect of jitter by as much."""
 MAX_SLOT = 2**53
 MIN_CONFLICT_COUNT = 8
+MIN_UNIX_TIME = 1e8
+"""A numeric time from here up is a Unix time, in seconds or in a power of 1,000 of them."""
 
 FloatArray = NDArray[np.float64]
 IndexArray = NDArray[np.int64]
@@ -90,7 +92,9 @@ def build_series(
         # After missed polls, the increase is the mean over the gap.
         known = np.flatnonzero(~np.isnan(increases))
         if not len(known):
-            raise InvalidInputError(f"series {name} only decreases, but --counter-column names its column")
+            raise InvalidInputError(
+                f"series {name} is read as a counter, but only decreases; see --counter-column"
+            )
         slots, slot_times, values = (
             slots[known + 1] - slots[known[0] + 1],
             slot_times[known + 1],

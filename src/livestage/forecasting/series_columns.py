@@ -17,7 +17,7 @@ from livestage.feed.csv_reader.tables import (
     get_sample_cells,
     infer_columns,
 )
-from livestage.feed.csv_reader.time_columns import UNIX_TIME, complete_time_column
+from livestage.feed.csv_reader.time_columns import CALENDAR_NAME, UNIX_TIME, complete_time_column
 from livestage.feed.csv_reader.times import is_date
 from livestage.protocol.errors import InvalidInputError
 
@@ -29,15 +29,19 @@ METRIC_NAME = re.compile(r"name|(metric|field|series|variable|kpi|oid|item|key|c
 """Id columns whose cells say what is measured."""
 ROW_NUMBER_NAME = re.compile(r"index|row|row_(id|number)|no|unnamed_\d+")
 _TAG_NAME = re.compile(
-    r"((src|dst|source|destination|switch)_?)?(port|vlan|sector|asn|pci|shard|partition|if_?index)"
+    r"((src|dst|source|destination|switch)_?)?(port|vlan|sector|shard|partition|if_?index)"
     r"(_?(id|no|number|index))?"
 )
 _TEXT_TAG_NAME = re.compile(
-    r"if_?(name|descr|alias)|iface|nic|instance|job|pod|container|namespace|service|cluster|zone|rack|switch|"
-    r"peer|tenant|customer|city|country|band|carrier|channel|antenna|technology|protocol|queue|cpu|core|disk|"
-    r"tags?|field|measurement|variable|kpi|oid|units?"
+    r"if_?(name|descr)|iface|nic|instance|job|pod|container|namespace|service|cluster|switch|tenant|customer|"
+    r"queue|cpu|core|disk|tags?|field|measurement|variable|kpi|oid|units?"
 )
 """With numbers, these may be measurements."""
+_ATTRIBUTE_NAME = re.compile(r"((src|dst|source|destination|switch)_?)?(asn|pci)(_?(id|no|number|index))?")
+_TEXT_ATTRIBUTE_NAME = re.compile(
+    r"if_?alias|zone|rack|peer|city|country|band|carrier|channel|antenna|technology|protocol"
+)
+TIME_FRACTION_NAME = re.compile(r"ns|nanos|(tv_)?[nu]sec")
 _FREQUENCY_NAME = re.compile(r"band|carrier|channel")
 _PORT_NAME = re.compile(r"(.*_)?(port|interface)(_.*)?")
 _PREFERRED_TIME_NAMES = ("timestamp", "datetime", "time", "date", "start_time")
@@ -53,6 +57,10 @@ class Role(enum.StrEnum):
     ID = enum.auto()
     TAG = enum.auto()
     """A further part of the id, which may be empty."""
+    ATTRIBUTE = enum.auto()
+    """A tag if slots repeat without it, and otherwise a property of one series that may change."""
+    CALENDAR = enum.auto()
+    """Named like an id, but describes the time. It is read because logged row checksums cover it."""
     VALUE = enum.auto()
     TEXT_LABEL = enum.auto()
     """An auxiliary column of unknown meaning, which is checked for being an id."""
@@ -90,7 +98,7 @@ def choose_series_columns(header: Header, options: CsvOptions) -> tuple[list[Col
                 )
             )
             has_values = True
-        elif role in (Role.ID, Role.TAG):
+        elif role in (Role.ID, Role.TAG, Role.ATTRIBUTE, Role.CALENDAR):
             selected.append(Column(column.name, ColumnKind.TEXT, column.indices, role))
         else:
             if role is not None and not options.id_columns:
@@ -171,9 +179,12 @@ def _infer_role(header: Header, column: Column, options: CsvOptions) -> Role | N
         # These may also number the parts of a device.
         return Role.OTHER_LABEL if name in ("slot", "index", "no") else None
     if ID_NAME.fullmatch(name):
-        return None if options.id_columns else Role.ID
+        is_calendar = CALENDAR_NAME.fullmatch(name.removesuffix("_name"))
+        return None if options.id_columns else Role.CALENDAR if is_calendar else Role.ID
     if _TAG_NAME.fullmatch(name) or (not is_number and _TEXT_TAG_NAME.fullmatch(name)):
         return None if options.id_columns else Role.TAG
+    if _ATTRIBUTE_NAME.fullmatch(name) or (not is_number and _TEXT_ATTRIBUTE_NAME.fullmatch(name)):
+        return None if options.id_columns else Role.ATTRIBUTE
     if not is_number:
         is_plain_text = column.kind is ColumnKind.TEXT and not COMMENT_NAME.fullmatch(name)
         return Role.TEXT_LABEL if is_plain_text else Role.OTHER_LABEL
