@@ -75,3 +75,14 @@ Cacti's preamble, PRTG's sums, Zabbix's `clock`, empty Prometheus labels and an 
 
 We ran 177 rewritten forms of three samples. One was misread: whole spreadsheet day numbers in a `date` column were taken for an index.
 That is fixed. Full-width digits, negatives in brackets and a trailing minus are still refused, with the line and the value.
+
+## Cells with two readings
+
+| Misread | Wrong assumption | Rule now |
+|---|---|---|
+| Ten days of `03.01.2024` became ten months | Dots imply day first | Dots are like slashes, which removed a special case. `31.01.24` now needs `--date-order` |
+| `202403010000` was a Unix time in 1976 | Only a few column names hold compact dates | Any time column does. Other digit strings that fit a date are refused, unless they are Unix times of 2001 to 2033 |
+| `DATE_ID` and `HOUR_ID` gave 24 daily series | A clock time has a colon | Hour and minute columns complete a date |
+| 51 of 576 cells, `2G` and `3G`, were gaps | A cell alone shows a radio generation | The column decides. One that starts as text and has both forms is refused |
+
+Choosing the date order with the most even spacing was not built: monthly and daily rows are both even, and the result would depend on how many rows had arrived.
