@@ -61,7 +61,11 @@ class ExportClient:
                 self._process.set_address(worker.name, worker.address)
             members = [stage.holders + stage.learners for stage in status.stages]
             self._process.call_later(
-                API_LATENCY_S, self.exporter.update_cluster, status.head, members, status.throttle_s > 0
+                API_LATENCY_S,
+                self.exporter.update_cluster,
+                status.head,
+                members,
+                status.throttle_s > 0 and status.halt is None,
             )
             self._fetch_digests()
         self._process.call_later(STATUS_INTERVAL_S, self._poll_status)

@@ -123,3 +123,28 @@ def test_head_is_not_held_without_a_learner_or_after_the_deadline(server_count: 
         simulation.scheduler.run_for(1.0 if server_count == 6 else 7.2)
         head = simulation.history.head
         simulation.wait_until(lambda: simulation.history.head > head, 2, "test", "a commit")
+
+
+def test_held_step_is_not_reported_as_stuck() -> None:
+    with create_simulation(settings=LARGE_STATE) as simulation:
+        simulation.warm_up()
+        names = [node.name for node in simulation.cluster.get_holders(1)]
+        call_method(simulation, "drain_workers", names, 14.5, False)
+        for _ in range(300):
+            simulation.scheduler.run_for(0.05)
+            assert "step_stuck" not in [
+                item.kind.value for item in simulation.cluster.get_status().conditions
+            ]
+        assert max(simulation.service_times_s) > 2 * STALL_LIMIT_S
+
+
+def test_next_leader_also_holds_the_head() -> None:
+    with create_simulation(settings=replace(LARGE_STATE, coordinator_count=3)) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        leavers = cluster.get_holders(1)
+        call_method(simulation, "drain_workers", [node.name for node in leavers], 16.0, False)
+        simulation.scheduler.run_for(4)
+        cluster.kill_node(cluster.get_leader())
+        simulation.scheduler.run_for(11.8)
+        assert set(simulation.get_running_holders(1)) - set(leavers)

@@ -215,3 +215,16 @@ def test_stalled_disk_stops_the_download_without_failing_it(path, monkeypatch):
     for arguments in postponed:
         submit(*arguments)
     assert cluster.check_snapshot() == 5
+
+
+def test_progress_timeout_is_suspended_while_steps_are_throttled(path):
+    cluster = ExportCluster(path)
+    cluster.run_into_download()
+    for name in cluster.servers:
+        cluster.silence_holder(name)
+    for _ in range(100):
+        cluster.exporter.update_cluster(cluster.head, cluster.members, is_throttled=True)
+        cluster.scheduler.run_for(1.0)
+    assert cluster.exporter.phase is ExportPhase.DOWNLOADING
+    cluster.finish()
+    assert "no progress" in str(cluster.exporter.error)

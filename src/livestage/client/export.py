@@ -162,7 +162,8 @@ class _ExportDriver:
         self._peer.update_addresses(status)
         # A learner would delay its own catch-up, so it serves only a stage that has no live holder.
         members = [stage.holders or stage.learners for stage in status.stages]
-        self._peer.call(partial(self._exporter.update_cluster, status.head, members, status.throttle_s > 0))
+        is_throttled = status.throttle_s > 0 and status.halt is None
+        self._peer.call(partial(self._exporter.update_cluster, status.head, members, is_throttled))
 
     def _verify_step(self, step: int) -> None:
         if step == 0:

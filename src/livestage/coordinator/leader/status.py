@@ -57,7 +57,7 @@ def collect_facts(
         longest_commit_interval_s=longest_commit_interval_s,
         backlog_limit=context.config.max_pending_batches,
         is_waiting_for_logs=state.head - state.archived_step >= MAX_UNARCHIVED_STEPS,
-        throttle_s=leader.throttle.delay_s,
+        throttle_s=leader.throttle.get_step_delay(),
         learning_rate_scale=get_learning_rate_scale(state, state.head + 1),
         non_finite_step_count=state.progress.non_finite_step_count,
         last_non_finite_step=state.progress.last_non_finite_step,

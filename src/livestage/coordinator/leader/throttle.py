@@ -54,12 +54,21 @@ class Throttle:
         self._clock = clock
         self._migrations = migrations
         self._gradual_delay_s = 0.0
+        self._delay_end_time = -math.inf
         self._adjustment_time = -math.inf
         self._replaced_stages: set[int] = set()
         """Those whose leavers, at the last adjustment, waited only for a gap between two steps."""
 
+    def get_step_delay(self) -> float:
+        """Return the delay of the step after the head, which exceeds `delay_s` after that has fallen."""
+        if self._clock.get_running_s(self._context.get_time()) is None:
+            return self.delay_s
+        return max(self.delay_s, self._delay_end_time - self._clock.last_commit_time)
+
     def handle_tick(self, head: int) -> None:
         now, stages = self._context.get_time(), self._fleet.stages
+        if now < self._clock.last_commit_time + self.delay_s:
+            self._delay_end_time = now
         if now - self._adjustment_time >= TIMEOUTS.silence_s:
             self._adjustment_time = now
             self._adjust_gradual_delay()
