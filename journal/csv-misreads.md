@@ -3,6 +3,8 @@
 Each kind below was accepted with a wrong result, or refused although it is ordinary. The guard against overcorrection
 was the batch digest of the real data sets: it is unchanged for Milan, for CESNET, and for the NAB files tried, except the one with a clock change.
 
+The rules under Counters and A second id were later replaced: see [column-roles.md](column-roles.md).
+
 ## Times
 
 The clock time and the zone went to pandas, and from there to dateutil. Probing it found more than the inverted

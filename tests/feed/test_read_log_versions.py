@@ -1,6 +1,7 @@
 """A feed resumes from the read log of each release with every row once, however it parses them now."""
 
 import gzip
+import re
 import shutil
 from pathlib import Path
 from unittest import mock
@@ -8,7 +9,8 @@ from unittest import mock
 import pytest
 
 from livestage.feed.sources import FileSource, SourceChangedError
-from livestage.forecasting.dataset import SeriesStore
+from livestage.forecasting import series_columns
+from livestage.forecasting.dataset import SeriesDataset
 from livestage.protocol.errors import InvalidInputError
 from tests.feed.receivers import FakeCluster, feed_source
 from tests.feed.write_read_log import FED_BATCH_COUNT, FED_ROW_COUNT, JOB, ROW_FORMATS, append_rows
@@ -35,13 +37,13 @@ def spool(tmp_path):
 @pytest.fixture
 def stored_lines(monkeypatch):
     """The file and line of each row that the forecaster's batcher receives."""
-    lines, add_rows = [], SeriesStore.add_rows
+    lines, add_rows = [], SeriesDataset.add_rows
 
     def record_rows(store, rows):
         lines.extend((rows.source_name, line_number) for line_number in rows.line_numbers.tolist())
         add_rows(store, rows)
 
-    monkeypatch.setattr(SeriesStore, "add_rows", record_rows)
+    monkeypatch.setattr(SeriesDataset, "add_rows", record_rows)
     return lines
 
 
@@ -98,3 +100,10 @@ def test_resumed_feed_has_the_roles_and_batches_of_a_new_one(tmp_path, spool, ve
     resumed, expected = (cluster.batches[FED_BATCH_COUNT:] for cluster in clusters.values())
     assert len(resumed) == 2
     assert resumed == expected
+
+
+def test_unchanged_file_that_an_earlier_release_parsed_differently_is_refused(tmp_path, spool, monkeypatch):
+    monkeypatch.setattr(series_columns, "ROW_NUMBER_NAME", re.compile("users"))
+    log_path = Path(shutil.copy(READ_LOGS / "v2.jsonl", tmp_path))
+    with pytest.raises(SourceChangedError, match="differ from those fed earlier"):
+        feed_source(FileSource(spool), create_cluster(2), [log_path], job=JOB)

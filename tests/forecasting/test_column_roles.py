@@ -10,6 +10,7 @@ from livestage.feed import sources
 from livestage.feed.csv_reader.options import CsvOptions
 from livestage.feed.notices import Notices
 from livestage.forecasting import dataset
+from livestage.forecasting.series_store import CONTEXT_ROW_COUNT
 from livestage.protocol.errors import InvalidInputError
 from tests.feed.receivers import JOB, FakeCluster, feed_source
 
@@ -67,6 +68,20 @@ def test_attribute_neither_divides_a_series_nor_is_one(tmp_path, name, cells):
     table = create_table(device="m", **{name: cells}, kbps=TRAFFIC)
     assert load_table(tmp_path, table, notices.append) == {"m/kbps": TRAFFIC.tolist()}
     assert any(notice.endswith(f": {name}") or repr(name) in notice for notice in notices)
+
+
+def test_hour_that_local_time_repeats_makes_no_id_of_an_attribute(tmp_path):
+    table = create_table(device="m", band="B3", kbps=TRAFFIC)
+    table = pd.concat([table[:36], table[24:].assign(band="B7")])
+    assert load_table(tmp_path, table) == {"m/kbps": TRAFFIC.tolist()}
+
+
+@pytest.mark.parametrize(("name", "interval", "period"), [("HOUR_ID", "h", 24), ("PERIOD_ID", "15min", 96)])
+def test_calendar_column_is_no_id_even_if_times_repeat_without_it(tmp_path, name, interval, period):
+    table = create_table(interval, cell="a", **{name: INDICES % period}, kbps=TRAFFIC)
+    assert load_table(tmp_path, table) == {"a/kbps": TRAFFIC.tolist()}
+    with pytest.raises(InvalidInputError, match="--time-column"):
+        load_table(tmp_path, table.assign(time=table["time"].dt.strftime("%Y-%m-%d 00:00:00")))
 
 
 @pytest.mark.parametrize("name", ["ip", "serving_cell_id", "vlan"])
@@ -199,4 +214,4 @@ def test_checked_row_count_does_not_grow_with_the_rows_fed(tmp_path, monkeypatch
     monkeypatch.setattr(sources, "MAX_EXTENT_BYTES", 1000)
     with mock.patch.object(dataset, "compute_conflict_share", wraps=dataset.compute_conflict_share) as spy:
         feed_table(tmp_path, create_table(load=TRAFFIC, rx_bytes=TOTALS), FakeCluster())
-    assert max(len(call.args[0].times) for call in spy.call_args_list) < 2 * dataset.CONTEXT_ROW_COUNT
+    assert max(len(call.args[0].times) for call in spy.call_args_list) < 2 * CONTEXT_ROW_COUNT

@@ -14,7 +14,7 @@ from collections.abc import Callable, Sequence
 from msgspec import structs
 
 from livestage.feed.batchers import Batcher
-from livestage.feed.read_log import Checkpoint, ReadLog, Update
+from livestage.feed.read_log import READ_LOG_FORMAT_VERSION, Checkpoint, ReadLog, Update
 from livestage.feed.read_log_v1 import Version1Replay
 from livestage.feed.source_reader import Entry, SourceReader
 from livestage.feed.sources import Signature, Source, SourceChangedError
@@ -163,20 +163,21 @@ class StreamFeed:
         )
         self._rewind_files(rejected_ids)
         is_new_path = not is_own_log and checkpoint.source_path != self._source_path
-        self._reconcile_files(checkpoint.options != batcher.options, is_new_path)
+        is_old_release = log.read_version() != READ_LOG_FORMAT_VERSION
+        self._reconcile_files(is_old_release or checkpoint.options != batcher.options, is_new_path)
         if should_discard_removed:
             row_count = self._rewind_files(
                 {entry.file_id for entry in self._queue} - self._reader.get_present_ids()
             )
             self._reader.notices.report_once(f"discarded {row_count} rows of removed files")
 
-    def _reconcile_files(self, has_new_options: bool, is_new_path: bool) -> None:
+    def _reconcile_files(self, may_parse_differently: bool, is_new_path: bool) -> None:
         """Verify the files. Queued rows are read again if they were corrected or may be read differently."""
         reader = self._reader
-        if has_new_options or not reader.source.is_seekable:
+        if may_parse_differently or not reader.source.is_seekable:
             names = reader.source.list_files(reader.notices)
             self._rewind_files({i for i in reader.get_present_ids() if reader.positions[i].name in names})
-        if has_new_options:
+        if may_parse_differently:
             for file_id, position in list(reader.positions.items()):
                 reader.set_positions(
                     {file_id: structs.replace(position, anchor=None, signature=_UNKNOWN_SIGNATURE)}

@@ -13,11 +13,12 @@ from livestage.feed.csv_reader.records import Header
 from livestage.feed.csv_reader.rows import Rows
 from livestage.feed.notices import Notices
 from livestage.feed.sources import Source
-from livestage.forecasting.dataset import SeriesStore, StoredObservations, StoredSeries
+from livestage.forecasting.dataset import SeriesDataset, StoredSeries
 from livestage.forecasting.options import FORECASTER_MODEL, ForecasterOptions, get_forecaster_options
 from livestage.forecasting.series import Series
 from livestage.forecasting.series_columns import Role
 from livestage.forecasting.series_columns_v1 import list_v1_layouts
+from livestage.forecasting.series_store import StoredObservations
 from livestage.forecasting.windows import sample_batch, select_training_series
 from livestage.protocol.batches import encode_batch
 from livestage.protocol.job import JobConfig
@@ -46,39 +47,39 @@ class WindowBatcher(Batcher):
         super().__init__(options, rows_per_batch or model_options.batch_rows, notices)
         self._model_options = model_options
         self._seed = seed
-        self._store = SeriesStore(options, notices, MAX_RETAINED_OBSERVATIONS)
+        self._dataset = SeriesDataset(options, notices, MAX_RETAINED_OBSERVATIONS)
 
     def inspect_rows(self, rows: Rows) -> None:
-        self._store.inspect_rows([rows])
+        self._dataset.inspect_rows([rows])
 
     def restore_batch(self, parts: Sequence[Rows]) -> None:
-        self._store.decide_attributes(parts)
+        self._dataset.decide_attributes(parts)
         super().restore_batch(parts)
 
     def add_rows(self, rows: Rows) -> tuple[int, bool]:
         if rows.list_names(Role.TIME_INDEX):
             return len(rows), False
         row_count, is_complete = super().add_rows(rows)
-        return row_count, is_complete and bool(self._store.trainable_keys)
+        return row_count, is_complete and bool(self._dataset.store.trainable_keys)
 
     def check_usable(self, source_name: str) -> None:
-        self._store.check_trainable(source_name)
+        self._dataset.store.check_trainable(source_name)
         super().check_usable(source_name)
 
     def report_unused_data(self) -> None:
-        self._store.report_unused_data()
+        self._dataset.store.report_unused_data()
 
     def select_columns(self, source_name: str, header: Header) -> list[Column]:
-        return self._store.select_columns(source_name, header)
+        return self._dataset.select_columns(source_name, header)
 
     def select_v1_layouts(self, header: Header) -> list[list[Column]]:
         return list_v1_layouts(header, self.options)
 
     def build_batch(self) -> bytes:
-        return self._draw_batch(self._get_series, len(self._store.trainable_keys), self.row_count)
+        return self._draw_batch(self._get_series, len(self._dataset.store.trainable_keys), self.row_count)
 
     def iterate_fixed_batches(self, source: Source, train_fraction: float) -> Iterator[BatchBuilder]:
-        all_series = SeriesStore(self.options, self.notices).load_series(source)
+        all_series = SeriesDataset(self.options, self.notices).load_series(source)
         selected = select_training_series(all_series, self._model_options, train_fraction)
         omitted_names = {series.name for series in all_series} - {series.name for series in selected}
         self.notices.report_names("series that are too short to train on", sorted(omitted_names))
@@ -86,16 +87,18 @@ class WindowBatcher(Batcher):
             yield partial(self._draw_batch, selected.__getitem__, len(selected), sequence)
 
     def _store_rows(self, rows: Rows) -> None:
-        self._store.add_rows(rows)
+        self._dataset.add_rows(rows)
 
     def _export_rows(self) -> StoredSeries:
-        return self._store.export_series()
+        return self._dataset.export_series()
 
     def _import_rows(self, encoded: msgspec.Raw) -> None:
-        self._store.import_series(msgspec.json.decode(encoded, type=StoredSeries | list[StoredObservations]))
+        self._dataset.import_series(
+            msgspec.json.decode(encoded, type=StoredSeries | list[StoredObservations])
+        )
 
     def _get_series(self, index: int) -> Series:
-        series = self._store.get_series(self._store.trainable_keys[index])
+        series = self._dataset.get_series(self._dataset.store.trainable_keys[index])
         return series.apply_log_scale() if self._model_options.log_scale else series
 
     def _draw_batch(self, get_series: Callable[[int], Series], series_count: int, draw: int) -> bytes:

@@ -13,7 +13,7 @@ from livestage.feed.notices import Notices
 from livestage.forecasting import counters
 from livestage.forecasting.counters import Trend
 from livestage.forecasting.hidden_ids import MIN_CALENDAR_PERIOD_S
-from livestage.forecasting.series import MIN_UNIX_TIME, FloatArray
+from livestage.forecasting.series import MIN_UNIX_TIME, FloatArray, check_repeated_times
 from livestage.forecasting.series_columns import METRIC_NAME, TIME_FRACTION_NAME, Role
 from livestage.protocol.errors import InvalidInputError
 
@@ -100,6 +100,8 @@ class ColumnClassifier:
             else:
                 is_counter[metric] = result
         if problems:
+            for key, times, values in (sample for metric in problems for sample in samples[metric]):
+                check_repeated_times("/".join(key), np.diff(times), values)  # The more likely cause.
             known = sorted(metric for metric in is_counter.keys() - problems.keys() if is_counter[metric])
             with_problems, without_problems = (
                 _format_options("--counter-column", [metric.partition("/")[0] for metric in metrics])

@@ -14,10 +14,10 @@ import torch
 from msgspec import Struct
 from torch import nn
 
-from livestage.forecasting.dataset import SECONDS_PER_DAY
 from livestage.forecasting.model import TrafficForecaster
 from livestage.forecasting.options import ForecasterOptions
 from livestage.forecasting.series import FloatArray, IndexArray, Series
+from livestage.forecasting.series_store import SECONDS_PER_DAY
 from livestage.forecasting.windows import build_history_batch, compute_normalization
 from livestage.protocol.errors import InvalidInputError
 

@@ -7,6 +7,7 @@ import numpy as np
 
 from livestage.forecasting.series import MIN_CONFLICT_COUNT, MIN_UNIX_TIME, FloatArray, IndexArray
 
+HOURS_PER_YEAR = 52 * 7 * 24
 MIN_CALENDAR_PERIOD_S = 23 * 3600
 MAX_PERIOD_DEVIATION = 0.25
 MAX_SLOT_OFFSET = 0.6
@@ -38,6 +39,10 @@ def compute_conflict_share(
     if (labels != np.rint(labels)).any():
         return 0.0
     is_change = np.append((np.diff(id_indices) == 0) & (np.diff(labels) != 0), False)
+    hours = times // 3600
+    repeated_hours = np.unique(hours[:-1][is_change[:-1] & (np.diff(times) == 0)])
+    if len(repeated_hours) and len(repeated_hours) <= np.ceil((np.ptp(hours) - 24) / HOURS_PER_YEAR):
+        is_change &= ~np.isin(hours, repeated_hours)  # Local time repeats one hour each year.
     if (change_count := np.count_nonzero(is_change)) < MIN_CONFLICT_COUNT:
         return 0.0
     rows, next_rows = _find_periodic_rows(column)

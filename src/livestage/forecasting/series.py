@@ -76,7 +76,7 @@ def build_series(
     order = np.argsort(times, kind="stable")
     times, values = times[order], values[order]
     differences = np.diff(times)
-    _check_repeated_times(name, differences, values)
+    check_repeated_times(name, differences, values)
     if not differences.any():
         return Series(name, np.zeros(1, np.int64), np.array([values.mean()]), None, TimeAxis(float(times[0])))
     offsets, interval = _compute_offsets(times, differences)
@@ -133,7 +133,7 @@ def _compute_median(values: FloatArray) -> float:
     return float(np.sort(values)[(len(values) - 1) // 2])
 
 
-def _check_repeated_times(name: str, time_differences: FloatArray, values: FloatArray) -> None:
+def check_repeated_times(name: str, time_differences: FloatArray, values: FloatArray) -> None:
     """Refuse to average what is evidently several series, or times that lost their precision."""
     is_repeat = time_differences == 0
     conflict_count = int(np.sum(is_repeat & (np.diff(values) != 0)))

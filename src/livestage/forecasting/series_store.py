@@ -1,0 +1,278 @@
+"""Holds the observations of each id and column."""
+
+import array
+import bisect
+import zlib
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from livestage.feed.csv_reader.options import FILE_COLUMN, NO_COLUMN, CsvOptions, normalize_name
+from livestage.feed.csv_reader.rows import Rows
+from livestage.feed.file_names import get_stem
+from livestage.feed.notices import Notices
+from livestage.forecasting.classification import (
+    ColumnRoles,
+    SeriesKey,
+    get_metric_name,
+)
+from livestage.forecasting.hidden_ids import ColumnSample
+from livestage.forecasting.series import MIN_UNIX_TIME, FloatArray, Series, TimeScale, build_series
+from livestage.forecasting.series_columns import Role
+from livestage.forecasting.windows import MIN_OBSERVATION_COUNT
+from livestage.protocol.errors import InvalidInputError
+
+MAX_SERIES_COUNT = 100_000
+MAX_MAGNITUDE = 1e100
+CONTEXT_ROW_COUNT = 48
+"""New rows are checked together with this many earlier ones of their series."""
+SPREADSHEET_DAY_RANGE = (20_000, 80_000)
+SPREADSHEET_DAY_OF_1970 = 25_569
+SECONDS_PER_DAY = 86_400
+
+
+class StoredObservations(NamedTuple):
+    key: SeriesKey
+    role: str
+    id_columns: list[str]
+    time_column: str
+    times: bytes
+    values: bytes
+    is_counter: bool = False
+    """Only read logs of version 2 set it. Their counters are decided again."""
+
+
+@dataclass
+class Observations:
+    role: str
+    id_columns: list[str]
+    time_column: str
+    times: "array.array[float]" = field(default_factory=lambda: array.array("d"))
+    values: "array.array[float]" = field(default_factory=lambda: array.array("d"))
+    series: Series | None = None
+    """Cached until the next observation."""
+
+
+class SeriesStore:
+    """A series is one value column of one id. Without an id column, the file name is the id."""
+
+    def __init__(
+        self, options: CsvOptions, notices: Notices, max_observation_count: int | None = None
+    ) -> None:
+        """With `max_observation_count`, each series keeps only that many of its latest rows."""
+        self.trainable_keys: list[SeriesKey] = []
+        """Sorted keys of the series that have `MIN_OBSERVATION_COUNT` observations."""
+        self._options = options
+        self._notices = notices
+        self._max_observation_count = max_observation_count
+        self.groups: dict[SeriesKey, dict[str, Observations]] = {}
+        """By id and column name."""
+        self._series_count = 0
+        self._value_columns: set[str] = set()
+        self._index_scales: dict[str, TimeScale] = {}
+
+    def add_rows(self, rows: Rows) -> None:
+        (time_column,) = rows.list_names(Role.TIME)
+        self._notices.report_names("time columns", [time_column])
+        times = _convert_times(rows.columns[time_column])
+        for name in rows.list_names(Role.TIME_INDEX):
+            index = rows.columns[name]
+            if index[-1] != index[0]:
+                unit_s = float((times[-1] - times[0]) / (index[-1] - index[0]))
+                self._index_scales.setdefault(name, TimeScale(unit_s, float(times[0] - index[0] * unit_s)))
+            return
+        names = rows.list_names(Role.VALUE, Role.ATTRIBUTE, Role.TEXT_LABEL, Role.OTHER_LABEL)
+        is_value = [rows.roles[name] == Role.VALUE for name in names]
+        matrix = np.array([_convert_labels(rows.columns[name]) for name in names])
+        is_present = ~np.isnan(matrix)
+        has_value = is_present[is_value].any(axis=0)
+        _check_rows(rows, np.isnan(times) & has_value, f"column {time_column!r} is empty")
+        is_too_large = (np.abs(matrix[is_value]) > MAX_MAGNITUDE).any(axis=0)
+        _check_rows(rows, is_too_large, f"a value exceeds the limit of {MAX_MAGNITUDE}")
+        self._value_columns.update(rows.list_names(Role.VALUE))
+        id_columns = sorted(rows.list_names(Role.ID, Role.TAG))
+        for identifier, indices in self._group_rows(rows, id_columns, has_value).items():
+            group_times = times[indices]
+            for name, values, mask in zip(names, matrix[:, indices], is_present[:, indices], strict=True):
+                if data := values[mask].tobytes():
+                    key, role = (*identifier, name), rows.roles[name]
+                    self.append_observations(
+                        StoredObservations(
+                            key, role, id_columns, time_column, group_times[mask].tobytes(), data
+                        )
+                    )
+
+    def append_observations(self, added: StoredObservations) -> None:
+        group, is_value = self.groups.setdefault(added.key[:-1], {}), added.role == Role.VALUE
+        if (observations := group.get(added.key[-1])) is None:
+            self._series_count += is_value
+            if self._series_count > MAX_SERIES_COUNT:
+                raise InvalidInputError(
+                    f"series {'/'.join(added.key)} exceeds the limit of {MAX_SERIES_COUNT} series; "
+                    "see --id-column"
+                )
+            observations = group[added.key[-1]] = Observations(
+                added.role, added.id_columns, added.time_column
+            )
+        old_count = len(observations.values)
+        observations.times.frombytes(added.times)
+        observations.values.frombytes(added.values)
+        observations.series = None
+        if is_value and old_count < MIN_OBSERVATION_COUNT <= len(observations.values):
+            bisect.insort(self.trainable_keys, added.key)
+        limit = self._max_observation_count
+        if limit is not None and len(observations.values) > 2 * limit:
+            del observations.times[:-limit], observations.values[:-limit]
+
+    def list_columns(self, preview: "SeriesStore", identifiers: list[SeriesKey]) -> dict[str, Observations]:
+        """Return one series of each column that the ids have."""
+        groups = (store.groups.get(key, {}) for store in (self, preview) for key in identifiers)
+        items: dict[str, Observations] = {}
+        for name, item in (entry for group in groups for entry in group.items()):
+            if name not in items or item.role == Role.VALUE:
+                items[name] = item
+        return items
+
+    def sample_column(
+        self, preview: "SeriesStore", identifiers: Iterable[SeriesKey], name: str, is_complete: bool
+    ) -> ColumnSample:
+        """Return the rows of `preview`, with all retained ones, or else the latest and concurrent ones."""
+        times, values, lengths = array.array("d"), array.array("d"), []
+        retained_count = self._max_observation_count or 0
+        for identifier in identifiers:
+            old, new = (store.groups.get(identifier, {}).get(name) for store in (self, preview))
+            old_length = len(times)
+            if old is not None:
+                start = -(retained_count if is_complete else CONTEXT_ROW_COUNT)
+                if new is not None and not is_complete and (first_time := min(new.times)) < old.times[-1]:
+                    old_times, old_values = (part[:start] for part in self._get_retained(old))
+                    is_concurrent = (old_times >= first_time) & (old_times <= max(new.times))
+                    times.frombytes(old_times[is_concurrent].tobytes())
+                    values.frombytes(old_values[is_concurrent].tobytes())
+                times += old.times[start:]
+                values += old.values[start:]
+            if new is not None:
+                times += new.times
+                values += new.values
+            lengths.append(len(times) - old_length)
+        id_indices = np.repeat(np.arange(len(lengths)), lengths)
+        sample = ColumnSample(id_indices, np.frombuffer(times), np.frombuffer(values))
+        if ((np.diff(sample.times) >= 0) | (np.diff(id_indices) > 0)).all():
+            return sample
+        order = np.lexsort((sample.times, id_indices))
+        return ColumnSample(id_indices, sample.times[order], sample.values[order])
+
+    def get_series(self, key: SeriesKey, roles: ColumnRoles) -> Series:
+        observations = self.groups[key[:-1]][key[-1]]
+        if observations.series is None:
+            is_counter = roles.is_counter[get_metric_name(key, observations.id_columns)]
+            times, values = self._get_retained(observations)
+            scale = self._index_scales.get(observations.time_column) or _infer_time_scale(
+                observations.time_column, times
+            )
+            observations.series = build_series("/".join(key), times, values, scale, is_counter)
+        return observations.series
+
+    def check_trainable(self, source_name: str) -> None:
+        lengths = self._get_series_lengths()
+        if not lengths:
+            raise InvalidInputError(f"{source_name} has no data rows with a time and a value")
+        if not self.trainable_keys:
+            key = max(lengths, key=lengths.__getitem__)
+            raise InvalidInputError(
+                f"{source_name}: the longest of {len(lengths)} series, {'/'.join(key)}, has "
+                f"{lengths[key]} observations, and {MIN_OBSERVATION_COUNT} are needed. "
+                "--id-column and --merge-files set which rows form a series"
+            )
+
+    def report_unused_data(self) -> None:
+        lengths = self._get_series_lengths()
+        short_names = ["/".join(key) for key in lengths if lengths[key] < MIN_OBSERVATION_COUNT]
+        self._notices.report_names(
+            f"series that are not used until they have {MIN_OBSERVATION_COUNT} observations", short_names
+        )
+        empty_names = self._value_columns - {key[-1] for key in lengths}
+        self._notices.report_names(
+            "columns that are not used, because they have no number", sorted(empty_names)
+        )
+        if stated_names := set(map(normalize_name, self._options.counter_columns)) - {NO_COLUMN}:
+            stated_names -= {normalize_name(part) for key in lengths for part in key}
+            self._notices.report_names("--counter-column matches no series", sorted(stated_names))
+
+    def export_observations(self) -> list[StoredObservations]:
+        stored = []
+        for key, item in self._list_observations():
+            times, values = self._get_retained(item)
+            fields = (item.role, item.id_columns, item.time_column, times.tobytes(), values.tobytes())
+            stored.append(StoredObservations(key, *fields))
+        return stored
+
+    def _get_series_lengths(self) -> dict[SeriesKey, int]:
+        return {key: len(item.values) for key, item in self._list_observations() if item.role == Role.VALUE}
+
+    def _list_observations(self) -> list[tuple[SeriesKey, Observations]]:
+        return [((*key, name), item) for key, group in self.groups.items() for name, item in group.items()]
+
+    def _get_retained(self, observations: Observations) -> tuple[FloatArray, FloatArray]:
+        start = -(self._max_observation_count or 0)
+        return np.frombuffer(observations.times[start:]), np.frombuffer(observations.values[start:])
+
+    def _group_rows(
+        self, rows: Rows, id_columns: list[str], has_value: NDArray[np.bool_]
+    ) -> Mapping[SeriesKey, list[int]]:
+        # Tags alone, such as a port, do not tell one device's file from another's.
+        is_global = self._options.merge_files or rows.list_names(Role.ID)
+        is_file_stated = FILE_COLUMN in self._options.id_columns and FILE_COLUMN not in rows.columns
+        file_id = () if is_global and not is_file_stated else (get_stem(rows.source_name),)
+        indices = np.flatnonzero(has_value).tolist()
+        if not id_columns:
+            return {file_id: indices}
+        identifiers = [[stem] * len(rows) for stem in file_id]
+        for name in id_columns:
+            cells = rows.columns[name]
+            if rows.roles[name] == Role.ID:
+                _check_rows(rows, (cells == "") & has_value, f"id column {name!r} is empty")
+            # Spreadsheets and pandas write the id 7 as 7.0 once its column has held a missing value.
+            identifiers.append(
+                [cell[:-2] if cell[-2:] == ".0" and cell[:-2].isdigit() else cell for cell in cells]
+            )
+        keys = list(zip(*identifiers, strict=True))
+        groups: dict[SeriesKey, list[int]] = {}
+        for index in indices:
+            groups.setdefault(keys[index], []).append(index)
+        return groups
+
+
+def _convert_times(times: NDArray[Any]) -> FloatArray:
+    """Return Unix times in seconds. Small numbers, which are an index or spreadsheet days, are unchanged."""
+    if times.dtype.kind == "M":
+        return np.where(np.isnat(times), np.nan, times.astype(np.int64) / 1e6)
+    exponents = sum(times >= MIN_UNIX_TIME * 1000**power for power in (1, 2, 3))
+    return np.asarray(times / 1000.0**exponents)
+
+
+def _convert_labels(cells: NDArray[Any]) -> FloatArray:
+    """Give each text a number, so that labels are stored like values. Numbers are unchanged."""
+    if cells.dtype != object:
+        return cells
+    checksums = np.fromiter(map(zlib.crc32, map(str.encode, cells)), np.float64, len(cells))
+    return np.where(checksums == 0, np.nan, checksums)  # The empty text has the checksum 0.
+
+
+def _infer_time_scale(time_column: str, times: FloatArray) -> TimeScale | None:
+    if times.min() >= MIN_UNIX_TIME:
+        return TimeScale(1.0, 0.0)
+    is_in_day_range = SPREADSHEET_DAY_RANGE[0] < times.min() and times.max() < SPREADSHEET_DAY_RANGE[1]
+    if is_in_day_range and ("date" in time_column or (times % 1 != 0).any()):
+        return TimeScale(SECONDS_PER_DAY, -SPREADSHEET_DAY_OF_1970 * SECONDS_PER_DAY)
+    return None
+
+
+def _check_rows(rows: Rows, is_invalid: NDArray[np.bool_], reason: str) -> None:
+    if is_invalid.any():
+        raise InvalidInputError(
+            f"{rows.source_name}, line {rows.line_numbers[is_invalid.argmax()]}: {reason}"
+        )
