@@ -75,6 +75,8 @@ the longest stall 0.33 s. A fixed delay during every migration would have cost g
 The first version throttled only for drains. A saturated job would then never replace a crashed holder, so
 a stage with two holders gets the same help, up to 0.32 s.
 
+This alone lost stages on short notice. See `drain-deadlines.md`.
+
 ## Start-up
 
 A server that joins after step 1 needs a copy. Step 1 waits until every stage has its holders, or until no

@@ -1,0 +1,63 @@
+# Keeping a stage whose holders all leave
+
+## Problem
+
+Both holders of a stage got 10 s of notice for a copy with 2.4 s of wire time, in a saturated job with two exports.
+Neither was released, and the stage had no live copy at the deadline. There were three causes:
+
+- The delay grew by 40 ms a second, so it needed 8 s to reach 0.32 s.
+- When the estimate said that no step period met the deadline, the delay stayed at 0.32 s. But that estimate used the
+  rate which the copy got beside activations and exports, so it was most pessimistic when a delay would help most.
+- Exports yielded only to the learner of a stage's *only* holder.
+
+## Decision
+
+The order is: keep the stage, then P4's 5 s, then a stall of 0.25 s, then exports.
+
+1. **Deadline delay.** Every tick computes the delay with which the learners arrive one handoff time (3 s, plus 2 s a GB)
+   before commits would stop. It is at most 4 s. It applies at once if no holder stays, or within 20 s of the deadline.
+2. **Hold.** If no holder stays, and no learner would arrive with that 4 s delay, no step starts until one would, or until
+   the last deadline. A learner that needs four times the time left gets only the 4 s delay.
+3. **Priority.** While steps are delayed by more than 0.125 s, a stage that needs learners for a deadline serves no export,
+   and those learners use the larger window.
+
+The handoff time and the factor of four are chosen slack, and were not tuned.
+
+## What each rule gains
+
+In the simulator, with `reclaim_holders` of `tests/simulation/test_drain_deadlines.py`: a saturated job, two exports, three
+seeds. A cell has the runs that kept the stage, the runs that released both holders, and the longest stall in seconds.
+
+| Wire time; notice, s | 2; 7.5 | 12; 13.2 | 12; 25 | 12; 75 |
+|---|---|---|---|---|
+| Gradual delay only | 1, 0, 0.5 | 0, 0, 0.7 | 0, 0, 0.7 | 3, 3, 1.2 |
+| Priority | 3, 1, 0.5 | 0, 0, 0.7 | 3, 2, 0.8 | 3, 3, 0.6 |
+| Deadline delay | 3, 3, 4.3 | 0, 0, 4.3 | 3, 2, 4.3 | 3, 3, 1.0 |
+| Deadline delay, hold | 3, 3, 4.4 | 0, 0, 11.6 | 3, 2, 4.3 | 3, 3, 1.0 |
+| Deadline delay, priority | 3, 3, 1.5 | 0, 0, 4.3 | 3, 3, 1.9 | 3, 3, 0.6 |
+| All three (chosen) | 3, 3, 1.5 | 3, 0, 12.0 | 3, 3, 1.9 | 3, 3, 0.6 |
+
+**Wrong guess.** I took exports for a detail. A delay without priority gives the freed link to the exports: the stall
+is up to three times as long, and even a hold loses the stage.
+
+On real processes, with the scenario of the problem, on a loaded host:
+
+| Notice, s | Version | Runs | Both released | Drain, s | Longest stall, s |
+|---|---|---|---|---|---|
+| 10 | Before | 1 | 0, stage lost | | |
+| 10 | After | 5 | 5 | 6.0 to 6.5 | 1.0 to 1.5 |
+| 7.5 | Before | 1 | 0, stage lost | | |
+| 7.5 | After | 5 | 5 | 4.4 to 4.6 | 1.8 to 3.4 |
+
+## Not built
+
+- A hold from the notice on is simpler, but stalls for a whole copy, 12 s at full size, however long the notice is.
+- The deadline delay could replace the gradual one everywhere. The first estimates of a copy are pessimistic, so ordinary
+  drains would pay for them, although no stage is at risk.
+
+## Side effects
+
+- An export fails after 60 s without progress, so that timeout is suspended while steps are delayed.
+- The step after a hold was reported as `step_stuck`, because the delay had already fallen. Status now has the delay
+  that the running step got.
+- The forecast assumes 1 Gbps until a copy has measured a link. `drain` therefore also warns while it waits.
