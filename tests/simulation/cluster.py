@@ -103,12 +103,13 @@ class Cluster:
                 **common,
                 store=StoreConfig(kind="etcd"),
                 max_pending_batches=self.settings.max_pending_batches,
+                workers=tuple(worker.name for worker in self.workers[: self.settings.server_count]),
             )
             store = StoreClient(self.store, process)
             process.machine = Coordinator(
                 process, node.disk, store, self.manifest, config, partial(self._verify_snapshot, node.disk)
             )
-            process.check_invariants = partial(_check_leader_invariants, process.machine)
+            process.check_invariants = partial(_check_coordinator_invariants, process.machine)
         else:
             zone = f"zone{int(node.name[1:]) % self.settings.zone_count}"
             config = WorkerConfig(**common, address=f"{node.name}:1", zone=zone)
@@ -187,9 +188,9 @@ class Cluster:
             process.call_later(EXIT_POLL_S, self._poll_exit, process)
 
 
-def _check_leader_invariants(coordinator: Coordinator) -> None:
-    if coordinator.node is not None and coordinator.node.leader is not None:
-        coordinator.node.leader.check_invariants()
+def _check_coordinator_invariants(coordinator: Coordinator) -> None:
+    if coordinator.node is not None:
+        coordinator.node.check_invariants()
 
 
 def _build_manifest(settings: Settings, reference: ReferenceExecution) -> JobManifest:

@@ -11,7 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from livestage.coordinator import schema
-from livestage.coordinator.store_copy import StoreCopy
+from livestage.coordinator.store_copy import StoreCopy, Verdict
 from livestage.protocol.metadata import Transaction
 from livestage.protocol.witness import Position, Witness
 from tests.simulation import profiles
@@ -92,9 +92,9 @@ class ForgetfulStore:
 def create_forgetful_store(simulation: Simulation) -> Iterator[ForgetfulStore]:
     store, add_witness = ForgetfulStore(simulation), StoreCopy.add_witness
 
-    def record_witness(copy: StoreCopy, witness: Witness) -> None:
+    def record_witness(copy: StoreCopy, witness: Witness) -> Verdict:
         store.record_effect(witness.position)
-        add_witness(copy, witness)
+        return add_witness(copy, witness)
 
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(StoreCopy, "add_witness", record_witness)

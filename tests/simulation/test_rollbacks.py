@@ -11,6 +11,7 @@ from livestage.coordinator.errors import UnavailableError
 from livestage.coordinator.lineage import Lineage
 from livestage.coordinator.log.local_log import LocalLog
 from livestage.coordinator.replicated_store import ReplicatedStore
+from livestage.coordinator.start_gate import StartGate
 from livestage.coordinator.store_copy import StoreCopy
 from livestage.coordinator.witnesses import Witnesses
 from livestage.protocol.messages import Heartbeat, ObjectKind, ReadRequest
@@ -313,12 +314,12 @@ RULES: dict[str, tuple[Callable[[Simulation, ForgetfulStore], None], str, Substi
     "wait_for_most_workers": (
         run_old_image_with_a_stale_worker,
         "forgotten",
-        Substitution(Witnesses.has_heard_enough, "if has_all_workers ", "if heard_names "),
+        Substitution(StartGate.has_heard_enough, "self._has_heard_everyone()", "self._reports"),
     ),
     "copy_that_only_advances": (
         run_old_backup,
         "forgotten|P4",
-        Substitution(StoreCopy._replace_values, "(is_term_valid and is_complete)", "is_term_valid"),
+        Substitution(StoreCopy._replace_values, "self._can_change_to(lineage)", "True"),
     ),
     "complete_log_before_the_end_of_a_refill": (
         run_empty_disks_on_slow_links,
@@ -328,7 +329,7 @@ RULES: dict[str, tuple[Callable[[Simulation, ForgetfulStore], None], str, Substi
     "tag_of_a_witness": (
         run_false_witness,
         "P4",
-        Substitution(Witnesses._is_credible, "lineage.is_authentic(witness)", "True"),
+        Substitution(Lineage.is_authentic, "hmac.compare_digest(", "(lambda *_: True)("),
     ),
 }
 """A scenario, the violation that it gives without the rule, and the rule's removal."""

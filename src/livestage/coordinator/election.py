@@ -18,6 +18,7 @@ from livestage.coordinator.peers import Peers
 from livestage.coordinator.schema import Leadership, decode_value, encode_value
 from livestage.coordinator.store_copy import StoreCopy
 from livestage.coordinator.takeover import take_over_store
+from livestage.protocol.errors import check_invariant
 from livestage.protocol.metadata import MetadataStore, Transaction, TransactionResult
 from livestage.protocol.replication import CoordinatorHeartbeat
 from livestage.protocol.timeouts import TIMEOUTS
@@ -129,6 +130,17 @@ class Election:
             self._activity_time = self._context.get_time()
             self._timeout_s = self._context.environment.random.uniform(*TAKEOVER_TIMEOUT_S)
 
+    def check_invariants(self) -> None:
+        context, leadership = self._context, self._leadership
+        is_highest = self.term >= max(self._copy.leadership.term, self.released_term)
+        check_invariant(is_highest, "the election knows of the copy's term")
+        check_invariant((self.leader == context.name) == (leadership is not None), "a leader has a term")
+        if leadership is not None:
+            is_own = leadership == Leadership(self.term, context.name, context.incarnation)
+            check_invariant(is_own and leadership == self._copy.leadership, "a leader has the newest term")
+            check_invariant(self._copy.missing is None, "a leader lacks no witnessed transaction")
+            check_invariant(not self._is_taking_over, "a leader is not a candidate")
+
     def _renew_lease(self, leadership: Leadership) -> None:
         sent_time = self._context.environment.get_time()
         if self._is_renewing or sent_time - self._renewal_time < RENEWAL_INTERVAL_S:
@@ -221,7 +233,7 @@ class Election:
 
     def _has_newer_copy(self, peer: CoordinatorHeartbeat) -> bool:
         """A copy that lacks a witnessed transaction does not count, whatever its position."""
-        return peer.copy_position > self._copy.position and len(peer.witnesses) == 1
+        return peer.copy_position > self._copy.position and not peer.is_copy_blocked
 
     def _get_candidate_delay(self) -> float:
         """Let a coordinator go first that hears more workers, has more of the log or did not just resign."""
@@ -236,6 +248,8 @@ class Election:
         context = self._context
         leadership = Leadership(self.term + 1, context.name, context.incarnation)
         target = self._copy.values | {schema.TERM_KEY: encode_value(leadership)}
+        if terms := self._copy.pending_abandoned_terms:  # The other copies do not count without them.
+            target[schema.TRANSACTION_KEY] = encode_value(self._copy.lineage.add_abandoned_terms(terms))
 
         def handle_end(stored: dict[str, bytes]) -> None:
             self._is_taking_over = False
@@ -245,7 +259,7 @@ class Election:
             if not (self.is_candidate and self._copy.adopt_values(stored) and self._is_caught_up()):
                 self.released_term = self.term
                 return
-            if schema.decode_lineage(values) != self._copy.lineage:
+            if schema.decode_lineage(values).position != self._copy.position:
                 message = f"the metadata store was lost or rolled back, and {context.name} rebuilt it"
                 context.report_incident("store_rebuilt", message)
             self._leadership, self.leader = leadership, context.name

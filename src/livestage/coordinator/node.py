@@ -15,7 +15,8 @@ from livestage.coordinator.log.local_log import LocalLog, LogContents, open_log
 from livestage.coordinator.peers import Peers
 from livestage.coordinator.replicated_store import ReplicatedStore
 from livestage.coordinator.schema import Leadership, StoredState
-from livestage.coordinator.store_copy import StoreCopy
+from livestage.coordinator.start_gate import StartGate
+from livestage.coordinator.store_copy import StoreCopy, Verdict
 from livestage.coordinator.term_confirmer import TermConfirmer
 from livestage.coordinator.witnesses import Witnesses
 from livestage.protocol import messages, replication
@@ -25,7 +26,7 @@ from livestage.protocol.metadata import MetadataStore, TransactionResult
 from livestage.protocol.records import CommitRecord
 from livestage.protocol.status import CoordinatorStatus
 from livestage.protocol.timeouts import TIMEOUTS
-from livestage.protocol.witness import Witness, describe_witness
+from livestage.protocol.witness import NO_WITNESS, Witness, describe_witness
 from livestage.storage.store_copy_file import CopyContents, read_store_copy
 
 YIELD_INTERVAL_S = 30.0
@@ -61,6 +62,7 @@ class Node:
         self.peers = Peers(context)
         self.copy = StoreCopy(context, file_system, disk.store_copy, self.send_heartbeats)
         self.witnesses = Witnesses(context, self.peers, self.copy)
+        self.start_gate = StartGate(context, self.peers, self.copy)
         self.term_confirmer = TermConfirmer(context, self.peers)
         self._local_log = LocalLog(
             context, file_system, self.peers, self.copy, verify_snapshot, disk.log, on_commit
@@ -80,6 +82,8 @@ class Node:
         """Whether this process has once had everything that took effect. Until then it does not count."""
         self.leader: Leader | None = None
         self._replicated_store: ReplicatedStore | None = None
+        self._foreign_peers: set[str] = set()
+        """Those whose logs may be of another history."""
         self._revoked: tuple[str, ...] = ()
         self._connected_time = 0.0
         self._yield_time = -YIELD_INTERVAL_S
@@ -113,6 +117,7 @@ class Node:
 
     def send_heartbeats(self) -> None:
         context, copy = self._context, self.copy
+        is_blocked = self.witnesses.find_blocking_witness() is not None
         heartbeat = replication.CoordinatorHeartbeat(
             incarnation=context.incarnation,
             term=self.election.term,
@@ -120,7 +125,8 @@ class Node:
             released_term=self.election.released_term,
             copy_leadership=(copy.leadership.term, copy.leadership.incarnation),
             copy_position=copy.position,
-            is_copy_counted=copy.is_durable and self.has_caught_up and copy.missing is None,
+            is_copy_counted=copy.is_durable and self.has_caught_up and not is_blocked,
+            is_copy_blocked=is_blocked,
             witnesses=copy.get_witnesses(),
             first_log_step=self.log.first_step,
             status=self._local_log.get_status(),
@@ -143,17 +149,16 @@ class Node:
         if self.election.leader is not None or not self.election.has_read_store:
             return None
         if (gap := self._describe_gap()) is not None:
-            remedy = f"Start {absent_peers} with its disk" if absent_peers else "Restore the newest disks"
+            remedy = f"Start {absent_peers} with its disk"
+            if not absent_peers:
+                remedy = "Keep a copy of the present disks, restore the newest ones"
             return (
-                f"acknowledged data is missing: {gap}. If the network is cut, restore it. Otherwise the "
-                f"metadata store was lost or rolled back. {remedy}, and the job continues. If that data is "
-                "gone for good, start a successor job"
+                f"acknowledged data is missing: {gap}. If the network is cut, restore it. Otherwise "
+                f"coordinators have lost their disks or were rolled back. {remedy}, and the job continues. "
+                "If that data is gone for good, or there are two histories, run `livestage history show`"
             )
         if not self.has_caught_up:
-            return (
-                f"{self._context.name} has started, and waits for the workers to confirm that its disk is "
-                f"not old. Start them{absent_peers and f', or {absent_peers}'}"
-            )
+            return self.start_gate.describe_wait()
         return None
 
     def get_coordinator_statuses(self) -> tuple[CoordinatorStatus, ...]:
@@ -169,14 +174,17 @@ class Node:
         last_step = self._local_log.get_longest_log_step()
         return last_step + 1 if last_step < self.copy.get_state().archived_step else None
 
+    def check_invariants(self) -> None:
+        for part in (self.election, self.copy, self.witnesses, self.leader):
+            if part is not None:
+                part.check_invariants()
+
     def _describe_gap(self) -> str | None:
         """Describe what has taken effect and is not in this coordinator's copy of the store."""
         copy, state = self.copy, self.copy.get_state()
-        if copy.missing is not None:
-            own = describe_witness(Witness(copy.position, state.head, state.tail))
-            return (
-                f"a node has witnessed {describe_witness(copy.missing)}, but {self._context.name} has {own}"
-            )
+        if (blocking := self.witnesses.find_blocking_witness()) is not None:
+            (node, witness), own = blocking, describe_witness(Witness(copy.position, state.head, state.tail))
+            return f"{node} has witnessed {describe_witness(witness)}, but {self._context.name} has {own}"
         # Version 0.1 left no witnesses, so its logs are the only evidence.
         if (log_step := self._local_log.get_longest_log_step()) > state.head:
             return f"a log has step {log_step}, but {self._context.name} has head {state.head}"
@@ -186,7 +194,7 @@ class Node:
         """Return whether the copy has all that took effect, as far as this process can know."""
         if not self.election.has_read_store or self._describe_gap() is not None:
             return False
-        if not self.has_caught_up and self.witnesses.has_heard_enough():
+        if not self.has_caught_up and self.start_gate.has_heard_enough():
             self.has_caught_up = True
             self._set_revoked(self.copy.get_state().settings.revoked)
         return self.has_caught_up
@@ -205,42 +213,63 @@ class Node:
                 self._handle_confirm_term(sender, message)
             case replication.TermConfirmed():
                 self.term_confirmer.handle_confirmation(sender, message)
-            case replication.BatchStored() if self.leader is not None:
+            case replication.BatchStored() if self.leader is not None and sender not in self._foreign_peers:
                 self.leader.sequencer.handle_batch_stored(sender, message)
             case _:
                 self._local_log.handle_message(sender, message)
 
     def _handle_confirm_term(self, sender: str, request: replication.ConfirmTerm) -> None:
         is_current = self.copy.leadership == Leadership(request.term, sender, request.incarnation)
-        if is_current and self.has_caught_up and self.copy.missing is None:
+        if is_current and self.has_caught_up and self.witnesses.find_blocking_witness() is None:
             self._context.environment.send(sender, replication.TermConfirmed(request))
 
     def _handle_peer_heartbeat(self, sender: str, heartbeat: replication.CoordinatorHeartbeat) -> None:
+        verdict = self.witnesses.handle_report(sender, heartbeat.witnesses[0])
+        for witness in heartbeat.witnesses[1:]:
+            self.copy.add_witness(witness)
+        self._foreign_peers.discard(sender)
+        if verdict in (Verdict.ABANDONED, Verdict.UNVERIFIABLE):
+            self._foreign_peers.add(sender)
+            status = replace(heartbeat.status, last_log_step=0, is_refilling=True)
+            heartbeat = replace(heartbeat, first_log_step=1, status=status, worker_count=0)
         self.peers.handle_heartbeat(sender, heartbeat)
         self.election.handle_heartbeat(sender, heartbeat)
-        for witness in heartbeat.witnesses:
-            self.copy.add_witness(witness)
         self._handle_witnesses()
-        if heartbeat.lease_count is not None and self.copy.missing is None:
+        if heartbeat.lease_count is not None and verdict is Verdict.VALID and self.copy.missing is None:
             self._local_log.add_committed_records(heartbeat.witnesses[0].head)
         if self._replicated_store is not None:
             self._replicated_store.handle_heartbeat(sender, heartbeat)
 
     def _handle_worker_message(self, sender: str, message: messages.Message) -> None:
         match message:
-            case messages.Heartbeat() if self.witnesses.handle_report(sender, message.witness):
-                self.peers.record_worker(sender)
-                self._handle_witnesses()
-                if self.leader is not None:
-                    self.witnesses.update_worker(sender, message.witness)
-                    self.leader.handle_heartbeat(sender, message)
+            case messages.Heartbeat():
+                self._handle_worker_heartbeat(sender, message)
             case messages.Vote() if self.leader is not None:
                 self.leader.handle_vote(sender, message)
             case messages.CommitRequest() if self.has_caught_up:
                 self._local_log.server.handle_commit_request(sender, message)
 
+    def _handle_worker_heartbeat(self, sender: str, heartbeat: messages.Heartbeat) -> None:
+        witness = heartbeat.witness
+        verdict = self.witnesses.handle_report(sender, witness)
+        if verdict is Verdict.VALID:
+            self.peers.record_worker(sender)
+        self._handle_witnesses()
+        if verdict is Verdict.UNVERIFIABLE:
+            return
+        if is_abandoned := verdict is Verdict.ABANDONED:
+            self.start_gate.record_report(sender, NO_WITNESS, None)
+        else:
+            self.start_gate.record_report(sender, witness, heartbeat.disk_stage)
+        if verdict is not Verdict.VALID:
+            if self.election.get_claimed_lease() is not None:
+                self._context.environment.send(sender, replication.DiscardWitness(witness, is_abandoned))
+        elif self.leader is not None:
+            self.witnesses.update_worker(sender, witness)
+            self.leader.handle_heartbeat(sender, heartbeat)
+
     def _handle_witnesses(self) -> None:
-        if self.copy.missing is not None:
+        if self.witnesses.find_blocking_witness() is not None:
             self.election.step_down()
         self.witnesses.release_waiter()
 

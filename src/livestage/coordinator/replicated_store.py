@@ -97,7 +97,11 @@ class ReplicatedStore:
 
     def _write(self, transaction: Transaction, callback: ResultHandler) -> None:
         leadership, generator = self._leadership, self._context.environment.random
-        lineage = self._lineage.create_successor(leadership.term, leadership.incarnation, generator)
+        is_acknowledged = not schema.ACKNOWLEDGED_KEYS.isdisjoint(transaction.puts)
+        lineage = self._lineage.add_abandoned_terms(self._copy.pending_abandoned_terms)
+        lineage = lineage.create_successor(
+            leadership.term, leadership.incarnation, generator, is_acknowledged
+        )
         puts = transaction.puts | {schema.TRANSACTION_KEY: encode_value(lineage)}
 
         def handle_result(result: TransactionResult) -> None:

@@ -14,8 +14,9 @@ from livestage.protocol.records import BatchRecord, CommitRecord, ControlRecord
 
 T = TypeVar("T")
 
-STORE_FORMAT_VERSION = 2
-"""Version 1 had no copies on the coordinators, and no more of the lineage than its term and index."""
+STORE_FORMAT_VERSION = 3
+"""Version 1 had no copies on the coordinators, and no more of the lineage than its term and index.
+Version 2's lineage had no acknowledged position and no abandoned terms."""
 
 GUARD_PREFIX = "guard/"
 TERM_KEY = "guard/term"
@@ -37,6 +38,8 @@ COUNTER_KEYS = (
     ARCHIVED_KEY,
 )
 """Integers that only increase. An absent key is 0."""
+ACKNOWLEDGED_KEYS = frozenset({TAIL_KEY, HEAD_KEY, SETTINGS_VERSION_KEY})
+"""A client is told of every transaction that writes one of them: a batch, a commit or a command."""
 
 DATA_PREFIX = "data/"
 MEMBERSHIP_KEY = "data/membership"

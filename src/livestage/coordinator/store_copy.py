@@ -5,23 +5,40 @@ A transaction takes effect only when a majority of the copies has it. Invariants
 - Its values are ones that the store has held.
 - Neither its term nor its position decreases, and a term has one leader. So a majority accepts a new term
   only if its contents include every transaction that took effect, and then refuses the old leader.
-- It contains `confirmed`, and does not contain `missing`. Only to get `missing` does its position decrease,
-  which drops writes that have not taken effect.
+- It contains `confirmed`, and does not contain `missing`. Its key verifies both.
+- Only to get another history's transaction does its position decrease, which drops writes that have not
+  taken effect, or that no client was told of.
 """
 
-from collections.abc import Callable
+import enum
+from collections.abc import Callable, Iterable
 
 from livestage.coordinator import schema
 from livestage.coordinator.context import Context
+from livestage.coordinator.lineage import AbandonedTerm, Lineage
 from livestage.coordinator.schema import StoredState
 from livestage.protocol.environment import FileSystem, Lane
+from livestage.protocol.errors import check_invariant
 from livestage.protocol.replication import StoreUpdate
-from livestage.protocol.witness import Position, Witness
+from livestage.protocol.witness import NO_WITNESS, Position, Witness
 from livestage.storage.store_copy_file import CopyContents, StoreCopyWriter
 
 MAX_EARLY_UPDATES = 64
 REWRITE_INTERVAL_S = 30.0
 """Rewriting the file from memory repairs damage to it."""
+
+
+class Verdict(enum.Enum):
+    """What a witness means for a copy."""
+
+    VALID = "valid"
+    """The copy contains it, or must get it."""
+    SUPERSEDED = "superseded"
+    """Of another branch of this job, whose acknowledged transactions the copy contains."""
+    ABANDONED = "abandoned"
+    """Of a history that the operator did not choose, or of another start that acknowledged nothing."""
+    UNVERIFIABLE = "unverifiable"
+    """False, or of a history whose key the copy does not have."""
 
 
 class StoreCopy:
@@ -39,10 +56,12 @@ class StoreCopy:
         """Every key but the lease. It is replaced, and never changed in place."""
         self.leadership = schema.decode_leadership(self.values)
         self.lineage = schema.decode_lineage(self.values)
-        self.confirmed = Witness()
+        self.confirmed = NO_WITNESS
         """The highest witness that the copy contains."""
         self.missing: Witness | None = None
         """The highest witness that it does not contain."""
+        self.pending_abandoned_terms: tuple[AbandonedTerm, ...] = ()
+        """Abandoned by a command to this process, and not yet in `lineage`."""
         self.write_problem: str | None = None
         self._state: StoredState | None = None
         self._early_updates: dict[Position, StoreUpdate] = {}
@@ -70,11 +89,28 @@ class StoreCopy:
             self._state = StoredState.decode(self.values)
         return self._state
 
-    def add_witness(self, witness: Witness) -> None:
-        if self.lineage.contains(witness.position):
+    def add_witness(self, witness: Witness) -> Verdict:
+        """Keep `witness` if it is valid."""
+        verdict = self._classify_witness(witness)
+        if verdict is Verdict.VALID and self.lineage.contains(witness.position):
             self.confirmed = max(self.confirmed, witness)
-        else:
-            self.missing = max(self.missing or witness, witness)
+            self._review_missing_witness()
+        elif verdict is Verdict.VALID:
+            self.missing = max(self.missing or witness, witness, key=Witness.get_rank)
+        return verdict
+
+    def abandon_witnesses(self, witnesses: Iterable[Witness]) -> None:
+        self.pending_abandoned_terms += tuple(map(self.lineage.identify_term, witnesses))
+        self._review_missing_witness()
+
+    def check_invariants(self) -> None:
+        lineage, missing = self.lineage, self.missing
+        check_invariant(lineage.contains(self.confirmed.position), "the copy contains its confirmed witness")
+        check_invariant(not (missing and lineage.contains(missing.position)), "the copy lacks `missing`")
+        are_verified = all(item == NO_WITNESS or lineage.is_authentic(item) for item in self.get_witnesses())
+        check_invariant(are_verified, "the copy stores only witnesses that its key verifies")
+        check_invariant(not lineage.is_partial, "the copy is not of a store that is being rebuilt")
+        check_invariant(lineage.term <= self.leadership.term, "no write has a later term than the copy")
 
     def adopt_values(self, values: dict[str, bytes]) -> bool:
         """Take over contents that the store has held. Return false if an invariant forbids that."""
@@ -103,20 +139,55 @@ class StoreCopy:
                 values.pop(key, None)
             self._replace_values(values)
 
+    def _classify_witness(self, witness: Witness) -> Verdict:
+        lineage = self.lineage
+        if witness in (self.confirmed, NO_WITNESS):
+            return Verdict.VALID
+        term = lineage.identify_term(witness)
+        if term.has_same_key and lineage.contains(witness.position):
+            return Verdict.VALID
+        if term in lineage.abandoned_terms + self.pending_abandoned_terms:
+            return Verdict.ABANDONED
+        if not term.has_same_key:
+            return Verdict.ABANDONED if witness.acknowledged_position == Position() else Verdict.UNVERIFIABLE
+        is_lower = witness.get_rank() < self.confirmed.get_rank()
+        is_superseded = is_lower and lineage.contains(witness.acknowledged_position)
+        return Verdict.SUPERSEDED if is_superseded else Verdict.VALID
+
+    def _review_missing_witness(self) -> None:
+        missing, self.missing = self.missing, None
+        if missing is not None:
+            self.add_witness(missing)
+
+    def _can_change_to(self, lineage: Lineage) -> bool:
+        own, missing = self.lineage, self.missing
+        is_newer = lineage.position >= own.position
+        if own.witness_key not in (b"", lineage.witness_key):
+            return own.is_new and (is_newer or not lineage.is_new)
+        has_missing = missing is not None and lineage.contains(missing.position)
+        if lineage.contains(self.confirmed.position):
+            return is_newer or has_missing
+        is_outranked = missing is not None and missing.get_rank() > self.confirmed.get_rank()
+        return has_missing and is_outranked and lineage.contains(own.acknowledged_position)
+
     def _replace_values(self, values: dict[str, bytes]) -> bool:
         leadership, lineage = schema.decode_leadership(values), schema.decode_lineage(values)
         is_term_valid = leadership == self.leadership or leadership.term > self.leadership.term
-        is_newer = lineage.position >= self.position or (
-            self.missing is not None and lineage.contains(self.missing.position)
-        )
-        is_complete = is_newer and lineage.contains(self.confirmed.position)
-        if not (is_term_valid and is_complete) or lineage.is_partial:
+        if not (is_term_valid and self._can_change_to(lineage)) or lineage.is_partial:
             return False
         if (leadership, lineage) != (self.leadership, self.lineage):
+            has_same_key = lineage.witness_key == self.lineage.witness_key
+            if self.confirmed != NO_WITNESS and not (
+                has_same_key and lineage.contains(self.confirmed.position)
+            ):
+                message = f"{self._context.name} left a history that had acknowledged nothing of its own"
+                self._context.report_incident("history_yielded", message)
+                self.confirmed = NO_WITNESS
             self.values, self.leadership, self.lineage, self._state = values, leadership, lineage, None
-            missing, self.missing = self.missing, None
-            if missing is not None:
-                self.add_witness(missing)
+            self.pending_abandoned_terms = tuple(
+                term for term in self.pending_abandoned_terms if term not in lineage.abandoned_terms
+            )
+            self._review_missing_witness()
             self._start_write()
         return True
 

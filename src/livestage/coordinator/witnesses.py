@@ -4,16 +4,19 @@ Two majorities may share only one coordinator, and its disk can be restored from
 include more than a majority:
 
 - A transaction takes effect when every coordinator has it, or a majority has it and a worker its witness.
-- A coordinator that has started counts when it has heard the workers, and lacks nothing that they witnessed.
+- A coordinator that has started counts when it has heard the workers (see `StartGate`), and lacks nothing
+  that they witnessed.
+
+A witness that the copy's key does not verify stays in this process's memory. It is never stored or forwarded.
 """
 
-import math
 from collections.abc import Callable
 
 from livestage.coordinator import schema
 from livestage.coordinator.context import Context
-from livestage.coordinator.peers import MAX_REGISTRATION_COUNT, WORKER_TIMEOUT_S, Peers
-from livestage.coordinator.store_copy import StoreCopy
+from livestage.coordinator.peers import MAX_REGISTRATION_COUNT, Peers
+from livestage.coordinator.store_copy import StoreCopy, Verdict
+from livestage.protocol.errors import check_invariant
 from livestage.protocol.replication import StoreWitness
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.protocol.witness import Witness
@@ -31,53 +34,50 @@ class Witnesses:
         self._copy = copy
         self._send_deadlines: dict[str, float] = {}
         """When to send its next witness to each worker that this process has heard."""
-        self._refused_workers: set[str] = set()
+        self._unverifiable: dict[str, Witness] = {}
+        """The last witness of each node whose last one was unverifiable."""
+        self._review_basis: object = None
         self._waiter: tuple[Witness, Callable[[], None]] | None = None
-        self._hearing_deadline = math.inf
 
-    def handle_report(self, worker: str, witness: Witness) -> bool:
-        """Take a worker's witness. Return false if no leader of this history can have sent it."""
-        copy, now_time = self._copy, self._context.get_time()
-        is_known = witness <= copy.confirmed and copy.lineage.contains(witness.position)
-        if not is_known and not self._is_credible(witness):
-            if worker not in self._refused_workers:
-                self._refused_workers.add(worker)
-                message = f"{worker} has a witness that this job did not issue. Empty its data_directory"
-                self._context.report_incident("worker_refused", message)
-            return False
-        copy.add_witness(witness)
-        if worker in self._send_deadlines or len(self._send_deadlines) < MAX_REGISTRATION_COUNT:
-            self._send_deadlines.setdefault(worker, now_time)
-        return True
+    def handle_report(self, node: str, witness: Witness) -> Verdict:
+        """Take the witness that a worker or a coordinator has on its disk."""
+        verdict = self._copy.add_witness(witness)
+        if verdict is not Verdict.UNVERIFIABLE:
+            self._unverifiable.pop(node, None)
+        elif node in self._unverifiable or len(self._unverifiable) < MAX_REGISTRATION_COUNT:
+            self._unverifiable[node] = witness
+        return verdict
+
+    def get_unverifiable_reports(self) -> dict[str, Witness]:
+        """Review them first: the copy may since have got the key, an operator's choice or a revocation."""
+        basis = (self._copy.lineage, self._copy.pending_abandoned_terms)
+        if self._unverifiable and basis != self._review_basis:
+            reports, self._unverifiable, self._review_basis = self._unverifiable, {}, basis
+            for node, witness in reports.items():
+                if node not in self._copy.get_state().settings.revoked:
+                    self.handle_report(node, witness)
+        return self._unverifiable
+
+    def find_blocking_witness(self) -> tuple[str, Witness] | None:
+        """Return a witness because of which the copy does not count, and who has it.
+
+        A worker's unverifiable witness can be false, so it blocks only a job that has nothing to lose.
+        """
+        reports = self.get_unverifiable_reports()
+        if self._copy.missing is not None:
+            return "a node", self._copy.missing
+        if not reports:
+            return None
+        nodes = reports if self._copy.lineage.is_new else self._context.peer_names
+        return next(((node, reports[node]) for node in nodes if node in reports), None)
 
     def update_worker(self, worker: str, witness: Witness) -> None:
         """Send a newer witness to a worker that has reported `witness`, if one is due."""
-        now_time = self._context.get_time()
-        if witness < self._copy.confirmed and now_time >= self._send_deadlines.get(worker, math.inf):
-            self._send_deadlines[worker] = now_time + TIMEOUTS.silence_s
+        now_time, deadlines = self._context.get_time(), self._send_deadlines
+        is_tracked = worker in deadlines or len(deadlines) < MAX_REGISTRATION_COUNT
+        if is_tracked and witness < self._copy.confirmed and now_time >= deadlines.get(worker, now_time):
+            deadlines[worker] = now_time + TIMEOUTS.silence_s
             self._context.environment.send(worker, StoreWitness(self._copy.confirmed))
-
-    def has_heard_enough(self) -> bool:
-        """Return whether this process would know by now of a witness that its copy lacks.
-
-        It does once it has heard every worker, or every coordinator and most of the stages' members. Some may
-        never return, so after a timeout one of those suffices, or one member of each stage, as P4 requires.
-        """
-        state, heard_names = self._copy.get_state(), self._send_deadlines.keys()
-        members = [member for member in state.members if member.name not in state.settings.revoked]
-        names = {member.name for member in members if member.stage is not None}
-        has_all_peers = len(self._peers.heartbeats) == len(self._context.peer_names)
-        has_most_members = 2 * len(names & heard_names) > len(names)
-        has_all_workers = bool(members) and all(member.name in heard_names for member in members)
-        if has_all_workers or (has_all_peers and (has_most_members or not names)):
-            return True
-        now_time = self._context.get_time()
-        stages = {member.stage for member in members if member.name in names}
-        has_every_stage = stages <= {member.stage for member in members if member.name in heard_names}
-        if has_all_peers or has_most_members or not members or (heard_names and has_every_stage):
-            timeout_s = WORKER_TIMEOUT_S if has_all_peers or has_most_members else TIMEOUTS.trend_s
-            self._hearing_deadline = min(self._hearing_deadline, now_time + timeout_s)
-        return now_time >= self._hearing_deadline
 
     def wait_for_witness(self, witness: Witness, callback: Callable[[], None]) -> None:
         """Call `callback` when the transaction of `witness`, which a majority has, takes effect."""
@@ -106,7 +106,7 @@ class Witnesses:
         if (
             copy_count > len(self._context.peer_names)
             or self._copy.confirmed == witness  # A worker has reported it.
-            or schema.MEMBERSHIP_KEY not in self._copy.values  # The job has never had a worker.
+            or (self._copy.lineage.is_new and schema.MEMBERSHIP_KEY not in self._copy.values)
         ):
             self._waiter = None
             self._copy.add_witness(witness)
@@ -115,7 +115,11 @@ class Witnesses:
     def discard_waiter(self) -> None:
         self._waiter = None
 
-    def _is_credible(self, witness: Witness) -> bool:
-        """A job without a commit may be one whose store and copies were all lost, with their key."""
-        lineage = self._copy.lineage
-        return not lineage.witness_key or lineage.is_authentic(witness) or self._copy.get_state().head == 0
+    def check_invariants(self) -> None:
+        copy = self._copy
+        reported = [item for item in self._unverifiable.values() if not copy.lineage.is_authentic(item)]
+        is_stored = any(witness in copy.get_witnesses() for witness in reported)
+        check_invariant(not is_stored, "an unverifiable witness is neither stored nor forwarded")
+        if self._waiter is not None:
+            is_own = self._copy.lineage.contains(self._waiter[0].position)
+            check_invariant(is_own, "a transaction waits for a witness only after the copy has it")

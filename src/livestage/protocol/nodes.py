@@ -64,6 +64,8 @@ class NodeConfig(ClientConfig, frozen=True, kw_only=True):
 class CoordinatorConfig(NodeConfig, frozen=True, kw_only=True):
     store: StoreConfig
     max_pending_batches: Annotated[int, Meta(ge=2)] = 1024
+    workers: tuple[NodeName, ...] = ()
+    """A job starts by itself once all of them confirm that there is none. If empty, it never does."""
 
 
 class WorkerConfig(NodeConfig, frozen=True, kw_only=True):

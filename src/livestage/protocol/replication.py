@@ -20,6 +20,8 @@ class CoordinatorHeartbeat(Message, frozen=True, kw_only=True):
     copy_position: Position
     is_copy_counted: bool
     """That copy is on disk and the sender has caught up, so it counts toward a majority."""
+    is_copy_blocked: bool
+    """That copy lacks a witnessed transaction."""
     witnesses: tuple[Witness, ...]
     """The highest that the copy contains, then any that it lacks."""
     first_log_step: int
@@ -61,6 +63,14 @@ class StoreWitness(Message, frozen=True):
     """Asks a worker to store `witness` if it is its highest, and then to report it in a heartbeat."""
 
     witness: Witness
+
+
+class DiscardWitness(Message, frozen=True):
+    """Asks a worker that has `witness` to leave the history that issued it."""
+
+    witness: Witness
+    is_state_abandoned: bool
+    """The worker's checkpoints and step records belong to that history too."""
 
 
 class StoreBatch(BulkMessage, frozen=True):

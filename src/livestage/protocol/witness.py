@@ -13,6 +13,10 @@ class Position(Struct, frozen=True, array_like=True, order=True):
     """The leader's. It distinguishes two histories that both have the term."""
 
 
+UNRECORDED_POSITION = Position(term=-1)
+"""Stands for a field that an older format lacks."""
+
+
 class Witness(Struct, frozen=True, array_like=True, order=True):
     """A position that a majority of coordinators has had on disk."""
 
@@ -21,6 +25,20 @@ class Witness(Struct, frozen=True, array_like=True, order=True):
     tail: int = 0
     tag: bytes = b""
     """A keyed digest of the other fields, so that a worker cannot stop the job with a false position."""
+    recorded_acknowledgement: Position = UNRECORDED_POSITION
+
+    @property
+    def acknowledged_position(self) -> Position:
+        """The last transaction up to `position` that stored a batch, a commit or a command."""
+        is_recorded = self.recorded_acknowledgement != UNRECORDED_POSITION
+        return self.recorded_acknowledgement if is_recorded else self.position
+
+    def get_rank(self) -> tuple[Position, Position]:
+        """Return a key that rises along a history. Of two histories, only the lower may yield."""
+        return self.acknowledged_position, self.position
+
+
+NO_WITNESS = Witness()
 
 
 def describe_witness(witness: Witness) -> str:

@@ -8,6 +8,7 @@ nodes/<name>/                 all that one node needs, with relative paths
 
 import functools
 import shutil
+import tomllib
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -44,6 +45,7 @@ __all__ = [
     "check_new_fleet",
     "create_fleet",
     "update_fleet",
+    "write_worker_list",
 ]
 
 MANIFEST_NAME = "manifest.json"
@@ -109,7 +111,7 @@ def create_fleet(directory: Path, manifest: JobManifest, fleet: FleetConfig) -> 
 def update_fleet(directory: Path, fleet: FleetConfig, reissued_names: Sequence[str] = ()) -> list[str]:
     """Write the workers and operators that `fleet` adds or changes, and return their names.
 
-    The job and the coordinators stay as they are. Only `reissued_names` have their keys replaced.
+    The coordinators get the new list of workers. Only `reissued_names` have their keys replaced.
     """
     directory = directory.absolute()
     validate_fleet(fleet)
@@ -140,8 +142,19 @@ def update_fleet(directory: Path, fleet: FleetConfig, reissued_names: Sequence[s
                 writer.write_worker(worker)
         for name in names.intersection(fleet.operators):
             writer.write_operator(name)
+        worker_names = [worker.name for worker in fleet.workers]
+        if worker_names != [worker.name for worker in previous.workers]:
+            write_worker_list(_get_paths(directory, fleet), worker_names)
         _publish_fleet(directory, fleet, [credential.directory for credential in credentials])
     return list(dict.fromkeys(credential.name for credential in credentials))
+
+
+def write_worker_list(fleet: Fleet, worker_names: Sequence[str]) -> None:
+    """Set `workers` in each coordinator's configuration, and keep its other keys."""
+    for path in fleet.coordinator_config_paths.values():
+        if path.exists():  # The node's directory may have been moved to its machine.
+            save_config(path, tomllib.loads(path.read_text()) | {"workers": list(worker_names)})
+            sync_paths([path, path.parent])
 
 
 def sync_directories(directories: Iterable[Path]) -> None:
@@ -218,6 +231,7 @@ class _NodeWriter:
             data_directory=self._get_data_directory(name),
             listen_host=coordinator.listen_host,
             max_pending_batches=self._fleet.max_pending_batches,
+            workers=tuple(worker.name for worker in self._fleet.workers),
             tls=_RELATIVE_TLS,
             coordinators=self._endpoints,
             store=store,

@@ -19,6 +19,7 @@ HEADER_PREFIX_SIZE = _PREFIX.size + DIGEST_SIZE
 
 class HeaderFormat(Generic[T]):
     def __init__(self, magic: bytes, format_version: int, body_type: type[T]) -> None:
+        """`body_type` also decodes the bodies of all versions before `format_version`."""
         self._magic = magic
         self._format_version = format_version
         self._decoder = msgspec.msgpack.Decoder(body_type)
@@ -37,7 +38,7 @@ class HeaderFormat(Generic[T]):
         digest = compute_digest(bytes(data[: _PREFIX.size]) + encoded)
         if magic != self._magic or digest != data[_PREFIX.size : HEADER_PREFIX_SIZE]:
             raise CorruptDataError(f"{name}: the header does not match its checksum")
-        if format_version != self._format_version:
+        if not 1 <= format_version <= self._format_version:
             raise InvalidInputError(
                 f"{name}: format version {format_version} is not supported; expected {self._format_version}"
             )

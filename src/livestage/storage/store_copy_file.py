@@ -15,7 +15,7 @@ from livestage.protocol.errors import CorruptDataError
 from livestage.protocol.witness import Witness
 from livestage.storage.headers import HEADER_PREFIX_SIZE, HeaderFormat
 
-STORE_COPY_FORMAT_VERSION = 1
+STORE_COPY_FORMAT_VERSION = 2
 STORE_COPY_FILES = ("store-0.copy", "store-1.copy")
 MAX_APPENDED_BYTES = 4 << 20
 _MIN_FILE_BYTES = 16 << 10

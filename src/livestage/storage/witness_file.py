@@ -6,7 +6,7 @@ from livestage.protocol.witness import Witness
 from livestage.storage.files import write_file_atomically
 from livestage.storage.headers import HeaderFormat
 
-WITNESS_FORMAT_VERSION = 1
+WITNESS_FORMAT_VERSION = 2
 WITNESS_FILE = "witness"
 _FORMAT = HeaderFormat(b"LSWITNS\0", WITNESS_FORMAT_VERSION, Witness)
 

@@ -4,6 +4,7 @@
     checkpoints/<stage>-<version>.checkpoint  see `checkpoints.py`
     checkpoints/<stage>.partial               a copy in progress
     records/<stage>-<step>.record             see `step_records.py`
+    abandoned-<term>-<incarnation>/           the files of a history that was not chosen
 
 Stages have 3 digits, and versions and steps 12. A file gets its final name only once it is durable.
 """
@@ -86,6 +87,16 @@ def delete_incomplete_files(file_system: FileSystem) -> None:
         for name in file_system.list_directory(directory):
             if name.endswith((TEMPORARY_SUFFIX, ".partial")):
                 file_system.delete(f"{directory}/{name}")
+
+
+def move_stage_files(file_system: FileSystem, target_directory: str) -> None:
+    """Move all checkpoints and step records to `target_directory`, where the worker ignores them."""
+    file_system.create_directory(target_directory)
+    for directory in (CHECKPOINT_DIRECTORY, RECORD_DIRECTORY):
+        for name in file_system.list_directory(directory):
+            file_system.rename(f"{directory}/{name}", f"{target_directory}/{name}")
+        file_system.sync_directory(target_directory)
+        file_system.sync_directory(directory)
 
 
 def claim_stage_files(file_system: FileSystem, stage: int) -> StageFiles:

@@ -149,7 +149,9 @@ class LocalCluster:
             self.manifest = build_manifest(self._job)
         # Linux answers on all of 127/8. A random address keeps concurrent clusters' ports apart.
         loopback_host = "127." + ".".join(str(random.SystemRandom().randrange(1, 255)) for _ in range(3))
-        fleet_files.create_fleet(self.directory, self.manifest, self._describe_fleet(loopback_host))
+        fleet = fleet_files.create_fleet(self.directory, self.manifest, self._describe_fleet(loopback_host))
+        if started_names := [name for name in self.worker_names if name not in self._stopped_nodes]:
+            fleet_files.write_worker_list(fleet, started_names)  # The others join a running job.
         self._new_etcd_members = set(self.coordinator_names)
 
     def _reopen_fleet(self, config: JobConfig) -> None:

@@ -16,7 +16,7 @@ from livestage.protocol.errors import check_invariant
 from livestage.protocol.job import JobManifest
 from livestage.protocol.messages import NO_VERSION, Heartbeat, ReadRequest, Role, View
 from livestage.protocol.nodes import WorkerConfig
-from livestage.protocol.replication import StoreWitness
+from livestage.protocol.replication import DiscardWitness, StoreWitness
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.protocol.witness import Witness
 from livestage.storage.worker_disk import StageFiles, claim_stage_files, delete_incomplete_files
@@ -89,6 +89,8 @@ class WorkerMachine:
                     self._handle_view(sender, message)
                 elif isinstance(message, StoreWitness):
                     self._witnesses.store_witness(message.witness, sender)
+                elif isinstance(message, DiscardWitness):
+                    self._leave_history(sender, message)
                 elif self.session is not None:
                     self.session.handle_message(sender, message)
                 elif isinstance(message, ReadRequest):
@@ -116,9 +118,19 @@ class WorkerMachine:
             check_invariant(self.session.view is self.view, "the session has the newest view")
             self.session.check_invariants()
 
+    def _leave_history(self, sender: str, request: DiscardWitness) -> None:
+        """The terms and epochs of the other history's views mean nothing in this one."""
+        if self._witnesses.request_discard(request, sender):
+            self._outbox.log_event("history_left", is_state_abandoned=request.is_state_abandoned)
+            self._change_stage(None)
+            self.view = None
+            if request.is_state_abandoned:
+                self._disk_stage = None
+
     def _handle_view(self, sender: str, view: View) -> None:
         old, outbox = self.view, self._outbox
-        if old is not None and (view.term, view.sequence) <= (old.term, old.sequence):
+        is_outdated = old is not None and (view.term, view.sequence) <= (old.term, old.sequence)
+        if is_outdated or self._witnesses.is_discarding:
             return
         self._leader = sender
         if view.incarnation != self.incarnation:
@@ -177,6 +189,7 @@ class WorkerMachine:
             self.phase, self.session = WorkerPhase.MEMBER, StageSession(context, self.view, event.result)
 
     def _handle_tick(self) -> None:
+        self._witnesses.continue_discard()
         if self.session is not None:
             self.session.handle_tick()
         is_broadcast = self._outbox.now >= self._broadcast_time or self.view is None

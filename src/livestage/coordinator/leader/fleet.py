@@ -255,7 +255,8 @@ class Fleet:
     def _record_rollback_evidence(self, sender: str) -> None:
         message = (
             f"{sender} has state that the metadata store, at head {self._state.head}, has no record of. "
-            "Restore the store and the coordinators' logs, or empty that worker's data_directory"
+            "It may be the last copy: restore the coordinators' newest disks. To continue without it, "
+            "stop that worker and keep its data_directory"
         )
         if self.get_rollback_evidence() is None:
             self._context.environment.log_event("worker_ahead_of_store", worker=sender)
