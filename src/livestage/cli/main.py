@@ -29,6 +29,7 @@ COMMAND_GROUPS: dict[str, dict[str, str]] = {
         "init": "Write certificates and configuration for every node.",
         "coordinator": "Run one coordinator.",
         "worker": "Run one worker.",
+        "start": "Start the job without the workers that the coordinators wait for.",
     },
     "Train": {
         "feed": "Submit batches from CSV files or standard input.",
@@ -50,6 +51,7 @@ COMMAND_GROUPS: dict[str, dict[str, str]] = {
         "renew": "Replace every certificate and key of a running fleet.",
         "skip-step": "Commit the next step without an update.",
         "recover": "Rebuild lost stages from the log.",
+        "history": "Choose between two histories of a job, and keep all batches.",
         "log": "Show, verify, copy or trim the step log, or resubmit its batches.",
         "replay": "Recompute the weights from a log, without a cluster.",
     },

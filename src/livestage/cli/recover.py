@@ -31,6 +31,7 @@ def recover_cluster(
     It also starts a job that has an initial_snapshot, from the coordinators' copy of that file.
     """
 
+    from livestage.client.histories import start_job_for_recovery
     from livestage.client.log_transfer import download_initial_snapshot
     from livestage.replay.recovery import recover_stages
     from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE
@@ -45,6 +46,7 @@ def recover_cluster(
         def show_progress(phase: str, completed: int, total: int) -> None:
             progress.update(task, description=phase, completed=completed, total=total, refresh=True)
 
+        start_job_for_recovery(client)
         has_initial_snapshot = client.get_manifest().config.initial_snapshot is not None
         if from_snapshot is None and has_initial_snapshot and client.get_status().head == 0:
             # The manifest has the file's path on the host that ran `init`, which need not be this one.

@@ -21,6 +21,7 @@ from livestage.protocol.job import JobManifest
 from livestage.protocol.nodes import ClientConfig
 from livestage.protocol.records import CommitRecord, ControlKind
 from livestage.protocol.status import ClusterStatus, CommitSummary, DrainStatus
+from livestage.protocol.witness import HistorySummary
 
 T = TypeVar("T")
 
@@ -206,6 +207,22 @@ class ApiClient:
     def start_recovery(self, stages: Sequence[int]) -> None:
         """Have the leader assign learners to lost `stages`, to which `livestage recover` offers a state."""
         self._send_command("/v1/recover", dict[str, Any], api.RecoverRequest(tuple(stages)))
+
+    # Requests to one coordinator, which need no leader.
+
+    def get_history_summary(
+        self, coordinator: str, timeout_s: float | None = DEFAULT_TIMEOUT_S
+    ) -> HistorySummary:
+        deadline = compute_deadline(timeout_s)
+        return self._call("GET", "/v1/history", HistorySummary, deadline=deadline, coordinator=coordinator)
+
+    def override_start(self, coordinator: str) -> HistorySummary:
+        """Have `coordinator` count without the workers that it waits for, as `livestage start` does."""
+        return self._call("POST", "/v1/history/start", HistorySummary, coordinator=coordinator)
+
+    def choose_history(self, coordinator: str) -> HistorySummary:
+        """Abandon the steps, batches and commands that `coordinator` lacks."""
+        return self._call("POST", "/v1/history/choose", HistorySummary, coordinator=coordinator)
 
     # The log.
 

@@ -112,7 +112,10 @@ class ClusterLog:
 
     def find_required_step(self) -> int:
         """No coordinator leads while acknowledged data is missing, and the error then says so."""
-        return self._client.get_status().head
+        status = self._client.get_status()
+        if status.store_problem is not None:
+            raise CorruptDataError(status.store_problem)
+        return status.head
 
 
 class VerificationResult(Struct):

@@ -12,6 +12,8 @@ also rebuilds a store that was lost or rolled back.
 from collections.abc import Callable
 from functools import partial
 
+from msgspec.structs import replace
+
 from livestage.coordinator import schema
 from livestage.coordinator.context import Context
 from livestage.coordinator.peers import Peers
@@ -81,6 +83,17 @@ class Election:
         if self._leadership is not None:
             return self.get_unconfirmed_time() < STORE_TIMEOUT_S
         return self._context.get_time() - self._heartbeat_time < STORE_TIMEOUT_S
+
+    def find_peer_ahead(self) -> str | None:
+        """Return another coordinator that leads, or whose copy continues this one's."""
+        if self.leader is not None:
+            return None if self._leadership is not None else self.leader
+        own = self._copy.position
+        for name, peer in self._peers.get_live_peers().items():
+            is_same_term = replace(peer.copy_position, index=own.index) == own
+            if peer.copy_position > own and (is_same_term or not peer.is_copy_blocked):
+                return name
+        return None
 
     def handle_heartbeat(self, sender: str, heartbeat: CoordinatorHeartbeat) -> None:
         self.observe_term(heartbeat.term)

@@ -119,6 +119,11 @@ class Coordinator:
             return None
         return self.node.election.leader
 
+    def get_node(self) -> Node:
+        if self.node is None:
+            raise NotLeaderError(None)
+        return self.node
+
     def get_term(self) -> int:
         return 0 if self.node is None else self.node.election.term
 
@@ -191,7 +196,7 @@ class Coordinator:
         def confirm_term(leader: Leader, done: ResultCallback[None]) -> None:
             term = leader.state.leadership.term
             error = UnavailableError(f"no majority of coordinators confirms term {term}")
-            self._get_node().term_confirmer.request_confirmation(
+            self.get_node().term_confirmer.request_confirmation(
                 term, lambda is_confirmed: done(None if is_confirmed else error)
             )
 
@@ -211,7 +216,7 @@ class Coordinator:
         self._run_request(issue, callback)
 
     def get_status(self) -> ClusterStatus:
-        leader, node = self._get_working_leader(), self._get_node()
+        leader, node = self._get_working_leader(), self.get_node()
         if (evidence := leader.fleet.get_rollback_evidence()) is not None:
             raise UnavailableError(evidence)
         times = [record.committed_unix_s for _, record in sorted(node.log.records.items())]
@@ -420,7 +425,7 @@ class Coordinator:
             unix_time=self._environment.get_unix_time(),
             coordinators=() if node is None else node.get_coordinator_statuses(),
             store_members=self._store_members,
-            store_problem=None if node is None else node.find_refusal(),
+            store_problem=None if node is None else node.find_history_problem(),
             unavailable_step=None if node is None else node.find_unavailable_step(),
             certificate_expiry_time=self._certificate_expiry_time,
         )
@@ -439,13 +444,8 @@ class Coordinator:
     ) -> CommandRequest:
         return CommandRequest(command, order, self._create_ticket(), callback)
 
-    def _get_node(self) -> Node:
-        if self.node is None:
-            raise NotLeaderError(None)
-        return self.node
-
     def _get_working_leader(self) -> Leader:
-        node = self._get_node()
+        node = self.get_node()
         if (refusal := node.find_refusal()) is not None:
             raise UnavailableError(refusal)
         if node.leader is None or not self.is_leader:

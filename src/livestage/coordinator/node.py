@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from livestage.coordinator import schema
 from livestage.coordinator.context import Context
 from livestage.coordinator.election import Election
+from livestage.coordinator.errors import UnavailableError
 from livestage.coordinator.leader.term import Leader
 from livestage.coordinator.log.base_snapshot import SnapshotVerifier
 from livestage.coordinator.log.local_log import LocalLog, LogContents, open_log
@@ -21,12 +22,14 @@ from livestage.coordinator.term_confirmer import TermConfirmer
 from livestage.coordinator.witnesses import Witnesses
 from livestage.protocol import messages, replication
 from livestage.protocol.environment import FileSystem
+from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobManifest
 from livestage.protocol.metadata import MetadataStore, TransactionResult
+from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.protocol.records import CommitRecord
 from livestage.protocol.status import CoordinatorStatus
 from livestage.protocol.timeouts import TIMEOUTS
-from livestage.protocol.witness import NO_WITNESS, Witness, describe_witness
+from livestage.protocol.witness import NO_WITNESS, HistorySummary, Witness, describe_witness
 from livestage.storage.store_copy_file import CopyContents, read_store_copy
 
 YIELD_INTERVAL_S = 30.0
@@ -144,11 +147,17 @@ class Node:
     def find_refusal(self) -> str | None:
         """Return why this coordinator may not lead, unless it has a working leader or merely no majority."""
         absent_peers = ", ".join(self.peers.list_absent_peers())
-        if self._replicated_store is not None and self.leader is None and not self.peers.count_workers():
-            return f"a new leader needs every coordinator or one worker. Start {absent_peers or 'them'}"
-        if self.election.leader is not None or not self.election.has_read_store:
+        is_starting_term = self._replicated_store is not None and self.leader is None
+        if is_starting_term and absent_peers and not self.peers.count_workers():
+            return f"a new leader needs every coordinator or one worker. Start {absent_peers}"
+        if self.copy.is_abandoned:
+            return (
+                f"{self._context.name} has a history that the operator did not choose. Stop it, rename its "
+                "data_directory, start it, and pass the renamed directory to `livestage history carry-over`"
+            )
+        if not self.election.has_read_store:
             return None
-        if (gap := self._describe_gap()) is not None:
+        if self.election.leader is None and (gap := self._describe_gap()) is not None:
             remedy = f"Start {absent_peers} with its disk"
             if not absent_peers:
                 remedy = "Keep a copy of the present disks, restore the newest ones"
@@ -157,9 +166,51 @@ class Node:
                 f"coordinators have lost their disks or were rolled back. {remedy}, and the job continues. "
                 "If that data is gone for good, or there are two histories, run `livestage history show`"
             )
-        if not self.has_caught_up:
+        if not (self.has_caught_up or self.start_gate.has_heard_enough()):
             return self.start_gate.describe_wait()
         return None
+
+    def find_history_problem(self) -> str | None:
+        return self.find_refusal() or (
+            self.witnesses.describe_other_history() if self.has_caught_up else None
+        )
+
+    def summarize_history(self) -> HistorySummary:
+        state = self.copy.get_state()
+        is_blocked = self.election.leader is None and self._describe_gap() is not None
+        return HistorySummary(
+            coordinator=self._context.name,
+            position=self.copy.position,
+            head=state.head,
+            tail=state.tail,
+            worker_count=self.peers.count_workers(),
+            has_enough_workers=self.peers.count_workers() >= QUORUM_SIZE * self._context.job.stage_count,
+            is_blocked=is_blocked,
+            has_conflict=is_blocked or bool(self.witnesses.get_unverifiable_reports()),
+            problem=self.find_history_problem(),
+        )
+
+    def override_start(self) -> None:
+        """Stop waiting for workers. A witness that the copy lacks still blocks it."""
+        if not (self.has_caught_up or self.start_gate.is_overridden):
+            self.start_gate.is_overridden = True
+            message = f"an operator started {self._context.name} without the workers' confirmation"
+            self._context.report_incident("start_overridden", message)
+
+    def choose_own_history(self) -> None:
+        """Abandon every known transaction that the copy lacks. Without any, this has no effect."""
+        name, election = self._context.name, self.election
+        if not (election.has_read_store and self.peers.has_majority()):
+            raise UnavailableError(f"{name} needs the metadata store and a majority of coordinators")
+        if (other := election.find_peer_ahead()) is not None:
+            raise InvalidInputError(
+                f"coordinator = {name!r}: {other} leads or has more of its history; choose it"
+            )
+        if witnesses := self.witnesses.list_conflicting_witnesses():
+            self.copy.abandon_witnesses(witnesses)
+            newest = describe_witness(max(witnesses, key=Witness.get_rank))
+            message = f"an operator chose the history of {name}, and abandoned that of {newest}"
+            self._context.report_incident("history_chosen", message)
 
     def get_coordinator_statuses(self) -> tuple[CoordinatorStatus, ...]:
         """Return what is known of every configured coordinator, this one included."""

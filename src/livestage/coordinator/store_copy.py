@@ -62,6 +62,8 @@ class StoreCopy:
         """The highest witness that it does not contain."""
         self.pending_abandoned_terms: tuple[AbandonedTerm, ...] = ()
         """Abandoned by a command to this process, and not yet in `lineage`."""
+        self.is_abandoned = False
+        """Whether the store's contents say that the operator chose another history."""
         self.write_problem: str | None = None
         self._state: StoredState | None = None
         self._early_updates: dict[Position, StoreUpdate] = {}
@@ -174,6 +176,8 @@ class StoreCopy:
         leadership, lineage = schema.decode_leadership(values), schema.decode_lineage(values)
         is_term_valid = leadership == self.leadership or leadership.term > self.leadership.term
         if not (is_term_valid and self._can_change_to(lineage)) or lineage.is_partial:
+            if not lineage.contains(self.confirmed.position):
+                self.is_abandoned |= lineage.identify_term(self.confirmed) in lineage.abandoned_terms
             return False
         if (leadership, lineage) != (self.leadership, self.lineage):
             has_same_key = lineage.witness_key == self.lineage.witness_key

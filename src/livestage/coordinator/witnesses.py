@@ -18,6 +18,7 @@ from livestage.coordinator.peers import MAX_REGISTRATION_COUNT, Peers
 from livestage.coordinator.store_copy import StoreCopy, Verdict
 from livestage.protocol.errors import check_invariant
 from livestage.protocol.replication import StoreWitness
+from livestage.protocol.text import format_names
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.protocol.witness import Witness
 
@@ -70,6 +71,24 @@ class Witnesses:
             return None
         nodes = reports if self._copy.lineage.is_new else self._context.peer_names
         return next(((node, reports[node]) for node in nodes if node in reports), None)
+
+    def list_conflicting_witnesses(self) -> list[Witness]:
+        """Return all known witnesses that the copy lacks or cannot verify."""
+        copy = self._copy
+        forwarded = [witness for peer in self._peers.heartbeats.values() for witness in peer.witnesses]
+        lacking = [
+            item for item in (*copy.get_witnesses(), *forwarded) if not copy.lineage.contains(item.position)
+        ]
+        return [*lacking, *self.get_unverifiable_reports().values()]
+
+    def describe_other_history(self) -> str | None:
+        if not (reports := self.get_unverifiable_reports()):
+            return None
+        newest = describe_witness(max(reports.values(), key=Witness.get_rank))
+        return (
+            f"the job has two histories: {format_names(sorted(reports))} witnessed {newest} of another one, and "
+            "may have its last copy. Keep those disks, and run `livestage history show`"
+        )
 
     def update_worker(self, worker: str, witness: Witness) -> None:
         """Send a newer witness to a worker that has reported `witness`, if one is due."""

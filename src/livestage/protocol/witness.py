@@ -41,6 +41,24 @@ class Witness(Struct, frozen=True, array_like=True, order=True):
 NO_WITNESS = Witness()
 
 
+class HistorySummary(Struct, frozen=True, kw_only=True):
+    """What one coordinator's copy of the store has."""
+
+    coordinator: str
+    position: Position
+    head: int
+    tail: int
+    worker_count: int
+    """How many workers it hears."""
+    has_enough_workers: bool
+    """They suffice for two holders of each stage."""
+    is_blocked: bool
+    """It lacks a transaction that a node has witnessed, and so may not lead."""
+    has_conflict: bool
+    """It is blocked, or hears a worker of another history."""
+    problem: str | None
+
+
 def describe_witness(witness: Witness) -> str:
     position = witness.position
     return f"transaction {position.index} of term {position.term} (head {witness.head}, tail {witness.tail})"

@@ -73,7 +73,7 @@ def open_worker_disk(file_system: FileSystem, job_id: str) -> tuple[int | None, 
     if identity.job_id != job_id:
         raise InvalidInputError(
             f"data_directory belongs to job {identity.job_id}, but the manifest has job_id {job_id}; "
-            "use an empty data_directory"
+            "set another data_directory"
         )
     file_system.create_directory(CHECKPOINT_DIRECTORY)
     file_system.create_directory(RECORD_DIRECTORY)

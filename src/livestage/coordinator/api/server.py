@@ -15,6 +15,7 @@ from livestage.coordinator.api.log_routes import LogRoutes
 from livestage.coordinator.api.observers import ChangeNotifier
 from livestage.coordinator.api.probes import Probes
 from livestage.coordinator.api.routes import ClusterRoutes
+from livestage.coordinator.api.start_routes import START_PATHS, StartRoutes
 from livestage.coordinator.dashboard import read_assets
 from livestage.coordinator.errors import UnavailableError
 from livestage.coordinator.machine import Coordinator
@@ -32,8 +33,8 @@ MAX_CONCURRENT_REQUESTS = 512
 KEEPALIVE_TIMEOUT_S = 60.0
 SHUTDOWN_TIMEOUT_S = 0.05
 _ASSETS = read_assets()
-_DISCOVERY_PATHS = ("/v1/leader", "/metrics", *_ASSETS)
-"""Until it knows a leader, a coordinator reveals nothing about the job at these."""
+_DISCOVERY_PATHS = ("/v1/leader", "/metrics", *START_PATHS, *_ASSETS)
+"""Until it knows a leader, a coordinator answers only these. They reveal no batch and no state."""
 
 
 class _Connection(web.RequestHandler):
@@ -140,6 +141,7 @@ async def serve_api(
         middlewares=[_RequestGuard(coordinator, config, context, is_revoked).handle_request]
     )
     application.add_routes(ClusterRoutes(coordinator, config, notifier, probes).list_routes())
+    application.add_routes(StartRoutes(coordinator).list_routes())
     application.add_routes(LogRoutes(coordinator, config).list_routes())
     application.add_routes(HistoryRoutes(coordinator, history).list_routes())
     application.add_routes(web.get(path, _get_asset) for path in _ASSETS)

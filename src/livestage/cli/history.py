@@ -1,0 +1,85 @@
+"""`livestage history`."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from livestage.cli.options import ConfigOption, JsonOption, create_client
+from livestage.cli.output import escape_text, format_table, print_json
+
+if TYPE_CHECKING:
+    from livestage.protocol.witness import HistorySummary
+
+app = typer.Typer(no_args_is_help=True, help="Choose between two histories of a job, and keep all batches.")
+
+
+@app.command("show")
+def show_histories(config: ConfigOption = None, is_json: JsonOption = False) -> None:
+    """List what each coordinator has on its disk. It needs no leader."""
+    from livestage.client.histories import collect_summaries
+
+    with create_client(config) as client:
+        summaries = collect_summaries(client)
+    if is_json:
+        print_json(summaries)
+        return
+    print(_format_summaries(summaries))
+    if any(summary.has_conflict for summary in summaries):
+        print(
+            "\nFirst start every node that still has its disk. If the problem remains, "
+            "`livestage history choose COORDINATOR` continues with what that coordinator has."
+        )
+
+
+@app.command("choose")
+def choose_history(
+    coordinator: Annotated[str, typer.Argument(help="A coordinator that has the history to continue.")],
+    config: ConfigOption = None,
+    is_confirmed: Annotated[bool, typer.Option("--yes", help="Do not ask first.")] = False,
+) -> None:
+    """Continue with one coordinator's history, and abandon the steps, batches and commands that it lacks."""
+    from livestage.client.histories import collect_summaries
+
+    with create_client(config) as client:
+        if not is_confirmed:
+            print(_format_summaries(collect_summaries(client)))
+            typer.confirm(f"\nAbandon all steps, batches and commands that {coordinator} lacks?", abort=True)
+        summary = client.choose_history(coordinator)
+    print(
+        f"The job continues from {coordinator}'s step {summary.head}. `livestage status` says what is left to "
+        "do, and `livestage history carry-over` submits the other history's batches."
+    )
+
+
+@app.command("carry-over")
+def carry_over_history(
+    data_directories: Annotated[
+        list[Path],
+        typer.Argument(
+            metavar="DATA_DIR...", help="The data directories of the abandoned history's coordinators."
+        ),
+    ],
+    config: ConfigOption = None,
+    is_json: JsonOption = False,
+) -> None:
+    """Submit the batches that only an abandoned history has. Repeating it submits none twice."""
+    from livestage.client.histories import carry_over_batches
+    from livestage.client.stopped_job import StoppedJob
+
+    with create_client(config) as client:
+        batch_count = carry_over_batches(
+            client, StoppedJob(data_directories, len(client.config.coordinators))
+        )
+    if is_json:
+        print_json({"batch_count": batch_count})
+    else:
+        print(f"Submitted {batch_count} batches. The job now has every batch of those directories.")
+
+
+def _format_summaries(summaries: list["HistorySummary"]) -> str:
+    rows = [(s.coordinator, s.position.term, s.head, s.tail, s.worker_count) for s in summaries]
+    table = format_table(("COORDINATOR", "TERM", "STEPS", "BATCHES", "WORKERS"), rows)
+    return "\n".join(
+        [table, *(escape_text(f"\n{s.coordinator}: {s.problem}.") for s in summaries if s.problem)]
+    )
