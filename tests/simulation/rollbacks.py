@@ -1,6 +1,7 @@
 """Operator actions that make coordinators or the store forget: empty disks, old images and old backups.
 
 `python -m tests.simulation.rollbacks sweep FIRST_SEED SEED_COUNT --profile rollback` runs them among faults.
+`--profile boot_order` starts a stopped fleet from a mix of such disks.
 """
 
 import contextlib
@@ -12,6 +13,7 @@ from msgspec.structs import replace
 
 from livestage.coordinator import schema
 from livestage.coordinator.store_copy import StoreCopy, Verdict
+from livestage.protocol.messages import Heartbeat
 from livestage.protocol.metadata import Transaction
 from livestage.protocol.witness import Position, Witness
 from tests.simulation import profiles
@@ -203,7 +205,73 @@ def run_rollbacks(simulation: Simulation) -> None:
         profiles.heal_and_require_progress(simulation, "rollbacks")
 
 
+def report_false_witness(simulation: Simulation, worker: str) -> LinkFault:
+    fault = LinkFault(frozenset([worker]), None, lambda message: isinstance(message, Heartbeat))
+    fault.transform = lambda heartbeat: replace(heartbeat, witness=Witness(Position(9, 1), tag=bytes(16)))
+    return simulation.cluster.network.add_fault(fault)
+
+
+def run_boot_order(simulation: Simulation) -> None:
+    """All nodes lose power, and boot in a random order from current, old and empty disks.
+
+    Only orders whose first nodes are a whole old or empty fleet are left out, since no rule can tell.
+    """
+    cluster, generator, scheduler = simulation.cluster, simulation.random, simulation.scheduler
+    nodes = cluster.coordinators + cluster.workers
+    with create_forgetful_store(simulation) as store:
+        simulation.warm_up()
+        old_disks, old_backup = {node: node.disk.copy_durable() for node in nodes}, dict(cluster.store.values)
+        stages = {cluster.get_node(name): member.stage for name, member in simulation.history.members.items()}
+        members = {node for node, stage in stages.items() if stage is not None}
+        simulation.require_progress("start")
+        scheduler.run_for(3)  # Every worker gets a witness of those steps.
+        for node in nodes:
+            cluster.kill_node(node, is_power_loss=True)
+        current_disks, kinds = {node: node.disk.copy_durable() for node in nodes}, {}
+        for group in (cluster.coordinators, cluster.workers):
+            weights = [generator.random() ** 2 for _ in range(3)]
+            kinds |= {node: generator.choices(("current", "old", "empty"), weights)[0] for node in group}
+        kinds[current_node := generator.choice(nodes)] = "current"
+        for node in nodes:
+            if kinds[node] != "current":
+                cluster.replace_disk(node, old_disks[node] if kinds[node] == "old" else None)
+        store.restore_backup(generator.choice((cluster.store.values, old_backup, {})))
+
+        def is_whole_fleet(booted: list[Node]) -> bool:
+            old_stages = {stages[node] for node in members.intersection(booted) if kinds[node] == "old"}
+            has_most_members = 2 * len(members.intersection(booted)) > len(members)
+            return all(kinds[node] != "current" for node in booted) and (
+                len(old_stages) == simulation.settings.shape.stage_count
+                or (has_most_members and bool(old_stages))
+                or set(cluster.workers) <= set(booted)
+            )
+
+        order = generator.sample(nodes, len(nodes))
+        if generator.random() < 0.5:
+            order.sort(key=lambda node: (kinds[node] == "current", node in cluster.workers))
+        spares = [node for node in cluster.workers if node not in members and kinds[node] != "current"]
+        if spares and generator.random() < 0.3:
+            report_false_witness(simulation, spares[0].name)
+        for index, node in enumerate(order):
+            if is_whole_fleet(order[: index + 1]):
+                cluster.start_node(current_node)
+                scheduler.run_for(1)
+            cluster.start_node(node)
+            scheduler.run_for(generator.choice((0.3, 0.3, 1, 4, 15)))
+        current_nodes = {node for node in nodes if kinds[node] == "current"}
+        groups = [
+            cluster.coordinators,
+            *map(cluster.get_holders, range(simulation.settings.shape.stage_count)),
+        ]
+        for group in groups:
+            if current_nodes.isdisjoint(group):  # The operator finds the newest disks.
+                for node in group:
+                    cluster.replace_disk(node, current_disks[node])
+        profiles.heal_and_require_progress(simulation, "boot_order")
+
+
 profiles.PROFILES["rollback"] = (0, run_rollbacks)
+profiles.PROFILES["boot_order"] = (0, run_boot_order)
 
 if __name__ == "__main__":
     from tests.simulation.__main__ import app

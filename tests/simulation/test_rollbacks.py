@@ -4,7 +4,6 @@ import contextlib
 from collections.abc import Callable, Iterator
 
 import pytest
-from msgspec.structs import replace
 
 from livestage.coordinator import schema
 from livestage.coordinator.errors import UnavailableError
@@ -14,11 +13,10 @@ from livestage.coordinator.replicated_store import ReplicatedStore
 from livestage.coordinator.start_gate import StartGate
 from livestage.coordinator.store_copy import StoreCopy
 from livestage.coordinator.witnesses import Witnesses
-from livestage.protocol.messages import Heartbeat, ObjectKind, ReadRequest
+from livestage.protocol.messages import ObjectKind, ReadRequest
 from livestage.protocol.records import ControlKind
 from livestage.protocol.replication import StoreUpdate, StoreWitness
 from livestage.protocol.status import JobState
-from livestage.protocol.witness import Position, Witness
 from tests.coordinator.calls import get_followers
 from tests.simulation import rollbacks
 from tests.simulation.mutation import Substitution, mutate
@@ -289,9 +287,7 @@ def run_empty_disks_on_slow_links(simulation: Simulation, store: ForgetfulStore)
 
 
 def run_false_witness(simulation: Simulation, store: ForgetfulStore) -> None:
-    fault = LinkFault(frozenset(["w0"]), None, lambda message: isinstance(message, Heartbeat))
-    fault.transform = lambda heartbeat: replace(heartbeat, witness=Witness(Position(9, 1), tag=bytes(16)))
-    simulation.cluster.network.add_fault(fault)
+    rollbacks.report_false_witness(simulation, "w0")
     simulation.scheduler.run_for(3)
 
 

@@ -47,8 +47,8 @@ def choose_history(
             typer.confirm(f"\nAbandon all steps, batches and commands that {coordinator} lacks?", abort=True)
         summary = client.choose_history(coordinator)
     print(
-        f"The job continues from {coordinator}'s step {summary.head}. `livestage status` says what is left to "
-        "do, and `livestage history carry-over` submits the other history's batches."
+        f"The job continues from {coordinator}'s step {summary.head}. `livestage status` says what is left "
+        "to do, and `livestage history carry-over` submits the other history's batches."
     )
 
 

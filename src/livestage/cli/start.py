@@ -11,7 +11,7 @@ app = typer.Typer()
 def start_cluster(config: ConfigOption = None) -> None:
     """Start the job without the workers that the coordinators wait for.
 
-    Run it only if the job is new, or the coordinators' disks are current. Otherwise it starts a second history.
+    Unless the job is new or the coordinators' disks are current, that starts a second history.
     """
     from livestage.client.histories import collect_summaries, start_job
 

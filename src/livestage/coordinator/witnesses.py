@@ -20,7 +20,7 @@ from livestage.protocol.errors import check_invariant
 from livestage.protocol.replication import StoreWitness
 from livestage.protocol.text import format_names
 from livestage.protocol.timeouts import TIMEOUTS
-from livestage.protocol.witness import Witness
+from livestage.protocol.witness import Witness, describe_witness
 
 WITNESS_COUNT = 8
 """How many workers get a witness that a transaction waits for. All others get one each second."""
@@ -86,8 +86,8 @@ class Witnesses:
             return None
         newest = describe_witness(max(reports.values(), key=Witness.get_rank))
         return (
-            f"the job has two histories: {format_names(sorted(reports))} witnessed {newest} of another one, and "
-            "may have its last copy. Keep those disks, and run `livestage history show`"
+            f"the job has two histories: {format_names(sorted(reports))} witnessed {newest} of another one, "
+            "and may have its last copy. Keep those disks, and run `livestage history show`"
         )
 
     def update_worker(self, worker: str, witness: Witness) -> None:
