@@ -217,16 +217,21 @@ def run_boot_order(simulation: Simulation) -> None:
     Only orders whose first nodes are a whole old or empty fleet are left out, since no rule can tell.
     """
     cluster, generator, scheduler = simulation.cluster, simulation.random, simulation.scheduler
-    nodes = cluster.coordinators + cluster.workers
+    nodes, stage_count = cluster.coordinators + cluster.workers, simulation.settings.shape.stage_count
     with create_forgetful_store(simulation) as store:
         simulation.warm_up()
         old_disks, old_backup = {node: node.disk.copy_durable() for node in nodes}, dict(cluster.store.values)
         stages = {cluster.get_node(name): member.stage for name, member in simulation.history.members.items()}
         members = {node for node, stage in stages.items() if stage is not None}
         simulation.require_progress("start")
-        scheduler.run_for(3)  # Every worker gets a witness of those steps.
+        for producer in simulation.producers:
+            producer.api.is_cut_off = True
+        scheduler.run_for(3)  # Every coordinator gets the batches, and every worker a witness of them.
         for node in nodes:
             cluster.kill_node(node, is_power_loss=True)
+        for producer in simulation.producers:
+            producer.api.is_cut_off = False
+        groups = [cluster.coordinators, *map(cluster.get_holders, range(stage_count))]
         current_disks, kinds = {node: node.disk.copy_durable() for node in nodes}, {}
         for group in (cluster.coordinators, cluster.workers):
             weights = [generator.random() ** 2 for _ in range(3)]
@@ -235,13 +240,14 @@ def run_boot_order(simulation: Simulation) -> None:
         for node in nodes:
             if kinds[node] != "current":
                 cluster.replace_disk(node, old_disks[node] if kinds[node] == "old" else None)
-        store.restore_backup(generator.choice((cluster.store.values, old_backup, {})))
+        backups = {"current": cluster.store.values, "old": old_backup, "empty": {}}
+        store.restore_backup(backups[kinds[generator.choice(cluster.coordinators)]])
 
         def is_whole_fleet(booted: list[Node]) -> bool:
             old_stages = {stages[node] for node in members.intersection(booted) if kinds[node] == "old"}
             has_most_members = 2 * len(members.intersection(booted)) > len(members)
             return all(kinds[node] != "current" for node in booted) and (
-                len(old_stages) == simulation.settings.shape.stage_count
+                len(old_stages) == stage_count
                 or (has_most_members and bool(old_stages))
                 or set(cluster.workers) <= set(booted)
             )
@@ -259,14 +265,11 @@ def run_boot_order(simulation: Simulation) -> None:
             cluster.start_node(node)
             scheduler.run_for(generator.choice((0.3, 0.3, 1, 4, 15)))
         current_nodes = {node for node in nodes if kinds[node] == "current"}
-        groups = [
-            cluster.coordinators,
-            *map(cluster.get_holders, range(simulation.settings.shape.stage_count)),
-        ]
         for group in groups:
             if current_nodes.isdisjoint(group):  # The operator finds the newest disks.
                 for node in group:
                     cluster.replace_disk(node, current_disks[node])
+        cluster.network.remove_all_faults()
         profiles.heal_and_require_progress(simulation, "boot_order")
 
 
