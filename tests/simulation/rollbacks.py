@@ -231,6 +231,7 @@ def run_boot_order(simulation: Simulation) -> None:
             cluster.kill_node(node, is_power_loss=True)
         for producer in simulation.producers:
             producer.api.is_cut_off = False
+        head = simulation.history.head
         groups = [cluster.coordinators, *map(cluster.get_holders, range(stage_count))]
         current_disks, kinds = {node: node.disk.copy_durable() for node in nodes}, {}
         for group in (cluster.coordinators, cluster.workers):
@@ -265,7 +266,7 @@ def run_boot_order(simulation: Simulation) -> None:
             cluster.start_node(node)
             scheduler.run_for(generator.choice((0.3, 0.3, 1, 4, 15)))
         current_nodes = {node for node in nodes if kinds[node] == "current"}
-        for group in groups:
+        for group in groups if simulation.history.head == head else ():
             if current_nodes.isdisjoint(group):  # The operator finds the newest disks.
                 for node in group:
                     cluster.replace_disk(node, current_disks[node])
