@@ -11,8 +11,10 @@ import socketserver
 import threading
 import time
 from collections import defaultdict
+from collections.abc import Callable
 from itertools import pairwise
 from pathlib import Path
+from typing import Any, TypeVar
 
 import msgspec
 
@@ -21,68 +23,102 @@ from livestage.testbed.checking.history import Fault, History, WorkerDisk
 PORT = 7600
 HEARTBEAT_INTERVAL_S = 0.1
 MAX_HEARTBEAT_GAP_S = 0.8
-REPORT_ATTEMPT_COUNT = 120
+REPORT_TIMEOUT_S = 600.0
+LONG_POLL_S = 5.0
 OBSERVATIONS_FILE = "observations.jsonl"
 
+T = TypeVar("T")
+Address = tuple[str, int]
 
-def send_heartbeats(observer: str, node: str, boot_id: str, disk: str) -> None:
+
+def send_heartbeats(observer: Address, node: str, boot_id: str, disk: str, is_up: Callable[[], bool]) -> None:
     payload = json.dumps({"node": node, "boot_id": boot_id, "disk": disk}).encode()
     with socket.socket(type=socket.SOCK_DGRAM) as sender:
-        while True:
+        while is_up():
             with contextlib.suppress(OSError):
-                sender.sendto(payload, (observer, PORT))
+                sender.sendto(payload, observer)
             time.sleep(HEARTBEAT_INTERVAL_S)
 
 
-def send_report(observer: str, report: dict) -> bytes:
+def send_report(observer: Address, report: dict[str, Any]) -> bytes:
     """Return the observer's reply."""
-    for _ in range(REPORT_ATTEMPT_COUNT):
-        with (
-            contextlib.suppress(OSError),
-            socket.create_connection((observer, PORT), timeout=5) as connection,
-        ):
+    deadline = time.monotonic() + REPORT_TIMEOUT_S
+    while time.monotonic() < deadline:
+        with contextlib.suppress(OSError), socket.create_connection(observer, 2 * LONG_POLL_S) as connection:
             connection.sendall(msgspec.json.encode(report))
             connection.shutdown(socket.SHUT_WR)
-            return connection.recv(64)
-        time.sleep(1)
-    raise SystemExit(f"observer = {observer!r}: no connection in {REPORT_ATTEMPT_COUNT} attempts")
+            return b"".join(iter(lambda: connection.recv(65536), b""))
+        time.sleep(0.25)
+    raise SystemExit(f"observer = {observer}: no connection within {REPORT_TIMEOUT_S} s")
 
 
-def claim_first_boot(observer: str, node: str, boot_id: str) -> bool:
+def wait_for_value(observer: Address, key: str, value_type: type[T]) -> T:
+    """Return the value of `Observer.publish_value`, once there is one."""
+    while not (reply := send_report(observer, {"kind": "query", "key": key})):
+        pass
+    return msgspec.json.decode(reply, type=value_type)
+
+
+def claim_first_boot(observer: Address, node: str, boot_id: str) -> bool:
     """Return whether `node` has never started before, which a machine with an empty disk cannot know."""
     return send_report(observer, {"kind": "boot", "node": node, "boot_id": boot_id}).decode() == boot_id
 
 
-def serve_observer(listen_host: str, directory: Path) -> None:
-    """Append what arrives to the observations file, until the process is stopped."""
-    directory.mkdir(parents=True, exist_ok=True)
-    output, lock = (directory / OBSERVATIONS_FILE).open("w", buffering=1), threading.Lock()
-    first_boot_ids: dict[str, str] = {}
+class Observer:
+    """Appends what arrives to the observations file, on daemon threads."""
 
-    def append_observation(payload: bytes) -> None:
-        with contextlib.suppress(ValueError), lock:  # A report that a power loss cut short.
-            output.write(json.dumps(json.loads(payload) | {"unix_s": time.time()}) + "\n")
+    def __init__(self, address: Address, directory: Path) -> None:
+        directory.mkdir(parents=True, exist_ok=True)
+        self.reports: list[dict[str, Any]] = []
+        self._output = (directory / OBSERVATIONS_FILE).open("w", buffering=1)
+        self._output_lock = threading.Lock()
+        self._first_boot_ids: dict[str, str] = {}
+        self._values: dict[str, bytes] = {}
+        self._values_changed = threading.Condition()
+        handle_report = self._handle_report
 
-    class ReportHandler(socketserver.StreamRequestHandler):
-        def handle(self) -> None:
-            payload = self.rfile.read()
-            with contextlib.suppress(ValueError):
-                report = json.loads(payload)
-                if report["kind"] == "boot":
-                    self.wfile.write(first_boot_ids.setdefault(report["node"], report["boot_id"]).encode())
-                else:
-                    append_observation(payload)
+        class ReportHandler(socketserver.StreamRequestHandler):
+            def handle(self) -> None:
+                with contextlib.suppress(ValueError, OSError):  # A power loss truncated the report.
+                    self.wfile.write(handle_report(json.loads(self.rfile.read())))
 
-    class ReportServer(socketserver.ThreadingTCPServer):
-        allow_reuse_address, request_queue_size = True, 1024
+        class ReportServer(socketserver.ThreadingTCPServer):
+            allow_reuse_address, daemon_threads, request_queue_size = True, True, 1024
 
-    threading.Thread(
-        target=ReportServer((listen_host, PORT), ReportHandler).serve_forever, daemon=True
-    ).start()
-    with socket.socket(type=socket.SOCK_DGRAM) as receiver:
-        receiver.bind((listen_host, PORT))
+        receiver = socket.socket(type=socket.SOCK_DGRAM)
+        receiver.bind(address)
+        threading.Thread(target=ReportServer(address, ReportHandler).serve_forever, daemon=True).start()
+        threading.Thread(target=self._receive_heartbeats, args=(receiver,), daemon=True).start()
+
+    def publish_value(self, key: str, value: object) -> None:
+        with self._values_changed:
+            self._values[key] = msgspec.json.encode(value)
+            self._values_changed.notify_all()
+
+    def close_file(self) -> None:
+        with self._output_lock:
+            self._output.close()
+
+    def _handle_report(self, report: dict[str, Any]) -> bytes:
+        if report["kind"] == "boot":
+            return self._first_boot_ids.setdefault(report["node"], report["boot_id"]).encode()
+        if report["kind"] == "query":
+            with self._values_changed:
+                return self._values_changed.wait_for(
+                    lambda: self._values.get(report["key"], b""), LONG_POLL_S
+                )
+        self._append_observation(report)
+        self.reports.append(report)
+        return b""
+
+    def _receive_heartbeats(self, receiver: socket.socket) -> None:
         while True:
-            append_observation(receiver.recv(1024))
+            with contextlib.suppress(ValueError):
+                self._append_observation(json.loads(receiver.recv(1024)))
+
+    def _append_observation(self, item: dict[str, Any]) -> None:
+        with self._output_lock:
+            self._output.write(json.dumps(item | {"unix_s": time.time()}) + "\n")
 
 
 def add_observations(history: History, directory: Path, time_zero_unix_s: float) -> None:
@@ -110,6 +146,7 @@ def add_observations(history: History, directory: Path, time_zero_unix_s: float)
             history.coordinator_logs[report["node"]] = {
                 int(step): value for step, value in report["hashes"].items()
             }
+        if report["kind"] != "disk":
             continue
         disk = msgspec.convert(report["contents"], WorkerDisk)
         if report["boot_id"] is None:

@@ -1,0 +1,68 @@
+"""The part of the first machine: it creates the fleet, feeds it, drains servers, and checks the history."""
+
+import shutil
+import time
+from argparse import Namespace
+from functools import partial
+
+import msgspec
+
+from benchmarks.machines.observation import Observer
+from benchmarks.machines.recorded_run import RecordedRun, wait_until
+from benchmarks.reference import plan
+from benchmarks.reference.feed import FeedRecorder
+from benchmarks.reference.job import create_manifest
+from benchmarks.reference.summary import compute_summary, format_summary
+from livestage.provisioning.fleet import create_fleet
+
+DISK_REPORT_TIMEOUT_S = 30.0
+
+
+def run_client(options: Namespace) -> int:
+    """Return the exit code."""
+    manifest, fleet = create_manifest(options), plan.create_fleet_config(options)
+    directory = options.work_directory / manifest.job_id / "client"
+    observer = Observer((options.listen_host or options.hosts[0], options.port), directory)
+    create_fleet(directory / "fleet", manifest, fleet)
+    names = {node.name for node in (*fleet.coordinators, *fleet.workers)}
+    for name in names:
+        files = {path.name: path.read_bytes() for path in (directory / "fleet" / "nodes" / name).iterdir()}
+        observer.publish_value(name, (manifest.job_id, files))
+
+    create_recorder = partial(
+        FeedRecorder,
+        feed_arguments=[str(options.data), *options.feed_options],
+        step_period_s=options.period,
+        duration_s=options.duration,
+    )
+    run = RecordedRun(directory / "fleet", directory, create_recorder)
+    run.run_warmup(options.warmup_timeout)
+    status = run.client.get_status()
+    holders = sorted(name for stage in status.stages for name in stage.holders)
+    start = plan.RunStart(time.time() - run.recorder.get_time(), holders, status.leader)
+    observer.publish_value(plan.START_KEY, start)
+    outages = plan.plan_outages(options, start)
+    for name, outage in outages.items():
+        if outage.kind == "reclaim":
+            run.schedule_call(outage.event_s, run.drain_worker, name, options.notice)
+            run.schedule_call(outage.restart_s, run.client.uncordon_workers, [name])
+    if options.export_at is not None:
+        run.schedule_call(options.export_at, run.export_snapshot, "export.safetensors")
+    run.finish_recording("final.safetensors" if options.replay else None, options.backlog_timeout)
+    observer.publish_value(plan.END_KEY, True)
+
+    def list_missing_reports() -> list[str]:
+        return sorted(names - {item["node"] for item in observer.reports if item["kind"] in ("disk", "log")})
+
+    wait_until(lambda: not list_missing_reports(), DISK_REPORT_TIMEOUT_S)
+    observer.close_file()
+    usages = [report for report in observer.reports if report["kind"] == "usage"]
+    summary = compute_summary(options, directory, outages, usages)
+    summary["errors"] += [f"{name} did not report its disk" for name in list_missing_reports()]
+    details = {"job": manifest.config, "usages": usages}
+    (options.output / "summary.json").write_bytes(msgspec.json.encode(summary | details))
+    shutil.copy(directory / "report.json", options.output)
+    print(format_summary(summary), flush=True)
+    return int(
+        bool(summary["violations"] or summary["errors"] or summary["outcome"] in ("halts", "incomplete"))
+    )

@@ -1,0 +1,49 @@
+"""`python -m benchmarks.reference` on one host, at a small width."""
+
+import json
+import math
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+REPOSITORY = Path(__file__).parents[2]
+
+
+def run_benchmark(directory: Path, options: str) -> subprocess.CompletedProcess[str]:
+    rows = (f"{1_700_000_000 + 600 * index},{100 + 50 * math.sin(index / 7):.2f}\n" for index in range(500))
+    (directory / "traffic.csv").write_text("time,mbps\n" + "".join(rows))
+    paths = [f"--{name}={directory / name}" for name in ("output", "cache-directory", "work-directory")]
+    arguments = [f"--data={directory / 'traffic.csv'}", *paths, *options.split()]
+    return subprocess.run(
+        [sys.executable, "-m", "benchmarks.reference", *arguments],
+        cwd=REPOSITORY,
+        capture_output=True,
+        text=True,
+    )
+
+
+@pytest.mark.cluster
+@pytest.mark.skipif(shutil.which("etcd") is None, reason="etcd is not installed")
+def test_trains_through_a_reclaim_and_a_return(tmp_path: Path) -> None:
+    result = run_benchmark(
+        tmp_path,
+        "--stages 1 --width 32 --workers 3 --cores 1 --job holders_per_stage=2 microbatch_count=2 "
+        "--period 0.25 --reclaim 1 --reclaim-at 1 --notice 6 --return-at 8 --duration 10 --export-at 1 "
+        "--replay --port 12600",
+    )
+    assert result.returncode == 0, result.stdout + result.stderr
+    summary = json.loads((tmp_path / "output" / "summary.json").read_text())
+    assert summary["committed_steps"] == 50
+    assert summary["job"]["microbatch_count"] == 2
+    assert (summary["drain_s"]["count"], summary["missed_deadlines"]) == (1, 0)
+    assert summary["migration_s"]["count"] >= 1
+    assert summary["snapshots_match_replay"] == {"export.safetensors": True, "final.safetensors": True}
+
+
+def test_refuses_a_fleet_that_the_reclaim_leaves_too_small(tmp_path: Path) -> None:
+    result = run_benchmark(tmp_path, "--workers 50")
+    assert result.returncode == 2
+    assert "--workers is 50: --stages 24, --reclaim 6 need 54" in result.stderr
