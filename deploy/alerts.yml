@@ -3,6 +3,12 @@
 groups:
   - name: livestage
     rules:
+      # Only the leader reports most conditions. A scrape that finds no leader must not restart `for`.
+      - record: job:livestage_condition:max
+        expr: |
+          max by (job, kind, severity) (
+            livestage_condition or (max_over_time(livestage_condition[2m]) unless on (job) livestage_healthy)
+          )
       - alert: LivestageNoLeader
         expr: |
           max by (job) (livestage_is_leader) == 0
@@ -20,112 +26,119 @@ groups:
           summary: "Training is halted: {{ $labels.reason }}. Run livestage status."
       - alert: LivestageDegraded
         expr: |
-          max by (job) (livestage_condition{kind="degraded"})
+          max by (job) (job:livestage_condition:max{kind="degraded"})
         for: 2m
         labels: {severity: critical}
         annotations:
           summary: "A stage has one holder, so commits wait. Start or uncordon a server."
       - alert: LivestageNotCommitting
         expr: |
-          max by (job) (livestage_condition{kind="step_stuck"})
+          max by (job) (job:livestage_condition:max{kind="step_stuck"})
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "Batches wait, but the next step does not commit."
       - alert: LivestageFeedIdle
         expr: |
-          max by (job) (livestage_condition{kind="feed_idle", severity="critical"})
+          max by (job) (job:livestage_condition:max{kind="feed_idle", severity="critical"})
         for: 5m
         labels: {severity: critical}
         annotations:
           summary: "No batch has arrived for over 15 minutes. Check the feed."
       - alert: LivestageEtcdAlarm
         expr: |
-          max by (job) (livestage_condition{kind="store_alarm"})
+          max by (job) (job:livestage_condition:max{kind="store_alarm"})
         for: 0m
         labels: {severity: critical}
         annotations:
           summary: "etcd has raised an alarm, such as NOSPACE, and refuses writes."
       - alert: LivestageMajorityLost
         expr: |
-          max by (job) (livestage_condition{kind=~"store_majority_lost|coordinator_majority_lost"})
+          max by (job) (job:livestage_condition:max{kind=~"store_majority_lost|coordinator_majority_lost"})
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "A coordinator reaches no majority of the coordinators or of etcd."
+          summary: "No majority of the coordinators or of etcd is reachable and can write."
       - alert: LivestageDataUnavailable
         expr: |
-          max by (job) (livestage_condition{kind=~"store_behind|log_unavailable"})
+          max by (job) (job:livestage_condition:max{kind=~"store_behind|log_unavailable"})
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "The metadata store or the live coordinators' logs lack committed data."
       - alert: LivestageEtcdMemberUnhealthy
         expr: |
-          max by (job) (livestage_condition{kind=~"store_member_(down|lagging|diverged)"})
+          max by (job) (job:livestage_condition:max{kind=~"store_member_(down|lagging|diverged)"})
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "An etcd member is down, lags or has diverged. Stop no other coordinator host."
       - alert: LivestageCoordinatorDown
         expr: |
-          max by (job) (livestage_condition{kind="coordinator_down"})
+          max by (job) (job:livestage_condition:max{kind="coordinator_down"})
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "A coordinator is down. Stop no other."
+      - alert: LivestageCoordinatorLinkDown
+        expr: |
+          max by (job) (job:livestage_condition:max{kind="coordinator_link_down"})
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A coordinator lacks a link that it would need to lead. Run livestage status."
       - alert: LivestageCoordinatorLogIncomplete
         expr: |
-          max by (job) (livestage_condition{kind=~"coordinator_refilling|coordinator_disk_problem|log_damaged"})
+          max by (job) (job:livestage_condition:max{kind=~"coordinator_refilling|coordinator_disk_problem|log_damaged"})
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "A coordinator's log is refilling, damaged or not writable. Stop no other coordinator."
       - alert: LivestageCertificatesExpiring
         expr: |
-          max by (job) (livestage_condition{kind="certificates_expiring"})
+          max by (job) (job:livestage_condition:max{kind="certificates_expiring"})
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "The fleet's certificates expire within 90 days. Run livestage renew."
       - alert: LivestageNotStarting
         expr: |
-          max by (job) (livestage_condition{kind="starting"})
+          max by (job) (job:livestage_condition:max{kind="starting"})
         for: 15m
         labels: {severity: warning}
         annotations:
           summary: "Some stage still lacks two holders for the first step."
       - alert: LivestageDrainAtRisk
         expr: |
-          max by (job) (livestage_condition{kind="drain_at_risk"})
+          max by (job) (job:livestage_condition:max{kind="drain_at_risk"})
         for: 0m
         labels: {severity: warning}
         annotations:
           summary: "A draining server has no replacement in time. Start or uncordon a server."
       - alert: LivestageLowRedundancy
         expr: |
-          max by (job) (livestage_condition{kind="low_redundancy"})
+          max by (job) (job:livestage_condition:max{kind="low_redundancy"})
         for: 15m
         labels: {severity: warning}
         annotations:
           summary: "A stage has fewer holders than configured."
       - alert: LivestageWorkerProblem
         expr: |
-          max by (job) (livestage_condition{kind=~"worker_problem|worker_quarantined"})
+          max by (job) (job:livestage_condition:max{kind=~"worker_problem|worker_quarantined"})
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "A worker has a problem or is quarantined. Run livestage status --workers."
       - alert: LivestageBacklogHigh
         expr: |
-          max by (job) (livestage_condition{kind="backlog_high"})
+          max by (job) (job:livestage_condition:max{kind="backlog_high"})
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "The batch queue is over 80% full. At the limit, producers get backpressure."
       - alert: LivestageFleetTooSmall
         expr: |
-          max by (job) (livestage_condition{kind="fleet_too_small"})
+          max by (job) (job:livestage_condition:max{kind="fleet_too_small"})
         for: 15m
         labels: {severity: notice}
         annotations:
@@ -147,7 +160,7 @@ groups:
       # Conditions that alternate never last long enough for their own alerts.
       - alert: LivestageUnhealthy
         expr: |
-          max by (job) (livestage_healthy) == 0
+          max by (job) (max_over_time(livestage_is_leader[2m])) unless on (job) livestage_healthy == 1
         for: 30m
         labels: {severity: warning}
         annotations:

@@ -2,6 +2,7 @@
 
 import asyncio
 
+from livestage.coordinator.stores.etcd_gateway import EtcdGateway
 from livestage.coordinator.stores.etcd_members import EtcdMemberProber
 from livestage.testbed.etcd import LocalEtcd
 
@@ -20,3 +21,16 @@ def test_probe_names_dead_members_and_one_without_a_majority(tmp_path):
         assert asyncio.run(probe_states(etcd.store_config)) == ["down", "healthy", "healthy"]
         etcd.kill_member(1)
         assert asyncio.run(probe_states(etcd.store_config)) == ["down", "down", "lagging"]
+
+
+def test_alarm_without_a_member_id_is_reported_for_every_member(tmp_path):
+    async def raise_and_probe_alarm(config):
+        gateway, prober = EtcdGateway(config), EtcdMemberProber(config, "job")
+        request = {"action": "ACTIVATE", "memberID": "0", "alarm": "CORRUPT"}
+        await gateway.post_request(gateway.endpoints[0], "maintenance/alarm", request, dict, 10)
+        members = await prober.probe_members()
+        await asyncio.gather(gateway.close(), prober.close())
+        return [member.alarms for member in members]
+
+    with LocalEtcd(tmp_path) as etcd:
+        assert asyncio.run(raise_and_probe_alarm(etcd.store_config)) == [("CORRUPT",)] * 3

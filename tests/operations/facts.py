@@ -159,6 +159,22 @@ CASES = [
     (create_facts(tail=101, step_wait_s=8.0), "step_stuck", "critical", "Step 101"),
     (create_facts(tail=101, step_wait_s=16.0, step_time_s=None), "step_stuck", "critical", "16 s"),
     (create_facts({"w0": OFFLINE, "w1": OFFLINE}, state=JobState.STARTING), "starting", "warning", "stage 0"),
+    (
+        create_facts(
+            coordinators={name: {"disk_problem": "full", "is_writable": False} for name in ("c1", "c2")}
+        ),
+        "coordinator_majority_lost",
+        "critical",
+        "full",
+    ),
+    *(
+        (create_facts(coordinators={"c2": fields}), "coordinator_link_down", "warning", text)
+        for fields, text in (
+            ({"unreachable_coordinators": ("c1",)}, "c2 has no link to c1"),
+            ({"unreachable_holders": ("w0", "w1")}, "holders of stage 0"),
+            ({"unreachable_store_members": HOSTS}, "no link to etcd"),
+        )
+    ),
     (create_facts(state=JobState.PAUSED, last_commit_time=0.0), "paused", "notice", "step 100"),
     (create_facts(last_commit_time=UNIX_TIME - 40), "feed_idle", "notice", "40 s"),
     (create_facts(last_commit_time=UNIX_TIME - 1200), "feed_idle", "critical", "20 min"),

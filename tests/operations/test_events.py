@@ -25,7 +25,7 @@ def test_new_leader_repeats_no_event_although_it_presumes_every_worker_live():
         (create_facts(term=2), False),
         (create_facts({"w0": OFFLINE}), True),  # The deposed leader.
         (create_facts({"w3": OFFLINE}, term=2), True),
-        (create_facts(term=2, unix_time=UNIX_TIME + 20), True),
+        (create_facts(term=2, unix_time=UNIX_TIME + 5), True),
     ):
         observation, derived = derive_events(observation, assess_cluster(facts), is_settled)
         events += derived
@@ -37,7 +37,30 @@ def test_new_leader_repeats_no_event_although_it_presumes_every_worker_live():
         ("worker_online", "w3", 1),
         ("low_redundancy_ended", None, None),
     ]
-    assert "after 20 s" in events[-1].message
+    assert "after 5" in events[-1].message
+
+
+def list_events(facts_sequence):
+    observation, events = Observation(), []
+    for facts in facts_sequence:
+        observation, derived = derive_events(observation, assess_cluster(facts), True)
+        events += [event for event in derived if event.kind != "leader_elected"]
+    return events
+
+
+def test_feed_outage_is_recorded_with_its_end():
+    events = list_events(
+        create_facts(unix_time=UNIX_TIME + elapsed_s, last_commit_time=UNIX_TIME + elapsed_s // 60 * 60)
+        for elapsed_s in range(70)
+    )
+    assert [event.kind for event in events] == ["feed_idle", "feed_idle_ended"]
+
+
+@pytest.mark.parametrize("next_term", [1, 2])
+@pytest.mark.parametrize(("gap_s", "expected"), [(4, []), (20, ["The job had no leader for about 20 s."])])
+def test_outage_of_all_coordinators_is_recorded_once(next_term, gap_s, expected):
+    later = [create_facts(term=next_term, unix_time=UNIX_TIME + gap_s + index) for index in range(5)]
+    assert [event.message for event in list_events([create_facts(), *later])] == expected
 
 
 def test_history_is_bounded_and_an_append_with_a_lost_reply_is_stored_once(tmp_path, monkeypatch):

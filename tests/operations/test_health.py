@@ -1,13 +1,15 @@
 """The definition of health, the answer to "is it safe to stop?", and the alert rules."""
 
+import itertools
 import json
+import re
 import shutil
 import subprocess
 
 import pytest
 
 from livestage.coordinator.api.metrics import format_metrics
-from livestage.coordinator.health import assess_cluster
+from livestage.coordinator.health import assess_cluster, find_longest_recurring_interval
 from livestage.coordinator.stop_safety import assess_stop
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.health import ConditionKind, Severity
@@ -67,6 +69,24 @@ def test_alarm_is_not_reported_as_a_lost_majority():
 
 
 @pytest.mark.parametrize(
+    ("intervals_s", "expected_s"),
+    [
+        ([], 0),
+        ([3600], 3600),
+        ([1, 1, 300, 1], 1),
+        ([1, 120, 1, 300, 1, 45], 1),
+        ([*[1] * 20, 290, *[1] * 20, 300, 1, 4000], 300),
+    ],
+)
+def test_feed_period_includes_gaps_between_bursts_and_excludes_outages(intervals_s, expected_s):
+    assert find_longest_recurring_interval(list(itertools.accumulate(intervals_s, initial=0))) == expected_s
+
+
+def create_follower_facts(**fields):
+    return create_facts(coordinators={"c1": fields, "c2": fields})
+
+
+@pytest.mark.parametrize(
     ("facts", "safe", "unsafe"),
     [
         (create_facts(), ["w0 w3 w6 c0", "etcd/c0 coordinator/c1"], ["w0 w1", "c0 c1", "etcd/c0 etcd/c1"]),
@@ -78,6 +98,12 @@ def test_alarm_is_not_reported_as_a_lost_majority():
         (create_facts(coordinators={"c1": OFFLINE}), ["c1", "etcd/c0"], ["c0"]),
         (create_facts(coordinators={"c1": {"is_refilling": True}}), ["c1"], ["coordinator/c2"]),
         (create_facts(coordinators={"c1": {"damaged_step_count": 1}}), ["c1"], ["c0"]),
+        (create_facts(coordinators={"c1": {"unreachable_coordinators": ("c2",)}}), ["c1", "c2"], ["c0"]),
+        (create_facts(coordinators={"c1": {"unreachable_coordinators": ("c0",)}}), ["c0", "c1"], ["c2"]),
+        (create_facts(coordinators={"c1": {"unreachable_holders": ("w0", "w1")}}), ["c0", "c2"], []),
+        (create_follower_facts(unreachable_holders=("w0", "w1")), ["c1", "etcd/c0"], ["c0"]),
+        (create_follower_facts(unreachable_holders=("w0",)), ["c0", "c0 w0", "w1"], ["c0 w1"]),
+        (create_follower_facts(unreachable_store_members=("c1", "c2")), ["coordinator/c0"], ["c0"]),
     ],
 )
 def test_nodes_are_safe_to_stop_only_if_the_others_suffice(facts, safe, unsafe):
@@ -137,8 +163,31 @@ def test_each_lasting_condition_fires_an_alert_of_its_severity(tmp_path):
     for series in ("livestage_is_leader", 'up{job="livestage"}'):
         without_leader = {"input_series": [{"series": series, "values": "0+0x25"}]}
         tests.append(create_alert_test(create_facts(), "critical") | without_leader)
-    path = tmp_path / "tests.yml"
-    path.write_text(json.dumps({"rule_files": [str(ROOT / "deploy" / "alerts.yml")], "tests": tests}))
+    run_promtool(tmp_path, tests)
+
+
+@pytest.mark.skipif(not shutil.which("promtool"), reason="needs promtool")
+def test_every_alert_fires_although_every_eighth_scrape_finds_no_leader(tmp_path):
+    gauges = {f'livestage_condition{{kind="{case[1]}",severity="{case[2]}"}}': 1 for case in CASES}
+    gauges |= {'livestage_halt{reason="stage_lost"}': 1, "livestage_healthy": 0, "livestage_is_leader": 1}
+    series = {name: " ".join([f"{value}x6 stale"] * 20) for name, value in gauges.items()}
+    series['up{job="livestage"}'] = "0x160"
+    series["livestage_non_finite_steps_total"] = series["livestage_worker_corruptions_total"] = "0+1x160"
+    names = re.findall(r"- alert: (\w+)", (ROOT / "deploy" / "alerts.yml").read_text())
+    query = {
+        "expr": 'max by (alertname) (max_over_time(ALERTS{alertstate="firing"}[40m]))',
+        "eval_time": "39m",
+        "exp_samples": [{"labels": f'{{alertname="{name}"}}', "value": 1} for name in names],
+    }
+    inputs = [{"series": name, "values": values} for name, values in series.items()]
+    run_promtool(tmp_path, [{"interval": "15s", "input_series": inputs, "promql_expr_test": [query]}], "15s")
+
+
+def run_promtool(directory, tests, evaluation_interval="1m"):
+    path, rule_files = directory / "tests.yml", [str(ROOT / "deploy" / "alerts.yml")]
+    path.write_text(
+        json.dumps({"rule_files": rule_files, "evaluation_interval": evaluation_interval, "tests": tests})
+    )
     for arguments in (
         ["test", "rules", path],
         ["check", "config", "--syntax-only", ROOT / "deploy" / "prometheus.yml"],

@@ -1,7 +1,12 @@
-"""The facts about a waiting step, which no single leader's timer gives."""
+"""Health facts that several coordinators contribute: a waiting step, disks and links."""
 
-from livestage.protocol.health import ConditionKind
+import pytest
+
+from livestage.coordinator.api.routes import LINK_DETECTION_S
+from livestage.coordinator.stop_safety import assess_stop
+from livestage.protocol.health import ConditionKind, Severity
 from livestage.protocol.records import ControlKind
+from tests.simulation.network import LinkFault
 from tests.simulation.scenarios import hold_votes, wait_for_setup
 from tests.simulation.simulation import Simulation, create_simulation
 
@@ -34,3 +39,40 @@ def test_time_in_a_pause_does_not_make_a_step_stuck() -> None:
         simulation.scheduler.run_for(30)
         simulation.apply_control(ControlKind.RESUME)
         assert not simulation.scheduler.run_until(lambda: is_stuck(simulation), 1, poll_s=0.005)
+
+
+def test_full_coordinator_disks_are_critical_until_space_is_freed() -> None:
+    with create_simulation() as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        simulation.apply_control(ControlKind.PAUSE)
+        simulation.scheduler.run_for(1)
+        for node in cluster.coordinators:
+            node.disk.is_full = True
+        simulation.scheduler.run_for(10)
+        status = cluster.get_status()
+        assert status.severity is Severity.CRITICAL and "No space left" in status.summary
+        for node in cluster.coordinators:
+            node.disk.is_full = False
+        simulation.scheduler.run_for(2)
+        assert all(coordinator.is_writable for coordinator in cluster.get_status().coordinators)
+
+
+@pytest.mark.parametrize("sender_group", ["followers", "workers"])
+def test_leader_is_not_safe_to_stop_while_its_followers_lack_links(sender_group: str) -> None:
+    with create_simulation() as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        leader = cluster.get_status().leader
+        followers = frozenset(node.name for node in cluster.coordinators) - {leader}
+        workers = frozenset(node.name for node in cluster.workers)
+        senders = followers if sender_group == "followers" else workers
+        fault = cluster.network.add_fault(LinkFault(senders, followers, loss_probability=1.0))
+        simulation.scheduler.run_for(LINK_DETECTION_S)
+        status = cluster.get_status()
+        assert status.conditions[0].kind is ConditionKind.COORDINATOR_LINK_DOWN
+        assert not assess_stop(status, [leader]).is_safe
+        assert assess_stop(status, [min(followers)]).is_safe
+        cluster.network.remove_fault(fault)
+        simulation.scheduler.run_for(2)
+        assert assess_stop(cluster.get_status(), [leader]).is_safe

@@ -27,6 +27,7 @@ class Context:
         self.incidents: deque[Incident] = deque(maxlen=MAX_INCIDENT_COUNT)
         self.disk_problem_count = 0
         self.last_disk_problem = ""
+        self.unreachable_store_members: tuple[str, ...] = ()
         self._tick_raw_s = environment.get_time()
         self._tick_s = 0.0
 

@@ -14,6 +14,10 @@ from livestage.protocol.messages import Role
 from livestage.protocol.status import ClusterStatus, Incident, MigrationStatus, WorkerStatus
 from livestage.protocol.text import format_duration, format_size
 
+LEADER_TIME_INTERVAL_S = 2.0
+MIN_OUTAGE_S = LEADER_TIME_INTERVAL_S + 5.0
+"""An ordinary failover leaves a shorter gap in `Observation.leader_unix_time`."""
+
 _UNRECORDED_CONDITIONS = (
     ConditionKind.NON_FINITE_STEP,
     ConditionKind.WORKER_QUARANTINED,
@@ -36,6 +40,8 @@ class Observation(Struct, frozen=True):
     workers: dict[str, _WorkerObservation] = {}
     conditions: dict[str, Event] = {}
     """By kind, the event with which each current condition began."""
+    leader_unix_time: float | None = None
+    """When a leader last worked. Nothing can be stored during an outage, so the gap is its evidence."""
 
 
 def derive_events(
@@ -45,6 +51,12 @@ def derive_events(
     if status.term < previous.term:
         return previous, []
     events = [_describe_election(status)] if status.term > previous.term else []
+    leader_unix_time = previous.leader_unix_time or status.unix_time
+    if (gap_s := status.unix_time - leader_unix_time) > MIN_OUTAGE_S:
+        message = f"The job had no leader for about {format_duration(gap_s)}."
+        events.insert(0, Event(leader_unix_time, "coordinator_outage", Severity.CRITICAL, message))
+    if abs(gap_s) >= LEADER_TIME_INTERVAL_S:
+        leader_unix_time = status.unix_time
     workers = {}
     for worker in status.workers:
         old = previous.workers.get(worker.name)
@@ -60,9 +72,8 @@ def derive_events(
     conditions = {} if is_settled else dict(previous.conditions)
     for condition in status.conditions:
         kind = condition.kind.value
-        if not (
-            condition.severity.is_healthy or condition.kind in _UNRECORDED_CONDITIONS or kind in conditions
-        ):
+        is_fault = not condition.severity.is_healthy or condition.kind is ConditionKind.FEED_IDLE
+        if is_fault and condition.kind not in _UNRECORDED_CONDITIONS and kind not in conditions:
             if kind not in previous.conditions:
                 events.append(Event(status.unix_time, kind, condition.severity, condition.message))
             conditions[kind] = previous.conditions.get(kind) or events[-1]
@@ -70,7 +81,7 @@ def derive_events(
         if kind not in conditions:
             message = f"Ended after {format_duration(status.unix_time - start.unix_time)}: {start.message}"
             events.append(Event(status.unix_time, f"{kind}_ended", Severity.OK, message))
-    return Observation(status.term, workers, conditions), events
+    return Observation(status.term, workers, conditions, leader_unix_time), events
 
 
 def describe_incident(incident: Incident) -> Event | None:

@@ -1,10 +1,12 @@
 """The one definition of health: pure functions from facts to conditions."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from itertools import pairwise
 
 from msgspec.structs import asdict
 
+from livestage.coordinator.links import describe_missing_links
 from livestage.protocol.health import Condition, Severity
 from livestage.protocol.health import ConditionKind as Kind
 from livestage.protocol.messages import Role
@@ -29,6 +31,8 @@ OVERDUE_FACTOR = 3.0
 """A step or a batch is overdue after this multiple of its usual time."""
 FEED_IDLE_NOTICE_S = 30.0
 FEED_IDLE_CRITICAL_S = 900.0
+MIN_RECURRENCE_RATIO = 0.8
+"""An interval between commits recurs if the next shorter one is at least this fraction of it."""
 HIGH_BACKLOG_SHARE = 0.8
 CERTIFICATE_WARNING_S = 90 * 86400.0
 
@@ -50,12 +54,24 @@ _HALT_ADVICE = {
 }
 _ALARM_ADVICE = {
     "NOSPACE": "Its database is at its quota. Run `etcdctl compact`, `defrag --cluster` and `alarm disarm`.",
-    "CORRUPT": "Its data differs from the others'. Replace that member, then run `etcdctl alarm disarm`.",
+    "CORRUPT": (
+        "If one member is named, replace it, then run `etcdctl alarm disarm`. Otherwise create a new etcd "
+        "cluster, whose contents the coordinators rebuild."
+    ),
 }
 
 
 def get_majority(count: int) -> int:
     return count // 2 + 1
+
+
+def find_longest_recurring_interval(commit_times: Sequence[float]) -> float:
+    """Return the feed's period, also if it sends bursts. An interval that does not recur is an outage."""
+    intervals_s = sorted((later - earlier for earlier, later in pairwise(commit_times)), reverse=True)
+    for longer_s, shorter_s in pairwise(intervals_s):
+        if shorter_s >= MIN_RECURRENCE_RATIO * longer_s:
+            return longer_s
+    return min(intervals_s, default=0.0)
 
 
 def list_conditions(facts: CoordinatorFacts) -> tuple[Condition, ...]:
@@ -66,6 +82,7 @@ def list_conditions(facts: CoordinatorFacts) -> tuple[Condition, ...]:
     conditions = [*_check_store(facts), *_check_coordinators(facts)]
     if isinstance(facts, ClusterFacts):
         conditions += [*_check_progress(facts), *_check_feed(facts), *_check_workers(facts)]
+        conditions += _check_links(facts)
     return tuple(sorted(conditions, key=lambda condition: list(Severity).index(condition.severity)))
 
 
@@ -74,7 +91,7 @@ def assess_cluster(facts: ClusterFacts) -> ClusterStatus:
     severity = conditions[0].severity if conditions else Severity.OK
     waiting = ", waiting for the next batch" if facts.head == facts.tail else ""
     summary, advice = f"Healthy at step {facts.head}{waiting}.", None
-    if not severity.is_healthy or facts.state is JobState.PAUSED:
+    if conditions and (not severity.is_healthy or conditions[0].kind in (Kind.PAUSED, Kind.FEED_IDLE)):
         summary, advice = conditions[0].message, conditions[0].advice
     return ClusterStatus(
         **asdict(facts), severity=severity, summary=summary, advice=advice, conditions=conditions
@@ -129,6 +146,11 @@ def _check_coordinators(facts: CoordinatorFacts) -> Iterator[Condition]:
         else:
             message = f"Only {len(live)} of {count} coordinators are live: no answer from {down}."
             yield Condition(Kind.COORDINATOR_DOWN, WARNING, message, f"Start {down} before you stop another.")
+    unwritable = [coordinator for coordinator in live if not coordinator.is_writable]
+    if len(live) - len(unwritable) < get_majority(count) <= len(live):
+        names = format_names([coordinator.name for coordinator in unwritable])
+        message = f"No majority of coordinators can write: on {names}, {unwritable[0].disk_problem}."
+        yield Condition(Kind.COORDINATOR_MAJORITY_LOST, CRITICAL, message, "Free space, or repair the disks.")
     if facts.unavailable_step is not None:
         message = f"No live coordinator has step {facts.unavailable_step} in its log."
         advice = "Start the coordinators with their disks, or restore a log from a `livestage log copy`."
@@ -152,6 +174,18 @@ def _check_coordinators(facts: CoordinatorFacts) -> Iterator[Condition]:
     if remaining_s < CERTIFICATE_WARNING_S:
         message = f"The fleet's certificates expire in {format_duration(max(0.0, remaining_s))}."
         yield Condition(Kind.CERTIFICATES_EXPIRING, WARNING, message, "Run `livestage renew`.")
+
+
+def _check_links(facts: ClusterFacts) -> Iterator[Condition]:
+    live = [coordinator for coordinator in facts.coordinators if coordinator.is_live]
+    problems: list[str] = []
+    for coordinator in live:
+        peers = [peer for peer in live if peer is not coordinator]
+        problems += describe_missing_links(facts, coordinator, peers, len(peers))
+    if problems:
+        message = f"A failover is at risk: {'; '.join(problems)}."
+        advice = "Restore the network before you stop a coordinator."
+        yield Condition(Kind.COORDINATOR_LINK_DOWN, WARNING, message, advice)
 
 
 def _check_progress(facts: ClusterFacts) -> Iterator[Condition]:

@@ -2,13 +2,12 @@
 
 import math
 from collections.abc import Callable, Sequence
-from itertools import pairwise
 from typing import TypeVar
 
 from livestage.coordinator.context import TICK_INTERVAL_S, Context
 from livestage.coordinator.election import STORE_TIMEOUT_S
 from livestage.coordinator.errors import BackpressureError, NotLeaderError, ResultCallback, UnavailableError
-from livestage.coordinator.health import assess_cluster, list_conditions
+from livestage.coordinator.health import assess_cluster, find_longest_recurring_interval, list_conditions
 from livestage.coordinator.leader import drains
 from livestage.coordinator.leader.commands import CommandRequest, add_command_once
 from livestage.coordinator.leader.status import collect_facts, is_step_due
@@ -35,6 +34,7 @@ from livestage.protocol.status import (
     DrainStatus,
     Incident,
     JobState,
+    StoreMemberState,
     StoreMemberStatus,
 )
 from livestage.storage import log_format
@@ -92,6 +92,9 @@ class Coordinator:
         self, store_members: tuple[StoreMemberStatus, ...], certificate_expiry_time: float | None
     ) -> None:
         self._store_members, self._certificate_expiry_time = store_members, certificate_expiry_time
+        self._context.unreachable_store_members = tuple(
+            member.name for member in store_members if member.state is StoreMemberState.DOWN
+        )
 
     def start(self) -> None:
         for peer in self._context.config.coordinators:
@@ -220,7 +223,7 @@ class Coordinator:
         if (evidence := leader.fleet.get_rollback_evidence()) is not None:
             raise UnavailableError(evidence)
         times = [record.committed_unix_s for _, record in sorted(node.log.records.items())]
-        longest_interval_s = max((later - earlier for earlier, later in pairwise(times)), default=0.0)
+        longest_interval_s = find_longest_recurring_interval(times)
         status = assess_cluster(
             collect_facts(leader, self._collect_own_facts(), self.get_step_wait(), longest_interval_s)
         )

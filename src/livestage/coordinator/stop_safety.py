@@ -3,10 +3,11 @@
 from collections.abc import Iterator, Sequence
 
 from livestage.coordinator.health import get_majority
+from livestage.coordinator.links import describe_missing_links
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.health import StopAssessment
 from livestage.protocol.quorum import QUORUM_SIZE
-from livestage.protocol.status import ClusterFacts, StoreMemberState
+from livestage.protocol.status import ClusterFacts, CoordinatorStatus, StoreMemberState
 from livestage.protocol.text import format_names, format_stages
 
 COORDINATOR_PREFIX = "coordinator/"
@@ -31,7 +32,34 @@ def assess_stop(facts: ClusterFacts, nodes: Sequence[str]) -> StopAssessment:
         *_check_coordinators(facts, coordinators),
         *_check_store(facts, members),
     )
+    if not reasons and (coordinators or members):
+        reasons = tuple(_check_successor(facts, workers, coordinators, members))
     return StopAssessment(not reasons, reasons)
+
+
+def _check_successor(
+    facts: ClusterFacts, stopped_workers: set[str], stopped_coordinators: set[str], stopped_members: set[str]
+) -> Iterator[str]:
+    """One of the remaining coordinators, which may be the leader, must have the links to lead."""
+    remaining = [
+        item
+        for item in facts.coordinators
+        if item.name not in stopped_coordinators and (_is_fit(item) if stopped_coordinators else item.is_live)
+    ]
+    peer_count = min(get_majority(len(facts.coordinators)), len(remaining)) - 1
+    problems = []
+    for candidate in remaining:
+        peers = [peer for peer in remaining if peer is not candidate]
+        links = describe_missing_links(facts, candidate, peers, peer_count, stopped_workers, stopped_members)
+        if (problem := next(links, None)) is None:
+            return
+        problems.append(problem)
+    yield f"No remaining coordinator could lead: {'; '.join(problems)}. Restore the network first."
+
+
+def _is_fit(coordinator: CoordinatorStatus) -> bool:
+    has_problem = coordinator.is_refilling or coordinator.damaged_step_count or coordinator.disk_problem
+    return coordinator.is_live and not has_problem
 
 
 def _check_workers(facts: ClusterFacts, stopped: set[str]) -> Iterator[str]:
@@ -54,11 +82,7 @@ def _check_workers(facts: ClusterFacts, stopped: set[str]) -> Iterator[str]:
 
 
 def _check_coordinators(facts: ClusterFacts, stopped: set[str]) -> Iterator[str]:
-    unfit = {
-        item.name
-        for item in facts.coordinators
-        if not item.is_live or item.is_refilling or item.damaged_step_count or item.disk_problem
-    }
+    unfit = {item.name for item in facts.coordinators if not _is_fit(item)}
     return _check_majority("coordinators with a complete log", len(facts.coordinators), stopped, unfit)
 
 

@@ -31,6 +31,7 @@ class ConditionKind(enum.Enum):
     STORE_BEHIND = "store_behind"
     COORDINATOR_MAJORITY_LOST = "coordinator_majority_lost"
     COORDINATOR_DOWN = "coordinator_down"
+    COORDINATOR_LINK_DOWN = "coordinator_link_down"
     COORDINATOR_REFILLING = "coordinator_refilling"
     COORDINATOR_DISK_PROBLEM = "coordinator_disk_problem"
     LOG_DAMAGED = "log_damaged"

@@ -77,6 +77,11 @@ class CoordinatorStatus(Struct, frozen=True, kw_only=True):
     damaged_step_count: int = 0
     disk_problem: str | None = None
     """A fault that persists, such as a full disk."""
+    is_writable: bool = True
+    """False while writes to its queue, its log or its copy of the store fail."""
+    unreachable_coordinators: tuple[str, ...] = ()
+    unreachable_holders: tuple[str, ...] = ()
+    unreachable_store_members: tuple[str, ...] = ()
 
 
 class MigrationStatus(Struct, frozen=True, kw_only=True):
@@ -163,7 +168,7 @@ class ClusterFacts(CoordinatorFacts, frozen=True, kw_only=True):
     """For how long the next step has had its batch, while the job was neither starting nor paused."""
     last_commit_time: float | None
     longest_commit_interval_s: float
-    """Among the recent steps."""
+    """The longest that recurs among the recent steps, which excludes outages."""
     backlog_limit: int
     is_waiting_for_logs: bool
     """Commits wait until a majority of coordinators has more of the log."""

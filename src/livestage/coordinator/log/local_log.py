@@ -15,7 +15,7 @@ from livestage.coordinator.peers import Peers
 from livestage.coordinator.store_copy import StoreCopy
 from livestage.protocol.environment import FileSystem
 from livestage.protocol.job import JobManifest
-from livestage.protocol.messages import Message, ReadResponse
+from livestage.protocol.messages import Message, ReadResponse, Role
 from livestage.protocol.records import CommitRecord
 from livestage.protocol.replication import FetchBatch, StoreBatch
 from livestage.protocol.status import CoordinatorStatus
@@ -76,17 +76,21 @@ class LocalLog:
         self.server = ObjectServer(context, file_system, copy, self.access, self.pending)
         self._target = _Target(-math.inf, 0, 0)
         """The oldest that this disk is not known to have reached."""
+        self._unreachable_holders: tuple[str, ...] = ()
 
     def get_status(self) -> CoordinatorStatus:
+        write_problem = self._copy.write_problem or self.replica.write_problem or self.pending.write_problem
         return CoordinatorStatus(
             name=self._context.name,
             is_live=True,
             last_log_step=self.access.last_step,
             is_refilling=self._context.get_time() - self._target.time > MAX_NORMAL_LAG_S,
             damaged_step_count=len(self.access.damaged_steps),
-            disk_problem=self._copy.write_problem
-            or self.replica.write_problem
-            or self._base_snapshot.problem,
+            disk_problem=write_problem or self._base_snapshot.problem,
+            is_writable=write_problem is None,
+            unreachable_coordinators=tuple(self._peers.list_absent_peers()),
+            unreachable_holders=self._unreachable_holders,
+            unreachable_store_members=self._context.unreachable_store_members,
         )
 
     def get_longest_log_step(self) -> int:
@@ -113,6 +117,9 @@ class LocalLog:
 
     def handle_tick(self, has_caught_up: bool) -> None:
         log, state, head = self.access, self._copy.get_state(), self._copy.confirmed.head
+        holders = {member.name for member in state.members if member.role is Role.HOLDER}
+        self._unreachable_holders = tuple(sorted(holders.difference(self._peers.list_workers())))
+        self.pending.retry_failed_write()
         self.server.handle_tick()
         self.replica.handle_tick(head, state.archived_step)
         is_backfilling = log.last_step < self.pending.discarded_step

@@ -25,6 +25,9 @@ class PendingBatches:
         self._batches: dict[int, dict[bytes, _Batch]] = {}
         self.byte_count = 0
         self.discarded_step = 0
+        self.write_problem: str | None = None
+        """Set if the last write failed."""
+        self._failed_key: tuple[int, bytes] | None = None
 
     def add_loaded(self, batches: Iterable[tuple[int, bytes, memoryview]]) -> None:
         for step, batch_digest, payload in batches:
@@ -57,9 +60,14 @@ class PendingBatches:
             if callback is not None:
                 callback()
 
+        def handle_write(_: None) -> None:
+            self.write_problem = None
+            handle_success(None)
+
         def handle_error(error: Exception) -> None:
             batch.is_writing = False
-            self._context.report_disk_problem(f"cannot store a batch: {error}")
+            self.write_problem, self._failed_key = f"cannot store a batch: {error}", (step, batch_digest)
+            self._context.report_disk_problem(self.write_problem)
 
         if batch.is_durable:
             handle_success(None)
@@ -69,9 +77,15 @@ class PendingBatches:
         self._context.environment.submit(
             Lane.DISK,
             lambda: write_pending_batch(self._file_system, step, batch_digest, batch.payload),
-            handle_success,
+            handle_write,
             handle_error,
         )
+
+    def retry_failed_write(self) -> None:
+        """Keep `write_problem` current, also after the batch's producer has disconnected."""
+        key, self._failed_key = self._failed_key, None
+        if key is not None and (payload := self.get_payload(*key)) is not None:
+            self.store_batch(*key, payload)
 
     def discard_batches(self, last_step: int) -> None:
         """Delete the batches up to `last_step`, which are in this log or in a majority's."""

@@ -19,7 +19,8 @@ from livestage.protocol.status import StoreMemberState, StoreMemberStatus
 
 T = TypeVar("T")
 
-_ALARM_PATTERN = re.compile(r"memberID:(\d+) alarm:(\w+)")
+_ALARM_PATTERN = re.compile(r"(?:memberID:(\d+)\s+)?alarm:(\w+)")
+"""etcd omits member id 0, with which it reports corruption that it cannot attribute to one member."""
 
 
 class _Header(Struct):
@@ -122,5 +123,6 @@ class EtcdMemberProber:
             )
         for endpoint in unmatched[: max(0, len(self._endpoints) - len(statuses))]:
             problem = "it is not in etcd's member list" if self._members else endpoint.problem
-            statuses.append(StoreMemberStatus(endpoint.url, StoreMemberState.DOWN, problem))
+            alarm_names = tuple(sorted({name for _, name in endpoint.alarms}))
+            statuses.append(StoreMemberStatus(endpoint.url, StoreMemberState.DOWN, problem, alarm_names))
         return tuple(sorted(statuses, key=lambda status: status.name))
