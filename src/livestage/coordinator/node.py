@@ -208,6 +208,7 @@ class Node:
             )
         if witnesses := self.witnesses.list_conflicting_witnesses():
             self.copy.abandon_witnesses(witnesses)
+            self.start_gate.is_overridden = True
             newest = describe_witness(max(witnesses, key=Witness.get_rank))
             message = f"an operator chose the history of {name}, and abandoned that of {newest}"
             self._context.report_incident("history_chosen", message)

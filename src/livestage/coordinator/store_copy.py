@@ -191,6 +191,7 @@ class StoreCopy:
             self.pending_abandoned_terms = tuple(
                 term for term in self.pending_abandoned_terms if term not in lineage.abandoned_terms
             )
+            self.is_abandoned = False
             self._review_missing_witness()
             self._start_write()
         return True

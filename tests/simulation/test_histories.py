@@ -1,0 +1,225 @@
+"""No timer starts a second history. One that an operator or a whole old fleet starts yields, or is chosen."""
+
+import contextlib
+from collections.abc import Iterator, Sequence
+
+import pytest
+
+from livestage.coordinator.machine import Coordinator
+from livestage.protocol.errors import InvalidInputError, LivestageError
+from livestage.protocol.health import Severity
+from livestage.protocol.status import ClusterStatus
+from tests.coordinator.calls import call_method, get_followers, wait_until
+from tests.simulation import rollbacks
+from tests.simulation.executor import NORMAL_BATCH
+from tests.simulation.node import Node
+from tests.simulation.profiles import run_seed
+from tests.simulation.scenarios import stop_feed
+from tests.simulation.settings import Settings
+from tests.simulation.simulation import Simulation, create_simulation
+from tests.simulation.test_rollbacks import assert_refusal
+
+LONG_WAIT_S = 90.0
+
+
+class StoppedFleet:
+    """A job after a power loss, with images of all disks from a few steps earlier."""
+
+    def __init__(self, simulation: Simulation) -> None:
+        self.simulation, self.cluster = simulation, (cluster := simulation.cluster)
+        nodes = cluster.coordinators + cluster.workers
+        simulation.warm_up()
+        self._images = {"empty": dict.fromkeys(nodes), "old": {n: n.disk.copy_durable() for n in nodes}}
+        self._backups = {"empty": {}, "old": dict(cluster.store.values)}
+        simulation.require_progress("start")
+        stop_feed(simulation)
+        simulation.scheduler.run_for(2)
+        self.head = simulation.history.head
+        self.holders = [cluster.get_holders(stage) for stage in (0, 1)]
+        self.spares = [node for node in cluster.workers if node not in self.holders[0] + self.holders[1]]
+        self.stop_nodes(nodes)
+        self._images["current"] = {node: node.disk.copy_durable() for node in nodes}
+        self._backups["current"] = dict(cluster.store.values)
+        cluster.store.on_apply = lambda name, transaction: None  # The checkers assume one history.
+        cluster.on_capture = lambda node, image: None
+
+    def stop_nodes(self, nodes: Sequence[Node]) -> None:
+        for node in nodes:
+            self.cluster.kill_node(node, is_power_loss=True)
+
+    def boot_nodes(self, nodes: Sequence[Node], image: str, restores_store: bool = False) -> None:
+        if restores_store:
+            self.cluster.store.values = dict(self._backups[image])
+        for node in nodes:
+            self.cluster.replace_disk(node, (disk := self._images[image][node]) and disk.copy_durable())
+            self.cluster.start_node(node)
+        self.simulation.scheduler.run_for(3)
+
+    def list_machines(self) -> list[Coordinator]:
+        return [node.process.machine for node in self.cluster.coordinators if node.process]
+
+    def override_start(self) -> None:
+        for machine in self.list_machines():
+            machine.node.override_start()
+        wait_until(self.simulation, self.get_status)
+
+    def get_status(self) -> ClusterStatus | None:
+        for machine in self.list_machines():
+            with contextlib.suppress(LivestageError):
+                return machine.get_status()
+        return None
+
+    def submit_batch(self, producer: str) -> int:
+        wait_until(self.simulation, self.get_status)
+        leader, payload = self.cluster.get_node(self.get_status().leader), NORMAL_BATCH + producer.encode()
+        return call_method(self.simulation, "submit_batch", producer, 1, payload, 8, node=leader)
+
+    def commit_batch(self, producer: str) -> int:
+        step = self.submit_batch(producer)
+        wait_until(self.simulation, lambda: (status := self.get_status()) and status.head == step)
+        return step
+
+    def assert_one_history(self, expected_step: int) -> None:
+        def is_whole() -> bool:
+            status = self.get_status()
+            return bool(status) and sum(w.is_live for w in status.workers) == len(self.cluster.workers)
+
+        wait_until(self.simulation, is_whole)
+        assert self.commit_batch("last") == expected_step
+        nodes = [machine.node for machine in self.list_machines()]
+        wait_until(self.simulation, lambda: all(node.log.last_step == expected_step for node in nodes))
+        assert [node.find_history_problem() for node in nodes] == [None] * len(self.cluster.coordinators)
+        assert len({node.log.records[expected_step].compute_hash() for node in nodes}) == 1
+
+
+@pytest.fixture(params=range(2))
+def fleet(request: pytest.FixtureRequest) -> Iterator[StoppedFleet]:
+    with create_simulation(request.param, Settings(server_count=8, holders_per_stage=2)) as simulation:
+        yield StoppedFleet(simulation)
+
+
+@pytest.mark.parametrize("first_seed", range(0, 20, 10))
+def test_random_boot_orders_keep_one_history(first_seed: int) -> None:
+    results = [run_seed(seed, profile="boot_order") for seed in range(first_seed, first_seed + 10)]
+    assert {result.seed: result.violation for result in results if result.violation} == {}
+
+
+def test_old_coordinators_wait_for_each_stage_and_ignore_empty_members(fleet: StoppedFleet) -> None:
+    fleet.boot_nodes([*fleet.cluster.coordinators, fleet.holders[0][0], *fleet.spares], "old", True)
+    fleet.boot_nodes([fleet.holders[0][1], fleet.holders[1][0]], "empty")
+    fleet.simulation.scheduler.run_for(LONG_WAIT_S)
+    assert_refusal(
+        fleet.simulation, f"none that has stage 1. Start {fleet.holders[1][1].name}. .*livestage start"
+    )
+    fleet.boot_nodes(fleet.holders[1][1:], "current")
+    for machine in fleet.list_machines():
+        machine.node.override_start()
+    fleet.simulation.scheduler.run_for(10)
+    assert_refusal(fleet.simulation, f"acknowledged data is missing.*head {fleet.head},")
+
+
+def test_one_holder_of_each_stage_and_two_coordinators_suffice(fleet: StoppedFleet) -> None:
+    fleet.boot_nodes([*fleet.cluster.coordinators[:2], fleet.holders[0][0], fleet.holders[1][0]], "current")
+    fleet.boot_nodes(fleet.spares[:2], "empty")
+    assert fleet.commit_batch("next") == fleet.head + 1
+
+
+def test_empty_coordinators_wait_for_every_listed_worker(fleet: StoppedFleet) -> None:
+    *others, last = fleet.cluster.workers
+    fleet.boot_nodes(fleet.cluster.coordinators + others, "empty", True)
+    fleet.simulation.scheduler.run_for(LONG_WAIT_S)
+    assert_refusal(fleet.simulation, f"has no job on its disk.*Start {last.name}. .*`livestage start`")
+    fleet.boot_nodes([last], "empty")
+    fleet.assert_one_history(1)
+
+
+@pytest.mark.parametrize("are_hosts_restored", [False, True])
+def test_new_job_without_a_batch_yields(fleet: StoppedFleet, are_hosts_restored: bool) -> None:
+    *emptied, intact = fleet.cluster.coordinators
+    fleet.boot_nodes(emptied + fleet.spares, "empty", True)
+    fleet.override_start()
+    fleet.simulation.scheduler.run_for(5)
+    assert all(len(stage.holders) == 2 for stage in fleet.get_status().stages)
+    hosts = fleet.cluster.coordinators if are_hosts_restored else [intact]
+    fleet.boot_nodes(hosts + fleet.holders[0] + fleet.holders[1], "current", are_hosts_restored)
+    fleet.assert_one_history(fleet.head + 1)
+
+
+@pytest.mark.parametrize("are_hosts_restored", [False, True])
+def test_old_fleet_that_acknowledged_nothing_yields(fleet: StoppedFleet, are_hosts_restored: bool) -> None:
+    *restored, intact = fleet.cluster.coordinators
+    old_holders, current_holders = map(list, zip(*fleet.holders, strict=True))
+    fleet.boot_nodes(restored + old_holders, "old", True)
+    wait_until(fleet.simulation, fleet.get_status)
+    fleet.simulation.scheduler.run_for(5)
+    assert fleet.get_status().tail < fleet.head
+    hosts = fleet.cluster.coordinators if are_hosts_restored else [intact]
+    fleet.boot_nodes(hosts + current_holders + fleet.spares, "current", are_hosts_restored)
+    fleet.assert_one_history(fleet.head + 1)
+
+
+@pytest.mark.parametrize("image", ["old", "empty"])
+@pytest.mark.parametrize("is_first_chosen", [False, True])
+def test_two_histories_stop_until_the_operator_chooses(
+    fleet: StoppedFleet, image: str, is_first_chosen: bool
+) -> None:
+    simulation, (*second_hosts, first_host) = fleet.simulation, fleet.cluster.coordinators
+    second_holders, first_holders = map(list, zip(*fleet.holders, strict=True))
+    fleet.boot_nodes(second_hosts + second_holders + fleet.spares, image, True)
+    fleet.override_start()
+    second_head = fleet.commit_batch("second")
+    simulation.scheduler.run_for(3)
+    fleet.boot_nodes([first_host, *first_holders], "current")
+    simulation.scheduler.run_for(30)
+    assert_refusal(simulation, "acknowledged data is missing.*`livestage history show`")
+
+    chosen, abandoned = (first_host, second_hosts) if is_first_chosen else (second_hosts[0], [first_host])
+    chosen.process.machine.node.choose_own_history()
+    simulation.scheduler.run_for(10)
+    for node in abandoned:
+        assert "history carry-over" in node.process.machine.node.find_refusal()
+        assert node.process.machine.node.log.last_step == (second_head if is_first_chosen else fleet.head)
+        fleet.boot_nodes([node], "empty")
+    fleet.assert_one_history((fleet.head if is_first_chosen else second_head) + 1)
+    for node in () if is_first_chosen else first_holders:
+        (directory,) = (name for name in node.disk.list_directory("") if name.startswith("abandoned-"))
+        assert any(name.endswith(".checkpoint") for name in node.disk.list_directory(directory))
+
+
+def test_holders_of_another_history_are_a_critical_condition_and_keep_their_state(
+    fleet: StoppedFleet,
+) -> None:
+    holders = fleet.holders[0] + fleet.holders[1]
+    fleet.boot_nodes(fleet.cluster.coordinators + fleet.spares, "empty", True)
+    fleet.override_start()
+    assert fleet.commit_batch("second") == 1
+    expected_files = [node.disk.list_directory("checkpoints") for node in holders]
+    fleet.boot_nodes(holders, "current")
+    fleet.simulation.scheduler.run_for(30)
+    status = fleet.get_status()
+    assert status.severity is Severity.CRITICAL and "two histories" in status.summary
+    assert [node.disk.list_directory("checkpoints") for node in holders] == expected_files
+    for machine in fleet.list_machines():
+        error = pytest.raises(InvalidInputError, match=f"{status.leader} leads")
+        with contextlib.nullcontext() if machine.is_leader else error:
+            machine.node.choose_own_history()
+    fleet.assert_one_history(2)
+    assert fleet.get_status().store_problem is None
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_empty_follower_neither_stores_nor_forwards_a_false_witness(seed: int) -> None:
+    with create_simulation(seed) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        spare = next(name for name, member in simulation.history.members.items() if member.stage is None)
+        rollbacks.report_false_witness(simulation, spare)
+        follower, other = get_followers(simulation)
+        cluster.replace_disk(follower)
+        cluster.store.unreachable_from.append(follower.name)  # It hears the spare before it has the key.
+        cluster.start_node(follower)
+        simulation.scheduler.run_for(2)
+        cluster.store.unreachable_from.clear()
+        rollbacks.wait_for_complete_coordinators(simulation)
+        cluster.kill_node(other)
+        simulation.require_progress("false_witness")
