@@ -2,6 +2,7 @@
 
 import contextlib
 from collections.abc import Callable, Iterator
+from functools import partial
 
 import pytest
 
@@ -237,12 +238,14 @@ def run_old_image(simulation: Simulation, store: ForgetfulStore, worker_delay_s:
     simulation.scheduler.run_for(20)
 
 
-def run_old_image_with_a_stale_worker(simulation: Simulation, store: ForgetfulStore) -> None:
+def run_old_image_with_a_stale_worker(
+    simulation: Simulation, store: ForgetfulStore, worker_delay_s: float = 7
+) -> None:
     """A worker that was down as long as the coordinator returns before the others."""
     cluster = simulation.cluster
     cluster.kill_node(stale := cluster.get_holders(0)[0])
     newest = rollbacks.restore_old_host_image(simulation, store, absence_s=5)
-    rollbacks.start_all_but(simulation, newest, worker_delay_s=7)
+    rollbacks.start_all_but(simulation, newest, worker_delay_s)
     cluster.start_node(stale)
     simulation.scheduler.run_for(20)
 
@@ -311,6 +314,11 @@ RULES: dict[str, tuple[Callable[[Simulation, ForgetfulStore], None], str, Substi
         run_old_image_with_a_stale_worker,
         "forgotten",
         Substitution(StartGate.has_heard_enough, "self._has_heard_everyone()", "self._reports"),
+    ),
+    "no_timer_instead_of_the_workers": (
+        partial(run_old_image_with_a_stale_worker, worker_delay_s=15),
+        "forgotten",
+        Substitution(StartGate.has_heard_enough, "self.is_overridden", "self._context.get_time() > 10"),
     ),
     "copy_that_only_advances": (
         run_old_backup,
