@@ -1,5 +1,9 @@
 """Safety checkers. They see the metadata store, the network and the disks, and no node's memory."""
 
+from collections import defaultdict
+
+from msgspec.structs import replace
+
 from livestage.protocol.digests import compute_secure_digest
 from livestage.protocol.errors import LivestageError
 from livestage.protocol.messages import Vote
@@ -129,10 +133,14 @@ class CopyChecker:
         for stage, voters in enumerate(record.voters):
             if len(set(voters)) < 2:
                 raise Violation("P1", f"step {step}, stage {stage} has the voters {voters}")
+            result = record.results[stage]
+            if record.spec.is_sharded:
+                self._check_computations(record, stage, votes)
+                result = replace(result, forward_output=b"")
             for name in voters:
                 member = history.get_holder(name, stage)
                 if member is None or not any(
-                    (vote.incarnation, vote.epoch) == member and vote.result == record.results[stage]
+                    (vote.incarnation, vote.epoch) == member and vote.result == result
                     for vote in votes.get(name, ())
                 ):
                     raise Violation("stale_vote", f"step {step}, stage {stage}: {name} has no current vote")
@@ -143,6 +151,20 @@ class CopyChecker:
     def check_promotion(self, name: str, stage: int) -> None:
         if not self._is_stored(name, stage, None):
             raise Violation("P5", f"{name} became a holder of stage {stage} without a committed version")
+
+    def _check_computations(self, record: CommitRecord, stage: int, votes: dict[str, list[Vote]]) -> None:
+        """`computations_per_shard` current holders computed each of the reference's pieces and sums."""
+        cluster, workers = self._cluster, defaultdict(set)
+        for name in cluster.history.get_holders(stage):
+            for vote in votes.get(name, ()):
+                if (vote.incarnation, vote.epoch) == cluster.history.get_holder(name, stage):
+                    pieces = [digest for item in vote.shards for digest in item.piece_digests]
+                    for digest in pieces + [item.sum_digest for item in vote.sums]:
+                        workers[digest].add(name)
+        for digest in cluster.reference.steps[record.step].part_digests[stage]:
+            if len(workers[digest]) < cluster.settings.computations_per_shard:
+                detail = f"step {record.step}, stage {stage}: only {workers[digest]} computed a piece or sum"
+                raise Violation("unconfirmed_computation", detail)
 
     def _is_stored(self, name: str, stage: int, version: int | None) -> bool:
         cluster = self._cluster

@@ -200,6 +200,8 @@ def _build_manifest(settings: Settings, reference: ReferenceExecution) -> JobMan
         model="simulation:HashModel",
         stage_count=shape.stage_count,
         microbatch_count=settings.microbatch_count,
+        data_parallel_size=settings.data_parallel_size,
+        computations_per_shard=settings.computations_per_shard,
         holders_per_stage=settings.holders_per_stage,
         max_lag_steps=settings.max_lag_steps,
     )

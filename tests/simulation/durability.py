@@ -60,13 +60,15 @@ class DiskInspector:
         except CorruptDataError:
             return False
         expected = self._cluster.reference.steps[step]
-        count, result = expected.spec.microbatch_count, expected.results[stage]
-        needs_batch = count > 0 and stage in (0, len(expected.results) - 1)
+        result, is_sharded = expected.results[stage], expected.spec.is_sharded
+        count = expected.spec.slice_count if is_sharded else expected.spec.microbatch_count
+        needs_batch = count > 0 and not is_sharded and stage in (0, len(expected.results) - 1)
         is_valid = (
             record.spec == expected.spec
             and record.batch == (expected.batch if needs_batch else b"")
             and compute_stream_digest(record.forward.payloads[:count]) == result.forward_input
-            and compute_stream_digest(record.backward.payloads) == result.backward_input
+            and compute_stream_digest(record.backward.payloads)
+            == (compute_stream_digest(()) if is_sharded else result.backward_input)
             and (count == 0 or record.forward.payloads[count:] == [expected.reduction.encode()])
         )
         inode.verdict = (stage, step) if is_valid else None

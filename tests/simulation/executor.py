@@ -1,23 +1,26 @@
-"""A `StageExecutor` made of hashes, and the reference execution that results are checked against.
+"""A `ShardExecutor` made of hashes, and the reference execution that results are checked against.
 
 Every output depends on the whole state in memory, the step's specification and the inputs in order, so a
 step that is lost, repeated or run on other inputs changes every later digest.
 """
 
+import functools
 import math
 import random
 import struct
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 from livestage.protocol.digests import Buffer, compute_digest, compute_stream_digest
 from livestage.protocol.records import Reduction, StageResult, StepSpec
-from livestage.protocol.schedule import StagePass, get_pass
+from livestage.protocol.schedule import StagePass, get_pass, get_shard_microbatches
+from livestage.protocol.shards import join_output_digests
 from livestage.protocol.state import MIN_CHUNK_SIZE, StateDescriptor, StateImage, describe_state
 from tests.simulation.scheduler import Violation
 
 NORMAL_BATCH, NON_FINITE_BATCH, RAISING_BATCH = b"\0", b"\1", b"\2"
 """The first byte of a batch. Activations carry it to the later stages."""
+GRADIENT_PART_BYTES = 64
 
 
 @dataclass(frozen=True)
@@ -40,7 +43,7 @@ def _repeat_digest(digest: bytes, size: int) -> bytes:
 
 
 class HashExecutor:
-    """Raises `Violation` if it is called in an order that `StageExecutor` does not allow."""
+    """Raises `Violation` if it is called in an order that `ShardExecutor` does not allow."""
 
     def __init__(
         self, shape: ModelShape, stage: int, add_time: Callable[[float], None] = lambda _: None
@@ -48,6 +51,10 @@ class HashExecutor:
         self.memory = bytearray()
         self.output_fault = b""
         """Mixed into the next output, once."""
+        self.piece_fault = self.sum_fault = b""
+        """Mixed into the next piece and the next sum, once."""
+        self.shard_starts: list[tuple[int, int]] = []
+        """The step and the shard of each `begin_shard`."""
         self.on_capture: Callable[[StateImage], None] = lambda image: None
         self._shape = shape
         self._stage = stage
@@ -55,6 +62,7 @@ class HashExecutor:
         self._add_time = add_time
         self._descriptor: StateDescriptor | None = None
         self._spec: StepSpec | None = None
+        self._shard: int | None = None
 
     def prepare(self) -> None:
         pass
@@ -80,13 +88,20 @@ class HashExecutor:
     def begin_step(self, spec: StepSpec, batch: Buffer) -> None:
         self._require(self._descriptor is not None, "begin_step without a state")
         self._require(self._spec is None, f"begin_step({spec.step}) while a step is in progress")
+        self._require(
+            not (spec.is_sharded and batch), f"begin_step({spec.step}) of a sharded step got a batch"
+        )
         self._spec = spec
-        self._kind = bytes(batch[:1])
         header = struct.pack("<qqd", spec.step, spec.microbatch_count, spec.learning_rate_scale)
-        self._seed = compute_digest(compute_digest(self.memory) + header + bytes(batch))
-        self._forward_digests: list[bytes] = []
-        self._backward_digests: list[bytes] = []
+        self._step_seed = compute_digest(compute_digest(self.memory) + header + bytes(batch))
+        self._begin_passes(None if spec.is_sharded else 0, self._step_seed, batch)
+        self._sum_digests: dict[int, bytes] = {}
         self._is_backward_finished = spec.is_skipped
+
+    def begin_shard(self, shard: int, batch: Buffer) -> None:
+        self._require(self._is_sharded() and 0 <= shard < self._spec.shard_count, f"begin_shard({shard})")
+        self.shard_starts.append((self._spec.step, shard))
+        self._begin_passes(shard, compute_digest(self._step_seed + b"%d" % shard + bytes(batch)), batch)
 
     def forward(self, index: int, activation: Buffer) -> Buffer:
         self._require(self._is_next(StagePass(True, index)), f"forward({index}) out of order")
@@ -99,24 +114,48 @@ class HashExecutor:
 
     def backward(self, index: int, gradient: Buffer) -> Buffer:
         self._require(self._is_next(StagePass(False, index)), f"backward({index}) out of order")
-        digest = self._compute_output(self._forward_digests[index] + bytes(gradient))
+        digest = self._compute_output(self._forward_digests[len(self._backward_digests)] + bytes(gradient))
         self._backward_digests.append(digest)
         return b"" if self._stage == 0 else _repeat_digest(digest, self._shape.activation_bytes)
 
     def finish_backward(self) -> Reduction:
         self._require(self._is_next(None) and not self._is_backward_finished, "finish_backward out of order")
+        self._require(not self._is_sharded(), "finish_backward in a sharded step")
         self._is_backward_finished = True
-        loss, squared_norm = struct.unpack_from("<II", compute_digest(b"".join(self._backward_digests)))
-        if not self._is_last:
-            return Reduction(0.0, squared_norm / 7)
-        return Reduction(math.nan if self._kind == NON_FINITE_BATCH else loss / 7, squared_norm / 7)
+        return self._create_reduction(compute_digest(b"".join(self._backward_digests)), self._kind)
+
+    def compute_piece(self, slice_index: int) -> Buffer:
+        is_due = self._is_next(None) and self._piece_count == slice_index < self._spec.slice_count
+        self._require(is_due, f"compute_piece({slice_index}) out of order")
+        self._piece_count += 1
+        fault, self.piece_fault = self.piece_fault, b""
+        data = b"".join((self._seed, b"piece%d" % slice_index, *self._backward_digests, fault))
+        return self._compute_part(self._kind or NORMAL_BATCH, data)
+
+    def sum_pieces(self, slice_index: int, pieces: Sequence[Buffer]) -> Buffer:
+        is_valid = self._has_slice(slice_index) and len(pieces) == self._spec.shard_count
+        self._require(is_valid, f"sum_pieces({slice_index}) of {len(pieces)} pieces")
+        is_finite = all(bytes(piece[:1]) != NON_FINITE_BATCH for piece in pieces)
+        fault, self.sum_fault = self.sum_fault, b""
+        data = b"".join((b"sum%d %d" % (self._spec.step, slice_index), *pieces, fault))
+        return self._compute_part(NORMAL_BATCH if is_finite else NON_FINITE_BATCH, data)
+
+    def load_sum(self, slice_index: int, payload: Buffer) -> Reduction:
+        is_valid = self._has_slice(slice_index) and slice_index not in self._sum_digests
+        self._require(is_valid, f"load_sum({slice_index}) is repeated, or outside a sharded step")
+        self._sum_digests[slice_index] = compute_digest(payload)
+        self._is_backward_finished = len(self._sum_digests) == self._spec.slice_count
+        return self._create_reduction(self._sum_digests[slice_index], bytes(payload[:1]))
 
     def apply(self, total: Reduction) -> bytes:
         self._require(self._spec is not None and self._is_backward_finished, "apply out of order")
         spec, self._spec = self._spec, None
         if not spec.is_skipped and math.isfinite(total.loss + total.squared_norm):
-            self._add_time(self._shape.step_compute_s / 5)
-            key = compute_digest(b"".join((self._seed, *self._backward_digests, total.encode())))
+            self._add_time(self._shape.step_compute_s / 5 / spec.shard_count)
+            gradient = [
+                self._sum_digests[index] for index in range(spec.slice_count)
+            ] or self._backward_digests
+            key = compute_digest(b"".join((self._step_seed, *gradient, total.encode())))
             self.memory.extend(bytes(self._shape.state_bytes - len(self.memory)))
             chunk_count = self._shape.chunk_count
             for index in (key[0] % min(2, chunk_count),) if self._shape.is_sparse else range(chunk_count):
@@ -131,9 +170,33 @@ class HashExecutor:
         if self.memory:
             self.memory[generator.randrange(len(self.memory))] ^= 1 << generator.randrange(8)
 
+    def _begin_passes(self, shard: int | None, seed: bytes, batch: Buffer) -> None:
+        self._shard, self._seed, self._kind, self._piece_count = shard, seed, bytes(batch[:1]), 0
+        self._forward_digests: list[bytes] = []
+        self._backward_digests: list[bytes] = []
+
+    def _is_sharded(self) -> bool:
+        return self._spec is not None and self._spec.is_sharded
+
+    def _has_slice(self, slice_index: int) -> bool:
+        return self._is_sharded() and 0 <= slice_index < self._spec.slice_count
+
     def _is_next(self, stage_pass: StagePass | None) -> bool:
+        if self._spec is None or self._shard is None:
+            return False
         position = len(self._forward_digests) + len(self._backward_digests)
-        return self._spec is not None and get_pass(self._spec, position) == stage_pass
+        return get_pass(self._spec, position, self._shard) == stage_pass
+
+    def _create_reduction(self, digest: bytes, kind: bytes) -> Reduction:
+        loss, squared_norm = struct.unpack_from("<II", digest)
+        if not self._is_last:
+            return Reduction(0.0, squared_norm / 7)
+        return Reduction(math.nan if kind == NON_FINITE_BATCH else loss / 7, squared_norm / 7)
+
+    def _compute_part(self, kind: bytes, data: bytes) -> bytes:
+        self._add_time(self._shape.step_compute_s * 0.05 / self._spec.shard_count / self._spec.slice_count)
+        fault, self.output_fault = self.output_fault, b""
+        return kind + _repeat_digest(compute_digest(data + fault), GRADIENT_PART_BYTES)
 
     def _compute_output(self, data: bytes) -> bytes:
         self._add_time(self._shape.step_compute_s * 0.4 / self._spec.microbatch_count)
@@ -155,6 +218,8 @@ class ReferenceStep:
     batch: bytes
     reduction: Reduction
     results: tuple[StageResult, ...]
+    part_digests: Sequence[Sequence[bytes]] = ()
+    """By stage, the digests of a sharded step's pieces and sums."""
 
 
 class ReferenceExecution:
@@ -167,6 +232,8 @@ class ReferenceExecution:
         self.steps: dict[int, ReferenceStep] = {}
 
     def run_step(self, spec: StepSpec, batch: bytes) -> ReferenceStep:
+        if spec.is_sharded:
+            return self._run_sharded_step(spec, batch)
         stages = range(len(self.executors))
         forward: list[list[Buffer]] = [[b""] * spec.microbatch_count]
         for stage, executor in enumerate(self.executors):
@@ -188,3 +255,42 @@ class ReferenceExecution:
         )
         self.steps[spec.step] = ReferenceStep(spec, batch, total, results)
         return self.steps[spec.step]
+
+    def _run_sharded_step(self, spec: StepSpec, batch: bytes) -> ReferenceStep:
+        for executor in self.executors:
+            executor.begin_step(spec, b"")
+        shards = [self._run_shard(spec, shard, batch) for shard in range(spec.shard_count)]
+        total, digests, part_digests = Reduction(), [], []
+        for stage, executor in reversed(list(enumerate(self.executors))):
+            outputs, pieces = zip(*(shard[stage] for shard in shards), strict=True)
+            sums = [executor.sum_pieces(*item) for item in enumerate(zip(*pieces, strict=True))]
+            part_digests.insert(0, [compute_digest(part) for parts in (*pieces, sums) for part in parts])
+            reductions = (executor.load_sum(*item) for item in enumerate(sums))
+            partial_sums = (
+                total,
+                total := total.add(functools.reduce(Reduction.add, reductions, Reduction())),
+            )
+            backward_digests = (compute_stream_digest([item.encode()]) for item in partial_sums)
+            digests.insert(0, (compute_stream_digest(sums), join_output_digests(outputs), *backward_digests))
+        self.state_digests.append(tuple(executor.apply(total) for executor in self.executors))
+        stages = zip(digests, self.state_digests[-1], strict=True)
+        results = tuple(StageResult(*stream_digests, state_digest) for stream_digests, state_digest in stages)
+        self.steps[spec.step] = ReferenceStep(spec, batch, total, results, part_digests)
+        return self.steps[spec.step]
+
+    def _run_shard(
+        self, spec: StepSpec, shard: int, batch: bytes
+    ) -> list[tuple[tuple[bytes, bytes], list[Buffer]]]:
+        """Return each stage's two output digests and its pieces."""
+        microbatches = get_shard_microbatches(spec, shard)
+        payloads: list[Buffer] = [b""] * len(microbatches)
+        forward_digests, results = [], []
+        for stage, executor in enumerate(self.executors):
+            executor.begin_shard(shard, batch if stage in (0, len(self.executors) - 1) else b"")
+            payloads = list(map(executor.forward, microbatches, payloads))
+            forward_digests.append(compute_stream_digest(payloads))
+        for executor in reversed(self.executors):
+            payloads = list(map(executor.backward, microbatches, payloads))
+            pieces = list(map(executor.compute_piece, range(spec.slice_count)))
+            results.insert(0, ((forward_digests.pop(), compute_stream_digest(payloads)), pieces))
+        return results

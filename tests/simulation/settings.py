@@ -25,6 +25,8 @@ class Settings:
     holders_per_stage: int = 3
     max_lag_steps: int = 4
     microbatch_count: int = 2
+    data_parallel_size: int = 1
+    computations_per_shard: int = 2
     row_counts: tuple[int, ...] = (1, 2, 8, 8)
     zone_count: int = 1
     step_period_s: float = 0.5

@@ -1,12 +1,14 @@
 """Pure functions that compare one step's votes."""
 
 import itertools
-from collections.abc import Mapping, Sequence
-from typing import NamedTuple
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from typing import NamedTuple, TypeVar
 
 from livestage.protocol.messages import Vote
 from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.protocol.records import Reduction, StageResult
+
+T = TypeVar("T")
 
 StageVotes = Mapping[str, Vote]
 """One stage's votes that count, by worker name."""
@@ -45,20 +47,31 @@ def is_boundary_consistent(upstream: Quorum, downstream: Quorum) -> bool:
     )
 
 
-def find_commit(votes: Sequence[StageVotes], parent_digests: Sequence[bytes]) -> list[Quorum] | None:
-    """Return one quorum for each stage such that adjacent stages agree, if the votes contain that."""
-    chains: list[list[Quorum]] = [[]]
-    for stage_votes, parent_digest in zip(votes, parent_digests, strict=True):
+def find_chain(candidates: Iterable[Iterable[T]], is_consistent: Callable[[T, T], bool]) -> list[T] | None:
+    """Return one of each stage's `candidates` such that adjacent ones are consistent, if there are such."""
+    chains: list[list[T]] = [[]]
+    for stage_candidates in candidates:
         extended = []
-        for quorum in find_quorums(stage_votes, parent_digest):
+        for candidate in stage_candidates:
             for chain in chains:
-                if not chain or is_boundary_consistent(chain[-1], quorum):
-                    extended.append([*chain, quorum])
+                if not chain or is_consistent(chain[-1], candidate):
+                    extended.append([*chain, candidate])
                     break
         if not extended:
             return None
         chains = extended
     return chains[0]
+
+
+def find_commit(votes: Sequence[StageVotes], parent_digests: Sequence[bytes]) -> list[Quorum] | None:
+    """Return one quorum for each stage such that adjacent stages agree, if the votes contain that."""
+    quorums = itertools.starmap(find_quorums, zip(votes, parent_digests, strict=True))
+    return find_chain(quorums, is_boundary_consistent)
+
+
+def is_split(votes: StageVotes, groups: Sequence[Quorum]) -> bool:
+    """Return whether the votes differ from one another or from their parent, given `group_votes` of them."""
+    return bool(votes) and (not groups or len(groups[0].voters) < len(votes))
 
 
 def find_disagreeing_stages(votes: Sequence[StageVotes], parent_digests: Sequence[bytes]) -> list[int]:
@@ -67,8 +80,9 @@ def find_disagreeing_stages(votes: Sequence[StageVotes], parent_digests: Sequenc
     previous: list[Quorum] = []
     for stage, (stage_votes, parent_digest) in enumerate(zip(votes, parent_digests, strict=True)):
         groups = group_votes(stage_votes, parent_digest)
-        is_split = bool(stage_votes) and (not groups or len(groups[0].voters) < len(stage_votes))
-        if is_split or (groups and previous and not is_boundary_consistent(previous[0], groups[0])):
+        if is_split(stage_votes, groups) or (
+            groups and previous and not is_boundary_consistent(previous[0], groups[0])
+        ):
             stages.append(stage)
         previous = groups
     return stages

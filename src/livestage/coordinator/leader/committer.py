@@ -5,9 +5,12 @@ collecting -> disagreeing -> rerun due -> collecting        Any phase ends with 
 
 import enum
 import math
+from collections import Counter
 from typing import NamedTuple
 
-from livestage.coordinator import votes
+from msgspec.structs import replace
+
+from livestage.coordinator import shard_votes, votes
 from livestage.coordinator.context import Context
 from livestage.coordinator.leader.controls import PIPELINE_DEPTH, create_step_spec, get_step_controls
 from livestage.coordinator.leader.fleet import Fleet
@@ -16,7 +19,7 @@ from livestage.coordinator.schema import StoredState
 from livestage.protocol.errors import check_invariant
 from livestage.protocol.messages import Vote
 from livestage.protocol.quorum import QUORUM_SIZE
-from livestage.protocol.records import CommitRecord
+from livestage.protocol.records import CommitRecord, StepPlan
 from livestage.protocol.text import format_stages
 from livestage.protocol.timeouts import TIMEOUTS, compute_backoff
 from livestage.storage.log import compute_genesis_hash
@@ -25,6 +28,8 @@ MAX_UNARCHIVED_STEPS = 256
 """Commits wait while this many records are in the metadata store."""
 MAX_SILENT_RERUNS = 4
 """The votes of this many generations are kept, and more reruns of one step are a halt."""
+MAX_CONFIRMED_STEPS = 4
+"""The shards and sums in late votes are checked for this many steps."""
 
 StepVotes = list[dict[str, Vote]]
 
@@ -46,17 +51,39 @@ class VoteCheck(NamedTuple):
 class _VoteSet:
     """The votes for one step in one generation."""
 
-    def __init__(self, stage_count: int) -> None:
+    def __init__(self, stage_count: int, plan: StepPlan, computation_count: int) -> None:
+        self.plan = plan
         self.votes: StepVotes = [{} for _ in range(stage_count)]
         self.quorum_waits_s: dict[int, float] = {}
         """For each stage that has enough votes, the time from its first vote until then."""
+        self.confirmed_results: list[shard_votes.ConfirmedResults] = []
+        """By stage, those of the last proposed commit of a sharded step."""
+        self._computation_count = computation_count
         self._first_vote_times: dict[int, float] = {}
+        self._tallies: dict[int, shard_votes.StageTally] = {}
+
+    @property
+    def is_sharded(self) -> bool:
+        return self.plan.shard_count > 1
 
     def add_vote(self, stage: int, name: str, vote: Vote, now: float) -> None:
         self.votes[stage][name] = vote
         first_time = self._first_vote_times.setdefault(stage, now)
-        if len(self.votes[stage]) == QUORUM_SIZE:
-            self.quorum_waits_s.setdefault(stage, now - first_time)
+        if stage in self.quorum_waits_s or len(self.votes[stage]) < QUORUM_SIZE:
+            return
+        if not self.is_sharded or shard_votes.has_all_computations(
+            self.votes[stage], self.plan, self._computation_count
+        ):
+            self.quorum_waits_s[stage] = now - first_time
+
+    def get_tallies(self, counted: StepVotes, parent_digests: list[bytes]) -> list[shard_votes.StageTally]:
+        """A stage's tally is reused until its counted votes change."""
+        for stage, stage_votes in enumerate(counted):
+            if stage not in self._tallies or self._tallies[stage].votes != stage_votes:
+                self._tallies[stage] = shard_votes.StageTally(
+                    stage_votes, parent_digests[stage], self.plan, self._computation_count
+                )
+        return list(self._tallies.values())
 
 
 class Committer:
@@ -68,12 +95,16 @@ class Committer:
         self.tied_stages: tuple[int, ...] = ()
         self.quorum_waits_s: dict[int, float] = {}
         """Those of the head."""
+        self.tie_counts: dict[int, Counter[int]] = {}
+        """By stage and shard, the runs of step `head + 1` in which the shard or its reducers had a tie."""
         self._context = context
         self._state = state
         self._fleet = fleet
         self._log = log
         self._vote_sets: dict[tuple[int, int], _VoteSet] = {}
         """By step and generation."""
+        self._confirmed_results: dict[int, list[shard_votes.ConfirmedResults]] = {}
+        """By step and stage."""
         self._disagreement_time = self._rerun_time = -math.inf
 
     def get_state_digest(self, stage: int, version: int) -> bytes | None:
@@ -82,6 +113,18 @@ class Committer:
             return self._context.manifest.stages[stage].initial_digest
         record = self._log.records.get(version)
         return None if record is None else record.results[stage].state_digest
+
+    def has_votes(self) -> bool:
+        return (self._state.head + 1, self._state.generation) in self._vote_sets
+
+    def find_unconfirmed_shards(self, stage: int) -> list[int]:
+        """Return the shards of step `head + 1` that too few votes of `stage` have."""
+        job, vote_set = self._context.job, self._vote_sets.get((self._state.head + 1, self._state.generation))
+        stage_votes = vote_set.votes[stage].values() if vote_set else ()
+        counts = Counter(result.shard for vote in stage_votes for result in vote.shards)
+        return [
+            shard for shard in range(job.data_parallel_size) if counts[shard] < job.computations_per_shard
+        ]
 
     def has_enough_votes(self) -> bool:
         vote_set = self._vote_sets.get((self._state.head + 1, self._state.generation))
@@ -105,11 +148,15 @@ class Committer:
             # An earlier generation can have run the step with another specification.
             if record is not None and vote.generation >= record.generation:
                 return self._check_vote(name, stage, vote, record)
-        elif vote.step <= state.head + PIPELINE_DEPTH and vote.generation == state.generation:
-            key = (vote.step, vote.generation)
+        elif (
+            vote.step <= min(state.tail, state.head + PIPELINE_DEPTH) and vote.generation == state.generation
+        ):
+            key, job = (vote.step, vote.generation), self._context.job
             if key not in self._vote_sets:
-                self._vote_sets[key] = _VoteSet(self._context.job.stage_count)
-            self._vote_sets[key].add_vote(stage, name, vote, self._context.get_time())
+                plan = create_step_spec(state, vote.step, self._context.manifest).full_plan
+                self._vote_sets[key] = _VoteSet(job.stage_count, plan, job.computations_per_shard)
+            if shard_votes.is_vote_well_formed(vote, self._vote_sets[key].plan):
+                self._vote_sets[key].add_vote(stage, name, vote, self._context.get_time())
         return []
 
     def handle_tick(self, step_time_s: float) -> list[VoteCheck]:
@@ -118,8 +165,12 @@ class Committer:
         if self.phase is VotePhase.RERUN_DUE or (state.head + 1, state.generation) not in self._vote_sets:
             return []
         counted, parent_digests = self.get_counted_votes(), self._get_parent_digests()
-        stages = votes.find_disagreeing_stages(counted, parent_digests)
-        if not stages or votes.find_commit(counted, parent_digests) is not None:
+        vote_set = self._vote_sets[state.head + 1, state.generation]
+        if tallies := vote_set.get_tallies(counted, parent_digests) if vote_set.is_sharded else []:
+            stages = shard_votes.find_disagreeing_stages(tallies)
+        else:
+            stages = votes.find_disagreeing_stages(counted, parent_digests)
+        if not stages or self._find_commit(counted) is not None:
             self.phase = VotePhase.COLLECTING
             return []
         if self.phase is VotePhase.COLLECTING:
@@ -134,19 +185,26 @@ class Committer:
         if not (have_all_voted or has_waited) or now - self._rerun_time <= backoff_s:
             return []
         self.phase, self.disagreeing_stages = VotePhase.RERUN_DUE, tuple(stages)
-        self.tied_stages = tuple(s for s in stages if votes.has_tie(counted[s], parent_digests[s]))
+        tied_groups = {stage: tallies[stage].find_tied_groups() for stage in stages if tallies}
+        for stage, groups in tied_groups.items():
+            self.tie_counts.setdefault(stage, Counter()).update(groups)
+        self.tied_stages = tuple(
+            s for s in stages if tied_groups.get(s) or votes.has_tie(counted[s], parent_digests[s])
+        )
         return [
             VoteCheck(name, state.head + 1, is_faulty=True)
             for stage in self.tied_stages
             for name in votes.find_outvoted_workers(counted[stage], parent_digests[stage])
+            + (tallies[stage].find_outvoted_workers() if tallies else [])
         ]
 
     def propose_commit(self) -> CommitRecord | None:
         state, step = self._state, self._state.head + 1
         if not self.has_enough_votes() or state.head - state.archived_step >= MAX_UNARCHIVED_STEPS:
             return None
-        if (quorums := votes.find_commit(self.get_counted_votes(), self._get_parent_digests())) is None:
+        if (commit := self._find_commit(self.get_counted_votes())) is None:
             return None
+        quorums, self._vote_sets[step, state.generation].confirmed_results = commit
         job_id = self._context.manifest.job_id
         return CommitRecord(
             previous_hash=state.commits[state.head].compute_hash()
@@ -164,7 +222,10 @@ class Committer:
         )
 
     def handle_commit(self, record: CommitRecord) -> list[VoteCheck]:
-        self.quorum_waits_s = self._vote_sets[record.step, record.generation].quorum_waits_s
+        committed_set = self._vote_sets[record.step, record.generation]
+        self.quorum_waits_s = committed_set.quorum_waits_s
+        self._confirmed_results[record.step] = committed_set.confirmed_results
+        self._confirmed_results.pop(record.step - MAX_CONFIRMED_STEPS, None)
         self._reset_disagreement()
         vote_sets = [self._vote_sets.pop(key) for key in list(self._vote_sets) if key[0] == record.step]
         return [
@@ -202,20 +263,37 @@ class Committer:
                 is_pending and generation <= self._state.generation, "votes are for pending steps"
             )
 
+    def _find_commit(
+        self, counted: StepVotes
+    ) -> tuple[list[votes.Quorum], list[shard_votes.ConfirmedResults]] | None:
+        vote_set = self._vote_sets[self._state.head + 1, self._state.generation]
+        if not vote_set.is_sharded:
+            quorums = votes.find_commit(counted, self._get_parent_digests())
+            return None if quorums is None else (quorums, [])
+        agreements = shard_votes.find_commit(vote_set.get_tallies(counted, self._get_parent_digests()))
+        if agreements is None:
+            return None
+        return [item.quorum for item in agreements], [item.confirmed_results for item in agreements]
+
     def _get_parent_digests(self) -> list[bytes]:
         if self._state.head == 0:
             return [stage.initial_digest for stage in self._context.manifest.stages]
         return [result.state_digest for result in self._state.commits[self._state.head].results]
 
     def _check_vote(self, name: str, stage: int, vote: Vote, record: CommitRecord) -> list[VoteCheck]:
-        result = record.results[stage]
+        result, parent_digest = record.results[stage], self.get_state_digest(stage, vote.step - 1)
+        if record.spec.is_sharded:
+            result = replace(result, forward_output=b"")
+        confirmed = self._confirmed_results.get(vote.step)
+        if confirmed and vote.parent_digest == parent_digest and confirmed[stage].contradicts_vote(vote):
+            self._context.environment.log_event("vote_differs", worker=name, step=vote.step)
+            return [VoteCheck(name, vote.step, is_faulty=True)]
         if vote.result == result and vote.reduction.encode() == record.reduction.encode():
             # A vote of an earlier generation was rolled back, so its step record may be gone.
             return (
                 [] if vote.generation < record.generation else [VoteCheck(name, vote.step, is_faulty=False)]
             )
         self._context.environment.log_event("vote_differs", worker=name, step=vote.step)
-        parent_digest = self.get_state_digest(stage, vote.step - 1)
         is_faulty = parent_digest is not None and votes.is_vote_faulty(
             vote, parent_digest, result, record.reduction
         )
@@ -224,3 +302,4 @@ class Committer:
     def _reset_disagreement(self) -> None:
         self.phase, self.rerun_count = VotePhase.COLLECTING, 0
         self.disagreeing_stages = self.tied_stages = ()
+        self.tie_counts = {}

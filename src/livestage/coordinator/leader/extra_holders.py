@@ -7,7 +7,7 @@ from collections import Counter
 
 from livestage.coordinator.context import Context
 from livestage.coordinator.leader.committer import Committer
-from livestage.coordinator.leader.fleet import Fleet, StageWorkers, WorkerState
+from livestage.coordinator.leader.fleet import Fleet, WorkerState
 from livestage.coordinator.leader.health import Health, get_current_failure
 from livestage.coordinator.leader.migrations import MigrationPhase, Migrations
 from livestage.coordinator.schema import StoredState
@@ -101,7 +101,7 @@ class ExtraHolders:
 
     def _find_stuck_stage(self) -> int | None:
         """Return the first stage that lacks votes and has no learner yet, preferring evidence of a fault."""
-        if any(map(_are_all_computing, self._fleet.stages)):
+        if any(stage.are_all_computing() for stage in self._fleet.stages):
             return None  # The batch is the cause, and would delay a further holder too.
         candidates = []
         for index, stage_votes in enumerate(self._committer.get_counted_votes()):
@@ -141,10 +141,3 @@ class ExtraHolders:
         if count < limit:
             self._added_time, self._added_step = self._context.get_time(), self._state.head + 1
             self._context.report_incident("stage_stuck", f"stage {stage} {cause}; it gets a learner")
-
-
-def _are_all_computing(stage: StageWorkers) -> bool:
-    holders = stage.get_live_holders()
-    return len(holders) >= QUORUM_SIZE and all(
-        w.report is not None and w.report.is_computing for w in holders
-    )

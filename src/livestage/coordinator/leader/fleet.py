@@ -82,6 +82,12 @@ class StageWorkers:
     def get_live_holders(self) -> list[WorkerState]:
         return [worker for worker in self.holders if worker.is_live]
 
+    def are_all_computing(self) -> bool:
+        holders = self.get_live_holders()
+        return len(holders) >= QUORUM_SIZE and all(
+            w.report is not None and w.report.is_computing for w in holders
+        )
+
 
 class Fleet:
     def __init__(self, context: Context, state: StoredState, heard_workers: Collection[str]) -> None:

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from livestage.coordinator import schema
 from livestage.coordinator.context import Context
+from livestage.coordinator.leader.assignments import Assignments
 from livestage.coordinator.leader.committer import Committer, VoteCheck, VotePhase
 from livestage.coordinator.leader.controls import PIPELINE_DEPTH, Controls, get_last_runnable_step
 from livestage.coordinator.leader.extra_holders import ExtraHolders
@@ -19,6 +20,7 @@ from livestage.coordinator.leader.fleet import Fleet
 from livestage.coordinator.leader.health import Health
 from livestage.coordinator.leader.membership import Membership, MembershipChange
 from livestage.coordinator.leader.migrations import Migrations
+from livestage.coordinator.leader.reruns import Reruns
 from livestage.coordinator.leader.sequencer import Sequencer
 from livestage.coordinator.leader.step_clock import StepClock
 from livestage.coordinator.leader.throttle import Throttle
@@ -69,6 +71,8 @@ class Leader:
         self.controls = Controls(context, state, self.committer.discard_votes)
         self.migrations = Migrations(context, state, self.fleet)
         self.health = Health(context, state, peers, self.fleet, self.clock, self.committer)
+        self.assignments = Assignments(context, state, self.fleet, self.clock, self.committer, self.health)
+        self._reruns = Reruns(context, state, self.fleet)
         self._extra_holders = ExtraHolders(
             context, state, self.fleet, self.committer, self.migrations, self.health
         )
@@ -76,7 +80,16 @@ class Leader:
             context, state, self.fleet, self.clock, self.committer, self.migrations, self._extra_holders
         )
         self.throttle = Throttle(context, self.fleet, self.clock, self.migrations)
-        self._views = Views(context, state, self.fleet, self.clock, self.migrations, self.throttle)
+        self._views = Views(
+            context,
+            state,
+            self.fleet,
+            self.clock,
+            self.migrations,
+            self.throttle,
+            self.assignments,
+            self._reruns,
+        )
         self._pending = pending
         self._replica = replica
         self._on_stored = on_stored
@@ -141,6 +154,7 @@ class Leader:
         self.throttle.handle_tick(self.state.head)
         halt = self.health.handle_tick(self._get_batch(self.state.head + 1) is not None)
         self._extra_holders.handle_tick(halt)
+        self._reruns.handle_tick()
         self._report_missed_deadlines()
         self._add_runnable_steps()
         self._views.publish_members()
@@ -243,6 +257,7 @@ class Leader:
         self.clock.record_commit(self.context.get_time())
         self._replica.add_records([record])
         self._apply_vote_checks(self.committer.handle_commit(record))
+        self.assignments.handle_commit(record)
         self._extra_holders.handle_commit(self.clock.step_time_s or 0.0)
         if self.throttle.delay_s:
             self.context.environment.call_later(self.throttle.delay_s, self._publish_steps)

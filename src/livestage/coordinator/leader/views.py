@@ -5,16 +5,19 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 from livestage.coordinator.context import Context
+from livestage.coordinator.leader.assignments import Assignments
 from livestage.coordinator.leader.controls import create_step_spec
 from livestage.coordinator.leader.fleet import Fleet, StageWorkers, WorkerState
 from livestage.coordinator.leader.migrations import Migrations
 from livestage.coordinator.leader.replica_order import order_replicas
+from livestage.coordinator.leader.reruns import Reruns
 from livestage.coordinator.leader.step_clock import StepClock
 from livestage.coordinator.leader.throttle import Throttle
 from livestage.coordinator.schema import StoredState
 from livestage.protocol.messages import NO_VERSION, Heartbeat, Peer, Role, View
 from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.protocol.records import StepSpec
+from livestage.protocol.shards import StepAssignment
 from livestage.protocol.timeouts import TIMEOUTS
 
 
@@ -46,6 +49,8 @@ class Views:
         clock: StepClock,
         migrations: Migrations,
         throttle: Throttle,
+        assignments: Assignments,
+        reruns: Reruns,
     ) -> None:
         self._context = context
         self._state = state
@@ -53,6 +58,9 @@ class Views:
         self._clock = clock
         self._migrations = migrations
         self._throttle = throttle
+        self._assignments = assignments
+        self._reruns = reruns
+        self._step_assignments: dict[int, tuple[StepAssignment, ...]] = {}
         self._priority_stages: set[int] = set()
         self._sequence = 0
         self._stages: dict[int, _StageView] = {}
@@ -92,16 +100,21 @@ class Views:
             floor = self._learner_floors[index] = min(versions - {NO_VERSION}, default=NO_VERSION)
             if floor != NO_VERSION and not NO_VERSION < old_floor <= floor:
                 stages.add(index)
+        for index in self._assignments.update_stages():
+            stages |= {index - 1, index, index + 1}
         self._publish_views(stages, changed_workers)
 
     def _publish_views(self, stages: set[int], changed_workers: Iterable[str]) -> None:
         state, fleet = self._state, self._fleet
         steps = range(state.head + 1, self._clock.runnable_step + 1)
         self._specs = tuple(create_step_spec(state, step, self._context.manifest) for step in steps)
-        job_view = (state.head, state.generation, state.progress.retention_floor, self._specs)
+        self._assignments.add_runnable_steps()
+        floor = state.progress.retention_floor
+        job_view = (state.head, state.generation, floor, self._specs, self._reruns.first_step)
         names = dict.fromkeys(fleet.workers if state.settings.revoked != self._revoked else changed_workers)
         for index, stage in enumerate(fleet.stages):
             if index in stages or job_view != self._job_view:
+                self._step_assignments[index] = self._assignments.get_step_assignments(index)
                 names |= {worker.member.name: None for worker in stage.holders + stage.learners}
         self._job_view, self._revoked = job_view, state.settings.revoked
         self._sequence += bool(names)
@@ -152,6 +165,8 @@ class Views:
             downstream=downstream.peers,
             step_time_s=self._clock.step_time_s or 0.0,
             step_period_s=self._clock.step_period_s,
+            assignments=() if stage is None else self._step_assignments[stage],
+            rerun_step=self._reruns.first_step,
             revoked=self._revoked,
             is_copy_deferred=member.name in own.deferred_learners,
             has_learner_priority=stage in self._priority_stages,

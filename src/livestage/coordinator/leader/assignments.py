@@ -1,0 +1,196 @@
+"""Who computes which shard and sum in each step that views list.
+
+A step's assignment follows the stage's holders until the step can have started. Then it is only repaired.
+"""
+
+import statistics
+from collections.abc import Collection
+from dataclasses import dataclass, field
+
+from livestage.coordinator.context import Context
+from livestage.coordinator.leader.committer import Committer
+from livestage.coordinator.leader.fleet import Fleet, StageWorkers, WorkerState
+from livestage.coordinator.leader.health import Health, get_current_failure
+from livestage.coordinator.leader.step_clock import StepClock
+from livestage.coordinator.members import DrainKind
+from livestage.coordinator.placement import shard_layout
+from livestage.coordinator.schema import StoredState
+from livestage.protocol.messages import NO_VERSION
+from livestage.protocol.quorum import QUORUM_SIZE
+from livestage.protocol.records import CommitRecord
+from livestage.protocol.shards import StageAssignment, StepAssignment
+from livestage.protocol.timeouts import OVERDUE_STEP_FACTOR, TIMEOUTS, compute_backoff
+
+
+@dataclass(slots=True)
+class _StageWork:
+    """Of one stage in one step."""
+
+    planned: StageAssignment
+    current: StageAssignment
+    cut_off_holders: set[str] = field(default_factory=set)
+    """Those that have reported in this step that their inputs do not arrive."""
+
+
+class Assignments:
+    def __init__(
+        self,
+        context: Context,
+        state: StoredState,
+        fleet: Fleet,
+        clock: StepClock,
+        committer: Committer,
+        health: Health,
+    ) -> None:
+        self._context = context
+        self._state = state
+        self._fleet = fleet
+        self._clock = clock
+        self._committer = committer
+        self._health = health
+        self._layouts: list[StageAssignment] = []
+        """By stage, the assignment of a step that has not started."""
+        self._layout_holders: dict[int, tuple[list[str], list[str]]] = {}
+        self._steps: dict[int, list[_StageWork]] = {}
+        self._departing_holders: Collection[str] = ()
+        self._avoided_holders: dict[str, float] = {}
+        """Holders that were cut off until a commit, each with the time until which it is no source."""
+        self._overdue_count = 0
+        """The further holders that each unconfirmed shard of step `head + 1` has because it is overdue."""
+
+    def get_step_assignments(self, stage: int) -> tuple[StepAssignment, ...]:
+        def get_assignment(stages: list[_StageWork], index: int) -> StageAssignment:
+            return stages[index].current if 0 <= index < len(stages) else StageAssignment()
+
+        return tuple(
+            StepAssignment(*(get_assignment(stages, stage + offset) for offset in (-1, 0, 1)))
+            for stages in self._steps.values()
+        )
+
+    def get_next_assignment(self, stage: int) -> StageAssignment:
+        """Return that of step `head + 1`, which is empty in a job with one shard."""
+        if (stages := self._steps.get(self._state.head + 1)) is not None:
+            return stages[stage].current
+        return self._layouts[stage] if self._layouts else StageAssignment()
+
+    def find_assigned_holders(self, stage: int) -> set[str]:
+        """Return the holders that have a shard in a listed step."""
+        assignments = (stages[stage].current for stages in self._steps.values())
+        return {name for item in assignments for names in item.sources + item.checkers for name in names}
+
+    def set_departing_holders(self, names: Collection[str]) -> None:
+        """Give `names` no work in steps that have not started."""
+        self._departing_holders = names
+
+    def handle_commit(self, record: CommitRecord) -> None:
+        now, self._overdue_count = self._context.get_time(), 0
+        self._avoided_holders = {name: time for name, time in self._avoided_holders.items() if time > now}
+        for work, voters in zip(self._steps.pop(record.step, ()), record.voters, strict=False):
+            for name in work.cut_off_holders.difference(voters):
+                self._avoided_holders[name] = now + TIMEOUTS.trend_s
+
+    def add_runnable_steps(self) -> None:
+        for step in range(self._state.head + 1, self._clock.runnable_step + 1) if self._layouts else ():
+            if step not in self._steps:
+                self._steps[step] = [_StageWork(layout, layout) for layout in self._layouts]
+
+    def update_stages(self) -> set[int]:
+        """Follow the holders and their liveness. Return the stages in which a listed step has changed."""
+        if self._context.job.data_parallel_size == 1:
+            return set()
+        self._update_overdue_count()
+        self._layouts = self._layouts or [StageAssignment()] * len(self._fleet.stages)
+        next_step, changed_stages = self._state.head + 1, set()
+        # A holder starts a step only after it has applied the previous one, for which it then votes.
+        last_started_step = next_step + self._committer.has_votes()
+        for index, stage in enumerate(self._fleet.stages):
+            holders = self._list_usable_holders(stage)
+            self._update_layout(index, holders)
+            for step, stages in self._steps.items():
+                work = stages[index]
+                old = work.current
+                if step > last_started_step:
+                    work.planned = work.current = self._layouts[index]
+                else:
+                    self._repair_work(work, index, holders, is_next_step=step == next_step)
+                if work.current != old:
+                    changed_stages.add(index)
+        return changed_stages
+
+    def _list_usable_holders(self, stage: StageWorkers) -> list[WorkerState]:
+        responsive = [worker for worker in stage.holders if worker.is_responsive]
+        return _prefer_holders(responsive, [worker for worker in responsive if self._is_working(worker)])
+
+    def _is_working(self, worker: WorkerState) -> bool:
+        report = worker.report
+        return worker.member.drain is not DrainKind.QUARANTINE and (
+            report is None or not (report.disk_error or get_current_failure(worker, self._state))
+        )
+
+    def _update_layout(self, index: int, holders: list[WorkerState]) -> None:
+        job, head = self._context.job, self._state.head
+        staying = _prefer_holders(
+            holders, [w for w in holders if w.member.name not in self._departing_holders]
+        )
+        # Beyond this, a holder delays a step more than a second shard on another holder does.
+        usual_s = statistics.median_low([w.step_busy_s for w in staying if w.step_busy_s] or [0.0])
+        max_busy_s = OVERDUE_STEP_FACTOR * usual_s + TIMEOUTS.lag_s
+        timely = [
+            worker
+            for worker in staying
+            if not NO_VERSION < worker.version < head - 1
+            and not worker.has_lost_state
+            and worker.step_busy_s <= max_busy_s
+            and worker.member.name not in self._avoided_holders
+        ]
+        indexes = {w.member.name: w.member.replica_index for w in _prefer_holders(staying, timely)}
+        slots = shard_layout.fill_slots(indexes, job.computations_per_shard * job.data_parallel_size)
+        trailing = [worker.member.name for worker in staying if worker.member.name not in indexes]
+        if (slots, trailing) != self._layout_holders.get(index):
+            self._layout_holders[index] = (slots, trailing)
+            self._layouts[index] = shard_layout.create_assignment(
+                slots, trailing, job.data_parallel_size, job.computations_per_shard
+            )
+
+    def _repair_work(
+        self, work: _StageWork, index: int, holders: list[WorkerState], is_next_step: bool
+    ) -> None:
+        """A holder that is only unresponsive keeps its work, which it continues if it returns."""
+        job, stage = self._context.job, self._fleet.stages[index]
+        counts: list[int] = [job.computations_per_shard] * job.data_parallel_size
+        if is_next_step:
+            work.cut_off_holders.update(
+                w.member.name for w in holders if w.report is not None and w.report.is_waiting_for_input
+            )
+            for shard in self._committer.find_unconfirmed_shards(index) if self._overdue_count else ():
+                counts[shard] += self._overdue_count
+            for shard, tie_count in self._committer.tie_counts.get(index, {}).items():
+                counts[shard] = max(counts[shard], QUORUM_SIZE + tie_count)
+        connected = _prefer_holders(
+            holders, [w for w in holders if w.member.name not in work.cut_off_holders]
+        )
+        names = [worker.member.name for worker in connected]
+        retained = {w.member.name for w in stage.holders if not w.is_responsive or w in holders}
+        planned = work.planned
+        if max(counts) == job.computations_per_shard and _is_complete(planned, set(names), max(counts)):
+            work.current = planned
+        else:
+            current = shard_layout.retain_holders(work.current, retained)
+            work.current = shard_layout.repair_assignment(current, names, counts)
+
+    def _update_overdue_count(self) -> None:
+        stuck_s = self._health.get_stuck_time() or 0.0
+        is_due = stuck_s > compute_backoff(self._health.get_stuck_timeout(), self._overdue_count)
+        # If all of a stage's holders compute, the batch is the cause, and further shards would only add time.
+        if is_due and not any(stage.are_all_computing() for stage in self._fleet.stages):
+            self._overdue_count += 1
+
+
+def _prefer_holders(holders: list[WorkerState], preferred: list[WorkerState]) -> list[WorkerState]:
+    """Return `preferred` if they can commit a step alone."""
+    return preferred if len(preferred) >= QUORUM_SIZE else holders
+
+
+def _is_complete(assignment: StageAssignment, holders: set[str], computation_count: int) -> bool:
+    groups = map(tuple.__add__, assignment.sources, assignment.checkers)
+    return all(len(names) >= computation_count and holders.issuperset(names) for names in groups)

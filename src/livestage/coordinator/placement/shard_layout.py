@@ -1,0 +1,103 @@
+"""Pure functions that divide one stage's shards and sums among its holders. See journal/shard-placement.md.
+
+With K shards, *slot* i is position i // K among the sources of shard i % K. Commits wait for the first
+`computations_per_shard` x K slots, the *leading* ones.
+"""
+
+from collections.abc import Collection, Mapping, Sequence
+
+from livestage.protocol.shards import StageAssignment, WorkerGroups
+
+
+def fill_slots(replica_indexes: Mapping[str, int], leading_count: int) -> list[str]:
+    """Return the holders in slot order. A replica index is the slot where possible, so that few holders move.
+
+    `replica_indexes` is in ascending order. Slots are filled without gaps, so that stages with equally many
+    holders lack, or have further, sources of the same shards.
+    """
+    slots: list[str | None] = [None] * min(leading_count, len(replica_indexes))
+    others = []
+    for name, index in replica_indexes.items():
+        if index < len(slots) and slots[index] is None:
+            slots[index] = name
+        else:
+            others.append(name)
+    leading = [name or others.pop(0) for name in slots]
+    return leading + others
+
+
+def create_assignment(
+    slots: Sequence[str], trailing_holders: Sequence[str], shard_count: int, computation_count: int
+) -> StageAssignment:
+    """Each of `trailing_holders` checks a shard for which nobody waits, so its speed is still measured."""
+    sources = tuple(tuple(slots[shard::shard_count]) for shard in range(shard_count))
+    assignment = StageAssignment(
+        sources,
+        tuple(tuple(trailing_holders[shard::shard_count]) for shard in reversed(range(shard_count))),
+        tuple(names[:computation_count] for names in sources),
+    )
+    return complete_assignment(assignment, slots, [computation_count] * shard_count)
+
+
+def complete_assignment(
+    assignment: StageAssignment, holders: Sequence[str], required_counts: Sequence[int]
+) -> StageAssignment:
+    """Add work until `required_counts[j]` of `holders` compute shard j and the sums of reducer group j."""
+    sources, checkers, reducers = (
+        [list(names) for names in groups]
+        for groups in (assignment.sources, assignment.checkers, assignment.reducers)
+    )
+    available = set(holders)
+
+    def get_load(name: str) -> tuple[int, int]:
+        return sum(name in names for names in sources + checkers), sum(name in names for names in reducers)
+
+    def choose_holder(excluded: Collection[str]) -> str:
+        return min((name for name in holders if name not in excluded), key=get_load)
+
+    for shard_sources, shard_checkers in zip(sources, checkers, strict=True):
+        if holders and available.isdisjoint(shard_sources):
+            name = next((name for name in shard_checkers if name in available), None) or choose_holder(())
+            shard_checkers[:] = [other for other in shard_checkers if other != name]
+            shard_sources.append(name)
+    for shard, required_count in enumerate(required_counts):
+        count = min(required_count, len(holders))
+        while len(available.intersection(sources[shard] + checkers[shard])) < count:
+            checkers[shard].append(choose_holder(sources[shard] + checkers[shard]))
+        missing_count = count - len(available.intersection(reducers[shard]))
+        candidates = [
+            n for n in sources[shard] + checkers[shard] if n in available and n not in reducers[shard]
+        ]
+        reducers[shard] += candidates[: max(0, missing_count)]
+    return StageAssignment(*(tuple(map(tuple, groups)) for groups in (sources, checkers, reducers)))
+
+
+def repair_assignment(
+    assignment: StageAssignment, holders: Sequence[str], required_counts: Sequence[int]
+) -> StageAssignment:
+    """Like `complete_assignment`, but a source that its shard does not need starts its new shard at once."""
+    repaired = complete_assignment(assignment, holders, required_counts)
+    sources = list(repaired.sources)
+    for shard, names in enumerate(assignment.sources):
+        for name in reversed(names[required_counts[shard] :]):
+            has_new_shard = len(repaired.list_shards(name)) > len(assignment.list_shards(name))
+            is_surplus = sum(other in holders for other in sources[shard]) > required_counts[shard]
+            if has_new_shard and is_surplus and name not in repaired.reducers[shard]:
+                sources[shard] = tuple(other for other in sources[shard] if other != name)
+    return StageAssignment(tuple(sources), repaired.checkers, repaired.reducers)
+
+
+def retain_holders(assignment: StageAssignment, holders: Collection[str]) -> StageAssignment:
+    """Remove all others. A group's last holder takes a free position, so that the others keep theirs."""
+
+    def filter_groups(groups: WorkerGroups) -> WorkerGroups:
+        filtered = []
+        for names in groups:
+            count = sum(name in holders for name in names)
+            moved = [name for name in names[count:] if name in holders]
+            filtered.append(tuple(name if name in holders else moved.pop() for name in names[:count]))
+        return tuple(filtered)
+
+    return StageAssignment(
+        *map(filter_groups, (assignment.sources, assignment.checkers, assignment.reducers))
+    )
