@@ -129,7 +129,7 @@ def _check_store(facts: CoordinatorFacts) -> Iterator[Condition]:
             yield Condition(Kind.STORE_MEMBER_DIVERGED, WARNING, message, advice)
     if facts.store_problem is not None:
         yield Condition(
-            Kind.STORE_BEHIND, CRITICAL, f"The coordinator may not lead: {facts.store_problem}.", None
+            Kind.STORE_BEHIND, CRITICAL, f"The history is not confirmed: {facts.store_problem}.", None
         )
 
 
