@@ -6,7 +6,8 @@ from livestage.compute.executor import TorchStageExecutor
 from livestage.protocol.batches import encode_batch
 from livestage.protocol.digests import compute_secure_digest, compute_stream_digest
 from livestage.protocol.records import LossMode, Reduction, StageResult, StepPlan, StepSpec
-from livestage.protocol.schedule import iterate_passes
+from livestage.protocol.schedule import create_plan, get_shard_microbatches, iterate_passes
+from livestage.protocol.shards import join_output_digests
 from livestage.storage.snapshots import write_snapshot
 
 
@@ -16,6 +17,9 @@ def misalign(payload):
 
 
 class LocalPipeline:
+    planned_state_bytes = 16 << 20
+    """Gives small models several slices for each shard."""
+
     def __init__(self, job, loss_mode=LossMode.WHOLE_BATCH):
         self.loss_mode = loss_mode
         self.job = job
@@ -28,6 +32,9 @@ class LocalPipeline:
         count = 0 if is_skipped else min(row_count, self.job.microbatch_count)
         digest = compute_secure_digest(encode_batch(batch))
         plan = count if self.loss_mode is LossMode.MICROBATCH_MEAN else StepPlan(count, self.loss_mode)
+        if count and self.loss_mode is not LossMode.MICROBATCH_MEAN:
+            state_bytes = self.planned_state_bytes
+            plan = create_plan(self.job, row_count, self.job.microbatch_count, self.loss_mode, state_bytes)
         return StepSpec(self.step + 1, digest, row_count, plan, learning_rate_scale)
 
     def run_passes(self, spec, batch):
@@ -38,12 +45,7 @@ class LocalPipeline:
             executor.begin_step(spec, misalign(encode_batch(batch)) if stage in (0, len(stages) - 1) else b"")
         forward = [[b""] * count for _ in range(len(stages) + 1)]
         backward = [[b""] * count for _ in range(len(stages) + 1)]
-        for is_forward, index in iterate_passes(spec):
-            for stage, executor in stages if is_forward else reversed(stages):
-                if is_forward:
-                    forward[stage + 1][index] = executor.forward(index, misalign(forward[stage][index]))
-                else:
-                    backward[stage][index] = executor.backward(index, misalign(backward[stage + 1][index]))
+        self._run_shard_passes(spec, 0, forward, backward)
         total = Reduction()
         if count:
             backward[-1].append(total.encode())
@@ -52,8 +54,61 @@ class LocalPipeline:
                 backward[stage].append(total.encode())
         return total, forward, backward
 
+    def _run_shard_passes(self, spec, shard, forward, backward):
+        stages = list(enumerate(self.executors))
+        for is_forward, index in iterate_passes(spec, shard):
+            for stage, executor in stages if is_forward else reversed(stages):
+                if is_forward:
+                    forward[stage + 1][index] = executor.forward(index, misalign(forward[stage][index]))
+                else:
+                    backward[stage][index] = executor.backward(index, misalign(backward[stage + 1][index]))
+
+    def run_shard(self, spec, shard, batch):
+        """Return each stage's pieces, and the digests of its forward and backward output."""
+        microbatches = get_shard_microbatches(spec, shard)
+        forward, backward = (
+            [dict.fromkeys(microbatches, b"") for _ in range(len(self.executors) + 1)] for _ in range(2)
+        )
+        for executor in self.executors:
+            executor.begin_shard(shard, misalign(encode_batch(batch)))
+        self._run_shard_passes(spec, shard, forward, backward)
+        pieces = [list(map(executor.compute_piece, range(spec.slice_count))) for executor in self.executors]
+        return pieces, [
+            (compute_stream_digest(activations.values()), compute_stream_digest(gradients.values()))
+            for activations, gradients in zip(forward[1:], backward[:-1], strict=True)
+        ]
+
+    def _run_sharded_step(self, spec, batch):
+        for executor in self.executors:
+            executor.begin_step(spec, b"")
+        shards = [self.run_shard(spec, shard, batch) for shard in range(spec.shard_count)]
+        self.pieces, outputs = zip(*shards, strict=True)
+        self.sums, partials = [[] for _ in self.executors], [Reduction()]
+        for stage, executor in reversed(list(enumerate(self.executors))):
+            own = Reduction()
+            for index in range(spec.slice_count):
+                payload = executor.sum_pieces(index, [misalign(item[stage][index]) for item in self.pieces])
+                self.sums[stage].append(payload)
+                own = own.add(executor.load_sum(index, misalign(payload)))
+            partials.insert(0, partials[0].add(own))
+        self.digests = [executor.apply(partials[0]) for executor in self.executors]
+        self.results = tuple(
+            StageResult(
+                compute_stream_digest(self.sums[stage]),
+                join_output_digests(item[stage] for item in outputs),
+                compute_stream_digest([partials[stage + 1].encode()]),
+                compute_stream_digest([partials[stage].encode()]),
+                digest,
+            )
+            for stage, digest in enumerate(self.digests)
+        )
+        self.step += 1
+        return partials[0]
+
     def run_step(self, batch, **options):
         self.spec = self.create_spec(batch, **options)
+        if self.spec.is_sharded:
+            return self._run_sharded_step(self.spec, batch)
         total, forward, backward = self.run_passes(self.spec, batch)
         self.digests = [executor.apply(total) for executor in self.executors]
         self.results = tuple(

@@ -22,6 +22,9 @@ from livestage.protocol.records import LossMode, Reduction, StepPlan, StepSpec
 from livestage.protocol.state import StateImage
 from livestage.storage.shared_memory import SharedMemory, allocate_image_memory
 from livestage.storage.snapshots import write_snapshot
+from tests.compute import sharded
+from tests.compute.composed import create_batch as create_composed_batch
+from tests.compute.pipeline import LocalPipeline
 from tests.executor.model import Fault, create_batch, create_job
 from tests.executor.processes import has_exited, list_children, list_image_files, wait_until
 
@@ -298,3 +301,22 @@ def test_second_executor_shares_an_image_and_does_not_reuse_it(template, stages)
         run_step(second, step)
         assert get_inode(second[0].capture()) != shared_inode
     assert run_step(stages, 5) == results[4]
+
+
+def test_sharded_steps_have_the_bits_of_an_executor_in_this_process():
+    job = sharded.create_job(gradient_bits=4, optimizer="adamw")
+    expected, actual = LocalPipeline(job), LocalPipeline(job)
+    with (
+        contextlib.closing(ExecutorTemplate(build_manifest(job), 1)) as template,
+        contextlib.closing(ProcessExecutor(template, 0)) as executor,
+    ):
+        assert template.wait_for_refusal() is None
+        executor.initialize()
+        actual.executors[0] = executor
+        for seed in range(2):
+            for pipeline in (expected, actual):
+                pipeline.run_step(create_composed_batch(seed))
+            assert (actual.pieces, actual.results) == (expected.pieces, expected.results)
+        executor.begin_step(actual.spec, b"")
+        with pytest.raises(CorruptDataError, match="gradient slice 0"):
+            executor.load_sum(0, actual.sums[0][0][:-1])

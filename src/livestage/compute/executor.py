@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+from collections.abc import Sequence
 from pathlib import Path
 
 import torch
@@ -23,8 +24,10 @@ from livestage.compute.state.attributes import StoredAttributes
 from livestage.compute.state.images import ImagePool
 from livestage.compute.state.stage_state import StageState
 from livestage.compute.state.successor import create_successor_image
+from livestage.compute.step.gradient_slices import GradientSlices
 from livestage.compute.step.gradients import StageGradients
 from livestage.compute.step.passes import MODEL_CODE_LOCK, BuiltStage, Phase, StepPasses, derive_seed
+from livestage.compute.step.shard_limits import check_no_repetition_needed, check_parameters
 from livestage.compute.training_mode import set_training_mode
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvalidInputError, InvariantError, check_invariant
@@ -78,6 +81,9 @@ class TorchStageExecutor:
         self._is_built = False
         self._has_version = False
         self._passes: StepPasses | None = None
+        self._slices: GradientSlices | None = None
+        """Set during a sharded step."""
+        self._piece_count = 0
         self._host_attributes: tuple[StoredAttributes, list[str]] | None = None
         """The attributes as the host's values left them, if the state has others, and the reads of those."""
         self._has_new_cache_entries = False
@@ -117,6 +123,11 @@ class TorchStageExecutor:
         if self._passes is None:
             raise InvariantError("no step is in progress")
         return self._passes
+
+    def _get_slices(self) -> GradientSlices:
+        if self._slices is None:
+            raise InvariantError("no sharded step is in progress")
+        return self._slices
 
     def list_host_reads(self) -> list[str]:
         """Return the reads of the host's values for which `apply` will repeat the step in progress."""
@@ -171,18 +182,33 @@ class TorchStageExecutor:
             state.global_variables.accept_changes()
         if self._host_attributes is not None:
             state.attributes.restore(self._host_attributes[0])
-        needs_batch = self.built.is_first or self.built.is_last
-        self._begin_run(
-            spec, bytes(batch) if needs_batch else b"", None if self.is_replaying else RecordedInputs()
-        )
+        self._begin_run(spec, None if spec.is_sharded else 0, batch, reads_host=not self.is_replaying)
+        self._slices = GradientSlices(self.built, spec) if spec.is_sharded else None
 
-    def _begin_run(self, spec: StepSpec, batch: bytes, inputs: RecordedInputs | None) -> None:
+    def begin_shard(self, shard: int, batch: Buffer) -> None:
+        spec = self.passes.spec
+        check_invariant(spec.is_sharded and 0 <= shard < spec.shard_count, f"{spec} has no shard {shard}")
+        self._switch_shard(shard, batch)
+
+    def _switch_shard(self, shard: int | None, batch: Buffer) -> None:
+        """Return to the parent version, so that nothing depends on the shards that this holder computed."""
+        passes, state = self.passes, self.built.state
+        passes.guard.close()
+        if passes.shard is not None:
+            self.built.gradients.clear()
+            state.restore_version()
+            state.global_variables.discard_changes()
+        self._piece_count = 0
+        self._begin_run(passes.spec, shard, batch, reads_host=not self.is_replaying)
+
+    def _begin_run(self, spec: StepSpec, shard: int | None, batch: Buffer, reads_host: bool) -> None:
+        batch = bytes(batch) if self.built.is_first or self.built.is_last else b""
         seed = derive_seed(self._config, Phase.HOST, self._stage, spec.step)
-        self._host_inputs = inputs or SubstitutedInputs(seed, spec.step)
+        self._host_inputs = RecordedInputs() if reads_host else SubstitutedInputs(seed, spec.step)
         self._transcript = StepTranscript(spec, batch)
         self.built.state.begin_step(spec)
         self.built.gradients.mode.is_exact = spec.loss_mode is not LossMode.MICROBATCH_MEAN
-        self._passes = StepPasses(self.built, spec, batch, self._host_inputs)
+        self._passes = StepPasses(self.built, spec, shard, batch, self._host_inputs)
 
     def forward(self, index: int, activation: Buffer) -> Buffer:
         return self._record_pass(activation, self.passes.forward(index, activation))
@@ -191,12 +217,14 @@ class TorchStageExecutor:
         return self._record_pass(gradient, self.passes.backward(index, gradient))
 
     def _record_pass(self, received: Buffer, output: Buffer) -> Buffer:
-        self._transcript.inputs.append(bytes(received))  # The caller may reuse its buffer.
-        self._transcript.outputs.append(output)
+        if self._slices is None:  # A sharded step is never repeated.
+            self._transcript.inputs.append(bytes(received))  # The caller may reuse its buffer.
+            self._transcript.outputs.append(output)
         return output
 
     def finish_backward(self) -> Reduction:
         passes, state, gradients = self.passes, self.built.state, self.built.gradients
+        check_invariant(self._slices is None, "finish_backward was called in a sharded step")
         passes.check_passes()
         gradients.compute_deferred(state.find_gradient_storage())
         passes.run_parameter_hooks()
@@ -205,8 +233,31 @@ class TorchStageExecutor:
         self._transcript.outputs.append(reduction.encode())
         return reduction
 
+    def compute_piece(self, slice_index: int) -> Buffer:
+        slices, passes = self._get_slices(), self.passes
+        if passes.shard is None or slice_index != self._piece_count:
+            raise InvariantError(
+                f"piece {slice_index} was requested after {self._piece_count} pieces of shard {passes.shard}"
+            )
+        if slice_index == 0:
+            passes.check_passes()
+            check_parameters(self.built.state, self.built.gradients, passes.guard.writes)
+            if not self.is_replaying:
+                check_no_repetition_needed(self.built.state, self.list_host_reads())
+        self._piece_count += 1
+        return slices.compute_piece(passes.shard, slice_index, passes.loss)
+
+    def sum_pieces(self, slice_index: int, pieces: Sequence[Buffer]) -> Buffer:
+        return self._get_slices().sum_pieces(slice_index, pieces)
+
+    def load_sum(self, slice_index: int, payload: Buffer) -> Reduction:
+        return self._get_slices().load_sum(slice_index, payload)
+
     def apply(self, total: Reduction) -> bytes:
         state, parent = self.built.state, self.capture()
+        if self._slices is not None:
+            self._slices.check_complete()
+            self._switch_shard(None, b"")
         try:
             self._apply_update(total)
             if not self.is_replaying:
@@ -223,6 +274,9 @@ class TorchStageExecutor:
         """Repeat the applied step if it read the host's values or added to a global cache."""
         state, transcript = self.built.state, self._transcript
         if transcript.spec.is_skipped:
+            return
+        if transcript.spec.is_sharded:
+            check_no_repetition_needed(state, reads)
             return
         if reads:
             attributes, descriptor = state.stored_attributes, state.image.descriptor
@@ -251,7 +305,7 @@ class TorchStageExecutor:
         self._has_new_cache_entries = bool(entries) and not self._has_new_cache_entries
 
     def _repeat_passes(self, transcript: StepTranscript) -> None:
-        self._begin_run(transcript.spec, transcript.batch, None)
+        self._begin_run(transcript.spec, 0, transcript.batch, reads_host=False)
         for (is_forward, index), payload in zip(
             iterate_passes(transcript.spec), transcript.inputs, strict=True
         ):
@@ -285,14 +339,15 @@ class TorchStageExecutor:
         else:
             limit = self._config.max_gradient_norm
             divisor = 1.0 if limit is None else (math.sqrt(total.squared_norm) + CLIPPING_EPSILON) / limit
+            readers = {} if self._slices is None else self._slices.prepare_update()
             with passes.run_model_code(Phase.UPDATE):
-                state.update(passes.spec, total.loss, max(1.0, divisor))
+                state.update(passes.spec, total.loss, max(1.0, divisor), readers)
         self._end_step()
 
     def _end_step(self) -> None:
         if self._passes is not None:
             self._passes.guard.close()
-        self._passes = None
+        self._passes = self._slices = None
         self.built.gradients.clear()
 
     def abort_step(self) -> None:

@@ -52,6 +52,8 @@ def build_manifest(config: JobConfig, on_stage: Callable[[int], None] | None = N
     try:
         trial.run_stages(report_stage)
     except UnsplittableError as error:
+        if config.data_parallel_size > 1:
+            raise
         reason = error.reason
     if reason is not msgspec.UNSET:
         trial = JobTrial(config, 1)

@@ -12,7 +12,8 @@ from msgspec import Struct
 from livestage.compute.step.aliases import TensorView, create_view
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import CorruptDataError, InvalidInputError
-from livestage.storage.state_layout import DTYPE_SIZES, Shape
+from livestage.protocol.job import BoundaryBits
+from livestage.storage.state_layout import Shape
 
 TORCH_DTYPES = {
     "F64": torch.float64,
@@ -30,6 +31,9 @@ TORCH_DTYPES = {
     "BOOL": torch.bool,
 }
 _DTYPE_NAMES = {dtype: name for name, dtype in TORCH_DTYPES.items()}
+_ROUNDED_DTYPE_NAME = "F32/BF16"
+"""A float32 tensor that crosses the boundary as bfloat16."""
+_BFLOAT16_EXPONENT_MASK = 0x7F80
 
 
 class _EncodedTensor(Struct, array_like=True, gc=False):
@@ -81,22 +85,52 @@ def read_tensor_bytes(tensor: torch.Tensor) -> memoryview:
     return view_as_bytes(tensor).numpy().data
 
 
-def encode_payload(tensors: Sequence[torch.Tensor | None], layout: PayloadLayout | None = None) -> bytes:
-    """Serialize activations or gradients. Equal values give equal bytes, whatever their strides."""
-    items = [None if tensor is None else _encode_tensor(tensor) for tensor in tensors]
+def canonicalize_nans(values: torch.Tensor) -> torch.Tensor:
+    """The sign and payload of a NaN depend on the instruction that produced it, so all become one NaN."""
+    return values.nan_to_num(math.nan, math.inf, -math.inf) if values.is_floating_point() else values
+
+
+def encode_payload(
+    tensors: Sequence[torch.Tensor | None], layout: PayloadLayout | None = None, bits: BoundaryBits = 32
+) -> bytes:
+    """Serialize activations. Equal values give equal bytes, whatever their strides.
+
+    `bits` applies to the float32 tensors that require a gradient, so masks, positions and targets stay exact.
+    """
+    items = [
+        None
+        if tensor is None
+        else _encode_tensor(tensor, bits if getattr(tensor, "requires_grad", False) else 32)
+        for tensor in tensors
+    ]
     return _PAYLOAD_ENCODER.encode([*items, layout] if layout else items)
 
 
-def _encode_tensor(tensor: torch.Tensor) -> _EncodedTensor:
+def encode_gradients(tensors: Sequence[torch.Tensor | None], bits: BoundaryBits) -> bytes:
+    """Like `encode_payload`, but `bits` applies to every float32 tensor."""
+    return _PAYLOAD_ENCODER.encode([None if item is None else _encode_tensor(item, bits) for item in tensors])
+
+
+def _round_to_bfloat16(values: torch.Tensor) -> torch.Tensor:
+    """A finite value stays finite: attention biases contain the lowest float32."""
+    rounded = values.bfloat16().contiguous()
+    exponents = np.frombuffer(_view_bytes(rounded), np.uint16) & _BFLOAT16_EXPONENT_MASK
+    if exponents.max(initial=0) != _BFLOAT16_EXPONENT_MASK:
+        return rounded
+    limit = torch.finfo(torch.bfloat16).max
+    return canonicalize_nans(torch.where(values.isinf(), values, values.clamp(-limit, limit)).bfloat16())
+
+
+def _encode_tensor(tensor: torch.Tensor, bits: BoundaryBits) -> _EncodedTensor:
     if not isinstance(tensor, torch.Tensor):
         raise InvalidInputError(
             f"a stage returned a {type(tensor).__name__}; expected a tensor, or a tuple of tensors and None"
         )
     dtype = get_dtype_name(tensor, "a boundary tensor")
-    values = tensor.detach()
-    if values.is_floating_point():
-        # The sign and payload of a NaN depend on the instruction that produced it, so all become one NaN.
-        values = values.nan_to_num(math.nan, math.inf, -math.inf)
+    if bits == 16 and tensor.dtype is torch.float32:
+        dtype, values = _ROUNDED_DTYPE_NAME, _round_to_bfloat16(tensor.detach())
+    else:
+        values = canonicalize_nans(tensor.detach())
     return _EncodedTensor(dtype, tuple(tensor.shape), tensor.requires_grad, _view_bytes(values.contiguous()))
 
 
@@ -124,10 +158,11 @@ def decode_arguments(payload: Buffer) -> tuple[list[torch.Tensor | None], Payloa
 
 
 def _decode_tensor(encoded: _EncodedTensor) -> torch.Tensor:
-    dtype = TORCH_DTYPES.get(encoded.dtype)
+    is_rounded = encoded.dtype == _ROUNDED_DTYPE_NAME
+    dtype = torch.bfloat16 if is_rounded else TORCH_DTYPES.get(encoded.dtype)
     if (
         dtype is None
-        or math.prod(encoded.shape) * DTYPE_SIZES[encoded.dtype] != len(encoded.data)
+        or math.prod(encoded.shape) * dtype.itemsize != len(encoded.data)
         or (encoded.requires_grad and not dtype.is_floating_point)
     ):
         raise CorruptDataError(
@@ -136,4 +171,4 @@ def _decode_tensor(encoded: _EncodedTensor) -> torch.Tensor:
         )
     tensor = torch.empty(encoded.shape, dtype=dtype)
     _view_bytes(tensor)[:] = encoded.data
-    return tensor.requires_grad_(encoded.requires_grad)
+    return (tensor.float() if is_rounded else tensor).requires_grad_(encoded.requires_grad)

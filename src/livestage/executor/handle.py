@@ -4,6 +4,7 @@ import os
 import select
 import signal
 import weakref
+from collections.abc import Sequence
 from typing import Any
 
 import msgspec
@@ -62,9 +63,27 @@ class ProcessExecutor:
         return self._get_process().call_method("backward", gradient, index=index)[1]
 
     def finish_backward(self) -> Reduction:
-        reply, _ = self._get_process().call_method("finish_backward")
+        return self._request_reduction("finish_backward")
+
+    def begin_shard(self, shard: int, batch: Buffer) -> None:
+        self._get_process().call_method("begin_shard", batch, index=shard)
+
+    def compute_piece(self, slice_index: int) -> Buffer:
+        return self._get_process().call_method("compute_piece", index=slice_index)[1]
+
+    def sum_pieces(self, slice_index: int, pieces: Sequence[Buffer]) -> Buffer:
+        sizes = tuple(map(len, pieces))
+        return self._get_process().call_method(
+            "sum_pieces", b"".join(pieces), index=slice_index, piece_sizes=sizes
+        )[1]
+
+    def load_sum(self, slice_index: int, payload: Buffer) -> Reduction:
+        return self._request_reduction("load_sum", payload, slice_index)
+
+    def _request_reduction(self, method: Method, payload: Buffer = b"", index: int = 0) -> Reduction:
+        reply, _ = self._get_process().call_method(method, payload, index=index)
         if reply.reduction is None:
-            raise InvariantError("the reply to finish_backward has no reduction")
+            raise InvariantError(f"the reply to {method} has no reduction")
         return reply.reduction
 
     def apply(self, total: Reduction) -> bytes:

@@ -16,6 +16,10 @@ Method = Literal[
     "forward",
     "backward",
     "finish_backward",
+    "begin_shard",
+    "compute_piece",
+    "sum_pieces",
+    "load_sum",
     "apply",
     "abort_step",
 ]
@@ -45,6 +49,8 @@ class Request(Struct, frozen=True, array_like=True):
     spec: StepSpec | None = None
     total: Reduction | None = None
     image: ImageReference | None = None
+    piece_sizes: tuple[int, ...] = ()
+    """The payload of `sum_pieces` is the concatenation of the pieces."""
 
 
 class Failure(Struct, frozen=True, array_like=True):

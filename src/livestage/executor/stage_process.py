@@ -6,6 +6,7 @@ It references each image until the worker releases it, so that the image pool do
 import contextlib
 import faulthandler
 import functools
+import itertools
 import os
 import resource
 import traceback
@@ -86,6 +87,16 @@ class _StageServer:
                 return Reply(), self._executor.backward(request.index, envelope.payload), []
             case "finish_backward":
                 return Reply(reduction=self._executor.finish_backward()), b"", []
+            case "compute_piece":
+                return Reply(), self._executor.compute_piece(request.index), []
+            case "sum_pieces":
+                offsets = itertools.accumulate(request.piece_sizes, initial=0)
+                pieces = [
+                    memoryview(envelope.payload)[start:stop] for start, stop in itertools.pairwise(offsets)
+                ]
+                return Reply(), self._executor.sum_pieces(request.index, pieces), []
+            case "load_sum":
+                return Reply(reduction=self._executor.load_sum(request.index, envelope.payload)), b"", []
             case "apply" if request.total is not None:
                 self._executor.apply(request.total)
                 return self._share_current_image(request.request_id)
@@ -94,6 +105,8 @@ class _StageServer:
                 return self._share_current_image(request.request_id)
             case "begin_step" if request.spec is not None:
                 self._executor.begin_step(request.spec, envelope.payload)
+            case "begin_shard":
+                self._executor.begin_shard(request.index, envelope.payload)
             case "load" if request.image is not None:
                 self._load_image(request.image, envelope.descriptors)
             case "prepare":

@@ -82,6 +82,12 @@ class StageExecutor(Protocol):
     `finish_backward`; `apply`. Payloads at the ends of the pipeline are empty, and a returned
     payload is never modified later. A skipped step is `begin_step`, then `apply(Reduction())`.
     Exceptions of model code propagate, after which the caller uses `abort_step` or `load`.
+
+    In a sharded step, `begin_step` gets an empty batch and starts no shard. A shard is `begin_shard`; its
+    passes; `compute_piece` for each slice in order. `finish_backward` is not used. A step computes any number
+    of shards, one at a time, and can leave one unfinished. `sum_pieces` and `load_sum` can come at any time
+    between `begin_step` and `apply`, which needs every sum loaded. For a malformed payload they raise
+    `CorruptDataError` and change nothing. A later `load_sum` of a slice replaces the earlier one.
     """
 
     def prepare(self) -> None:
@@ -117,15 +123,6 @@ class StageExecutor(Protocol):
 
     def abort_step(self) -> None:
         """Discard the step in progress, if any, and restore the buffers that it changed."""
-
-
-class ShardExecutor(StageExecutor, Protocol):
-    """The calls of a sharded step, in which `begin_step` gets an empty batch and starts no shard.
-
-    A shard is `begin_shard`; its passes; `compute_piece` for each slice in order. `finish_backward` is not
-    used. A step computes any number of shards, one at a time, and can leave one unfinished. `sum_pieces` and
-    `load_sum` can come at any time between `begin_step` and `apply`, which needs every sum loaded.
-    """
 
     def begin_shard(self, shard: int, batch: Buffer) -> None:
         """Start a shard from the parent version's buffers and attributes. `batch` is the whole step's."""

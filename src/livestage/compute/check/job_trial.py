@@ -8,9 +8,10 @@ from typing import Any
 
 from livestage.compute.check.registry import TensorRegistry
 from livestage.compute.check.side_channels import SideChannels
-from livestage.compute.check.splitting import find_microbatch_effect
+from livestage.compute.check.splitting import find_microbatch_effect, find_shard_effect
 from livestage.compute.check.trial import (
     ExampleStep,
+    complete_gradients,
     create_batch_schema,
     free_stage,
     report_model_errors,
@@ -22,6 +23,8 @@ from livestage.compute.guards.global_variables import list_user_classes
 from livestage.compute.numerics import find_unportable_operators
 from livestage.compute.state.stage_state import StageState
 from livestage.compute.step.losses import UnsplittableError, declares_loss_weight, find_row_mismatch
+from livestage.compute.step.shard_limits import check_loss_weight_known, create_shard_dependence_error
+from livestage.protocol.batches import decode_batch
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig, StageManifest
@@ -36,6 +39,10 @@ class JobTrial:
     def __init__(self, config: JobConfig, microbatch_count: int) -> None:
         self.microbatch_count = microbatch_count
         self.model = construct_model(config)
+        is_sharded = config.data_parallel_size > 1
+        if is_sharded:
+            check_loss_weight_known(self.model)
+        microbatch_count = max(microbatch_count, config.data_parallel_size)
         with report_model_errors("create_example_batch"):
             example = ExampleStep.create(self.model.create_example_batch(), microbatch_count)
             self.batch_schema = create_batch_schema(self.model, example.batch)
@@ -49,12 +56,14 @@ class JobTrial:
         self._example = example.resize(
             max(example.spec.row_count, min(2, microbatch_count)), microbatch_count
         )
+        """In one shard and in float32, so that it is comparable with the whole batch."""
         self._payloads: list[Buffer] = [b""] * self._example.spec.microbatch_count
         # A dimension that equals a microbatch's row count by coincidence does not follow a second row count.
         self._whole_example = self._example.resize(self._example.spec.row_count, 1)
-        is_joined = microbatch_count > 1 and not declares_loss_weight(self.model)
+        is_joined = microbatch_count > 1 and not is_sharded and not declares_loss_weight(self.model)
         self._whole_payloads: list[Buffer] = [b""] if is_joined else []
         self._may_depend_on_split = False
+        self._may_depend_on_shards = False
         self._side_channels = SideChannels()
 
     def run_stages(self, on_stage: Callable[[int], None]) -> None:
@@ -71,6 +80,11 @@ class JobTrial:
                 effect = find_microbatch_effect(self._config, self._example)
             if effect is not None:
                 raise UnsplittableError(f"{effect} depends on the microbatch count")
+        if self._may_depend_on_shards and self._config.data_parallel_size > 1:
+            with report_model_errors("the example batch with and without shards"):
+                effect = find_shard_effect(self._config, self._example)
+            if effect is not None:
+                raise create_shard_dependence_error(effect)
 
     def _run_stage(self, stage: int) -> None:
         executor = TorchStageExecutor(self._config, stage, self.model, expects_pins=False)
@@ -125,7 +139,8 @@ class JobTrial:
             raise UnsplittableError(mismatch)
 
     def _run_step(self, executor: TorchStageExecutor) -> None:
-        self._payloads = run_stage_passes(executor, self._example, self._payloads).outputs
+        run = run_stage_passes(executor, self._example.apply_config(self._config), self._payloads)
+        self._payloads = run.outputs
         state, guard = executor.built.state, executor.passes.guard
         executor.passes.check_passes()
         # A write that changes nothing yet, such as a norm limit, may do so in a later step.
@@ -133,9 +148,13 @@ class JobTrial:
             raise UnsplittableError(f"the forward or backward pass writes parameter {names[0]!r}")
         attributes = state.capture_attributes(self._example.spec)
         self._may_depend_on_split |= bool(guard.backward_calls or attributes.get_carried_values())
+        # An array of zeros can hide that a buffer accumulates the rows.
+        has_zero_array = not all(array.any() for array in decode_batch(self._example.batch).values())
+        buffers = state.module_state.get_buffers() if has_zero_array else state.find_changed_buffers()
+        self._may_depend_on_shards |= bool(buffers or attributes.get_carried_values())
         _check_objects_storable(state)
         self._side_channels.add_stage(executor.built)
-        executor.finish_backward()
+        complete_gradients(executor, run)
         executor.apply(Reduction())
 
     def _check_snapshot(self, path: Path) -> None:

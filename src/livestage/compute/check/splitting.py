@@ -1,15 +1,22 @@
 """Compares a step in microbatches with the same step on the whole batch, one stage in memory at a time."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
 import torch
+from msgspec.structs import replace
 from torch.utils._python_dispatch import TorchDispatchMode
 
-from livestage.compute.check.trial import ExampleStep, free_stage, run_forward_passes, run_stage_passes
+from livestage.compute.check.trial import (
+    ExampleStep,
+    complete_gradients,
+    free_stage,
+    run_forward_passes,
+    run_stage_passes,
+)
 from livestage.compute.executor import TorchStageExecutor
 from livestage.compute.numerics.audit import get_operator_name
 from livestage.protocol.batches import decode_batch
@@ -42,25 +49,41 @@ class _UnvariedExecutor(TorchStageExecutor):
         super().begin_step(spec, batch)
         self.passes.has_microbatch_seeds = False
 
+    def begin_shard(self, shard: int, batch: Buffer) -> None:
+        super().begin_shard(shard, batch)
+        self.passes.has_microbatch_seeds = False
+
 
 @dataclass(frozen=True)
 class _StageOutcome:
     input_gradients: list[Buffer]
     buffers: dict[str, torch.Tensor]
     attributes: dict[str, Any]
+    attribute_digests: dict[str, bytes]
     gradients: dict[str, torch.Tensor]
 
 
 def find_microbatch_effect(config: JobConfig, example: ExampleStep) -> str | None:
     """Name a result of a step that depends on the microbatch count, if there is one."""
+    return _find_effect(_compare_steps, config, example)
+
+
+def find_shard_effect(config: JobConfig, example: ExampleStep) -> str | None:
+    """Name a buffer or attribute that equals the unsplit model's with microbatches, but not with shards."""
+    return _find_effect(_compare_shards, config, example)
+
+
+def _find_effect(
+    compare: Callable[[JobConfig, ExampleStep], str | None], config: JobConfig, example: ExampleStep
+) -> str | None:
     if example.spec.microbatch_count == 1:
         return None
     try:
-        return _compare_steps(config, _vary_rows(example))
+        return compare(config, _vary_rows(example))
     except LivestageError:
         raise
     except Exception:  # The model rejects the varied values.
-        return _compare_steps(config, example)
+        return compare(config, example)
 
 
 def _vary_rows(example: ExampleStep) -> ExampleStep:
@@ -73,8 +96,8 @@ def _vary_rows(example: ExampleStep) -> ExampleStep:
     return ExampleStep.create(arrays, example.spec.microbatch_count)
 
 
-def _compare_steps(config: JobConfig, split: ExampleStep) -> str | None:
-    examples = (split, ExampleStep.create(decode_batch(split.batch), 1))
+def _compute_inputs(config: JobConfig, examples: Sequence[ExampleStep]) -> list[list[list[Buffer]]]:
+    """Return the activation payloads by stage, example and microbatch."""
     inputs: list[list[list[Buffer]]] = [[[b""] * example.spec.microbatch_count for example in examples]]
     for stage in range(config.stage_count - 1):
         executor = _create_executor(config, stage)
@@ -83,6 +106,35 @@ def _compare_steps(config: JobConfig, split: ExampleStep) -> str | None:
                 [run_forward_passes(executor, *pair) for pair in zip(examples, inputs[-1], strict=True)]
             )
         free_stage(executor)
+    return inputs
+
+
+def _compare_shards(config: JobConfig, split: ExampleStep) -> str | None:
+    sharded = split.apply_config(replace(config, matmul_precision="float32", boundary_bits=32))
+    examples = (sharded, split, ExampleStep.create(decode_batch(split.batch), 1))
+    inputs = _compute_inputs(config, examples)
+    gradients = inputs[0]
+    for stage in reversed(range(config.stage_count)):
+        executor = _create_executor(config, stage)
+        outcomes = [
+            _run_stage(executor, *item) for item in zip(examples, inputs[stage], gradients, strict=True)
+        ]
+        free_stage(executor)
+        gradients = [outcome.input_gradients for outcome in outcomes]
+        actual, expected, whole = outcomes
+        if differences := actual.attribute_digests.items() ^ expected.attribute_digests.items():
+            return f"attribute {min(differences)[0]} of stage {stage}"
+        for name, value in whole.buffers.items():
+            if _is_different(actual.buffers[name], value) and not _is_different(
+                expected.buffers[name], value
+            ):
+                return f"buffer {name!r} of stage {stage}"
+    return None
+
+
+def _compare_steps(config: JobConfig, split: ExampleStep) -> str | None:
+    examples = (split, ExampleStep.create(decode_batch(split.batch), 1))
+    inputs = _compute_inputs(config, examples)
     gradients = inputs[0]
     effect = None
     for stage in reversed(range(config.stage_count)):
@@ -124,7 +176,7 @@ def _run_stage(
 ) -> _StageOutcome:
     with _ConstantDraws():  # type: ignore[no-untyped-call]
         run = run_stage_passes(executor, example, inputs, gradients)
-        executor.finish_backward()
+        complete_gradients(executor, run)
     state = executor.built.state
     stored = state.capture_attributes(example.spec)
     outcome = _StageOutcome(
@@ -133,6 +185,7 @@ def _run_stage(
         attributes={
             path: data for path, data in stored.get_carried_values().items() if path in stored.input_paths
         },
+        attribute_digests=state.attributes.compute_input_digests(state.stored_attributes),
         gradients={
             name: parameter.grad.to_dense().clone()
             for parameter, name in state.module_state.parameter_names.items()
@@ -152,9 +205,14 @@ def _find_different_tensor(
 ) -> str | None:
     zero = torch.zeros(())
     for name in first | second:
-        actual, expected = first.get(name, zero).double(), second.get(name, zero)
-        precision = torch.finfo(expected.dtype).eps if expected.is_floating_point() else 0.0
-        tolerance = max(RELATIVE_TOLERANCE, 8 * precision)
-        if _compute_norm(actual - expected.double()) > tolerance * max(_compute_norm(expected), min_norm):
+        if _is_different(first.get(name, zero), second.get(name, zero), min_norm):
             return name
     return None
+
+
+def _is_different(actual: torch.Tensor, expected: torch.Tensor, min_norm: float = 0.0) -> bool:
+    precision = torch.finfo(expected.dtype).eps if expected.is_floating_point() else 0.0
+    tolerance = max(RELATIVE_TOLERANCE, 8 * precision)
+    return _compute_norm(actual.double() - expected.double()) > tolerance * max(
+        _compute_norm(expected), min_norm
+    )

@@ -1,25 +1,27 @@
 """A trial of a job's model on its example batch, with one stage in memory at a time."""
 
 import contextlib
+import functools
 import gc
 import time
 import traceback
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Self
 
 import safetensors
+from msgspec.structs import replace
 
 from livestage.compute.executor import TorchStageExecutor
 from livestage.compute.model import Batch, PipelineModel
 from livestage.compute.step.losses import UnsplittableError
-from livestage.compute.tensors import decode_payload, encode_payload
+from livestage.compute.tensors import decode_payload, encode_gradients
 from livestage.protocol.batches import decode_batch, encode_batch
 from livestage.protocol.digests import Buffer, compute_secure_digest
 from livestage.protocol.errors import InvalidInputError, LivestageError
-from livestage.protocol.job import TensorSchema
-from livestage.protocol.records import LossMode, StepPlan, StepSpec
-from livestage.protocol.schedule import iterate_passes
+from livestage.protocol.job import JobConfig, TensorSchema
+from livestage.protocol.records import LossMode, Reduction, StepPlan, StepSpec
+from livestage.protocol.schedule import create_plan, iterate_passes
 from livestage.storage.memory import release_freed_memory
 
 _COLLECTED_STATE_BYTES = 64 << 20
@@ -44,13 +46,24 @@ class ExampleStep:
             {name: array[rows] for name, array in decode_batch(self.batch).items()}, max_microbatch_count
         )
 
+    def apply_config(self, config: JobConfig, state_bytes: int = 0) -> Self:
+        """Return the step with the job's shards and precisions. Otherwise it has one shard, in float32."""
+        spec = self.spec
+        plan = create_plan(config, spec.row_count, spec.microbatch_count, spec.loss_mode, state_bytes)
+        return type(self)(replace(spec, plan=plan), self.batch)
 
-@dataclass(frozen=True)
+
+@dataclass
 class StageRun:
+    """The durations are sums over all shards."""
+
     outputs: list[Buffer]
     gradients: list[Buffer]
-    forward_s: float
-    backward_s: float
+    pieces: list[list[Buffer]] = field(default_factory=list)
+    """In a sharded step, by shard and slice."""
+    forward_s: float = 0.0
+    backward_s: float = 0.0
+    pieces_s: float = 0.0
 
 
 def create_batch_schema(model: PipelineModel, batch: bytes) -> dict[str, TensorSchema]:
@@ -75,23 +88,46 @@ def run_stage_passes(
     inputs: Sequence[Buffer],
     output_gradients: Sequence[Buffer] | None = None,
 ) -> StageRun:
-    """Begin a step and run its passes. By default, the stage's outputs stand in for their gradients."""
-    executor.begin_step(example.spec, example.batch)
-    outputs: list[Buffer] = []
-    gradients: list[Buffer] = []
-    durations_s = {True: 0.0, False: 0.0}
-    for is_forward, index in iterate_passes(example.spec):
-        if is_forward:
+    """Begin a step and run its passes. By default, the stage's outputs stand in for their gradients.
+
+    Shard 0 runs last, so the module is left with the buffers and attributes that the step keeps.
+    """
+    spec = example.spec
+    executor.begin_step(spec, b"" if spec.is_sharded else example.batch)
+    run = StageRun([b""] * spec.microbatch_count, [b""] * spec.microbatch_count)
+    for shard in reversed(range(spec.shard_count)):
+        if spec.is_sharded:
+            executor.begin_shard(shard, example.batch)
+        for is_forward, index in iterate_passes(spec, shard):
+            if is_forward:
+                start_time = time.perf_counter()
+                run.outputs[index] = executor.forward(index, inputs[index])
+                run.forward_s += time.perf_counter() - start_time
+            else:
+                received = (
+                    output_gradients[index]
+                    if output_gradients
+                    else _create_gradient(run.outputs[index], spec)
+                )
+                start_time = time.perf_counter()
+                run.gradients[index] = executor.backward(index, received)
+                run.backward_s += time.perf_counter() - start_time
+        if spec.is_sharded:
             start_time = time.perf_counter()
-            outputs.append(executor.forward(index, inputs[index]))
-        else:
-            received = (
-                _create_gradient(outputs[index]) if output_gradients is None else output_gradients[index]
-            )
-            start_time = time.perf_counter()
-            gradients.append(executor.backward(index, received))
-        durations_s[is_forward] += time.perf_counter() - start_time
-    return StageRun(outputs, gradients, durations_s[True], durations_s[False])
+            run.pieces.insert(0, list(map(executor.compute_piece, range(spec.slice_count))))
+            run.pieces_s += time.perf_counter() - start_time
+    return run
+
+
+def complete_gradients(executor: TorchStageExecutor, run: StageRun) -> Reduction:
+    """Do what remains between `run_stage_passes` and `apply`. Return the stage's own `Reduction`."""
+    if not run.pieces:
+        return executor.finish_backward()
+    parts = (
+        executor.load_sum(index, executor.sum_pieces(index, pieces))
+        for index, pieces in enumerate(zip(*run.pieces, strict=True))
+    )
+    return functools.reduce(Reduction.add, parts, Reduction())
 
 
 def run_forward_passes(
@@ -114,12 +150,13 @@ def free_stage(executor: TorchStageExecutor) -> None:
         release_freed_memory()
 
 
-def _create_gradient(output: Buffer) -> Buffer:
+def _create_gradient(output: Buffer, spec: StepSpec) -> Buffer:
     if not output:
         return b""
     tensors = decode_payload(output)
-    return encode_payload(
-        [item.detach() if item is not None and item.requires_grad else None for item in tensors]
+    return encode_gradients(
+        [item.detach() if item is not None and item.requires_grad else None for item in tensors],
+        spec.full_plan.boundary_bits,
     )
 
 

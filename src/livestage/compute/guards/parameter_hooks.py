@@ -19,6 +19,10 @@ def _get_hooks(parameter: nn.Parameter) -> tuple[_Hooks, _Hooks]:
     return {} if first is None else first, {} if second is None else second
 
 
+def has_gradient_hooks(parameter: nn.Parameter) -> bool:
+    return any(_get_hooks(parameter))
+
+
 class SuspendedHooks:
     """Keeps autograd from calling the hooks of the parameters in `names` until `resume`."""
 

@@ -5,10 +5,12 @@ Each block stays in the cache between the two operations. The block size does no
 
 import functools
 import math
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 import numpy as np
+import numpy.typing as npt
 import torch
 from torch import nn
 
@@ -21,6 +23,9 @@ THREADED_BLOCK_ELEMENT_COUNT = 1 << 19
 """Threads hand over the GIL around every call, so they gain more from fewer calls than from the cache."""
 _MOMENT_KEYS = ("exp_avg", "exp_avg_sq")
 _FLOAT_SIZE = 4
+
+GradientReader = Callable[[slice], npt.NDArray[np.float32]]
+"""Returns elements of a flattened gradient. They are valid until the thread's next call of any reader."""
 
 
 def is_blockwise_adam(optimizer: torch.optim.Optimizer) -> bool:
@@ -123,20 +128,25 @@ class BlockwiseAdam:
         target: ImageBuffer,
         groups: list[dict[str, Any]],
         gradient_divisor: float,
+        readers: Mapping[nn.Parameter, GradientReader],
     ) -> dict[int, bytes]:
         """Write the updated weights and moments to `target`. Return the digests of the chunks hashed.
 
         `written_weights` replaces the weights in `source` that model code has changed.
+        `readers` has the gradients that are not in a parameter's `grad`.
         """
         replacements = {parameter: tensor.numpy().ravel() for parameter, tensor in written_weights.items()}
         old, new = source.bytes.view(np.float32), target.bytes.view(np.float32)
         updates = {}
         for group in groups:
             for parameter in group["params"]:
-                if parameter.grad is not None and (index := self._step_indices.get(parameter)) is not None:
+                reader = readers.get(parameter)
+                if parameter.grad is not None:
+                    reader = parameter.grad.detach().to_dense().numpy().ravel().__getitem__
+                if reader is not None and (index := self._step_indices.get(parameter)) is not None:
                     new[index] += 1
                     coefficients = compute_coefficients(group, float(new[index]), gradient_divisor)
-                    updates[parameter] = parameter.grad.detach().to_dense().numpy().ravel(), coefficients
+                    updates[parameter] = reader, coefficients
         digests: dict[int, bytes] = {}
 
         def update_segment(segment: _Segment) -> None:
@@ -145,9 +155,9 @@ class BlockwiseAdam:
             if replacements and segment.parameter in replacements:
                 sources = replacements[segment.parameter][segment.elements], old[averages], old[squares]
             if segment.parameter in updates:
-                gradient, coefficients = updates[segment.parameter]
+                read_gradient, coefficients = updates[segment.parameter]
                 targets = new[weights], new[averages], new[squares]
-                _native.update_adam(gradient[segment.elements], *sources, *targets, coefficients)
+                _native.update_adam(read_gradient(segment.elements), *sources, *targets, coefficients)
             else:
                 new[weights], new[averages], new[squares] = sources
 

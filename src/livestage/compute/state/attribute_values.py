@@ -13,7 +13,7 @@ import torch
 
 from livestage.compute.guards.host_inputs import StartTime
 from livestage.compute.state.object_graph import MISSING, ObjectGraph, fill_container, list_items
-from livestage.compute.tensors import view_as_bytes
+from livestage.compute.tensors import canonicalize_nans, view_as_bytes
 from livestage.protocol.errors import InvalidInputError
 
 MAX_ATTRIBUTE_CHARACTERS = 256 << 10
@@ -52,7 +52,9 @@ def create_growth_error(path: str) -> InvalidInputError:
     )
 
 
-def encode_attribute(value: Any, graph: ObjectGraph, tensors: list[torch.Tensor]) -> Any:
+def encode_attribute(
+    value: Any, graph: ObjectGraph, tensors: list[torch.Tensor], has_canonical_nans: bool = False
+) -> Any:
     """Return the data of `value`, and append the bytes of its arrays to `tensors`."""
     kind: type = type(value)
     if kind in (type(None), bool, int, float, str) or isinstance(value, np.floating | np.integer | np.bool_):
@@ -74,13 +76,15 @@ def encode_attribute(value: Any, graph: ObjectGraph, tensors: list[torch.Tensor]
     if kind is bytes:
         return ["bytes", value.hex()]
     if kind is torch.Tensor and value.layout is torch.strided:
-        tensors.append(view_as_bytes(value).clone())
+        tensors.append(view_as_bytes(canonicalize_nans(value) if has_canonical_nans else value).clone())
         return ["tensor", len(tensors) - 1, str(value.dtype).removeprefix("torch."), list(value.shape)]
     if kind is np.ndarray and value.dtype.kind in "biufc":
+        if has_canonical_nans and value.dtype.kind == "f":
+            value = np.where(np.isnan(value), np.nan, value).astype(value.dtype)
         tensors.append(torch.from_numpy(np.frombuffer(value.tobytes(), np.uint8).copy()))
         return ["array", len(tensors) - 1, value.dtype.str, list(value.shape)]
     if kind is deque or kind in (*_MUTABLE_TYPES.values(), *_IMMUTABLE_TYPES.values()):
-        items = [encode_attribute(item, graph, tensors) for item in list_items(value)]
+        items = [encode_attribute(item, graph, tensors, has_canonical_nans) for item in list_items(value)]
         return ["deque", items, value.maxlen] if kind is deque else [kind.__name__, items]
     raise UnsupportedValueError(kind.__name__)
 

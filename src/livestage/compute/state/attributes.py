@@ -31,7 +31,9 @@ from livestage.compute.state.object_graph import (
     ObjectGraph,
     get_user_package,
 )
+from livestage.compute.state.values import encode_values
 from livestage.compute.tensors import read_tensor_bytes
+from livestage.protocol.digests import compute_stream_digest
 from livestage.protocol.errors import InvalidInputError
 
 _tracked_objects: dict[int, tuple[NamespaceNode, dict[str, Any]]] = {}
@@ -57,7 +59,8 @@ class StoredAttributes:
 class AttributeState:
     def __init__(self, graph: ObjectGraph) -> None:
         self.graph = graph
-        self._carried: set[tuple[str, str | None]] = set()
+        self._carried: dict[tuple[str, str | None], Any] = {}
+        """The restored values, by node path and name."""
         self._tracked: dict[int, tuple[NamespaceNode, dict[str, Any]]] = {}
         for node in graph.nodes.values():
             if isinstance(node, NamespaceNode) and get_user_package(type(node.target)) is not None:
@@ -91,7 +94,33 @@ class AttributeState:
                     )
         return descriptions
 
-    def capture(self) -> StoredAttributes:
+    def compute_input_digests(self, parent: StoredAttributes) -> dict[str, bytes]:
+        """Hash, by path, the attributes that differ from `parent`, and may have been read before that."""
+        restored = {(path, name): data for path, name, data in parent.values}
+        digests = {}
+        for change in self.graph.find_changes():
+            if self._is_step_input(change) and not self._is_unread(change):
+                digest, key = self._hash_value(change.value), (change.node.path, change.name)
+                if key not in restored or digest != self._hash_value(
+                    decode_attribute(restored[key], self.graph, parent.tensors)
+                ):
+                    digests[change.path] = digest
+        return digests
+
+    def _hash_value(self, value: Any) -> bytes:
+        tensors: list[torch.Tensor] = []
+        text = encode_values({"value": encode_attribute(value, self.graph, tensors, has_canonical_nans=True)})
+        return compute_stream_digest([text.encode(), *map(read_tensor_bytes, tensors)])
+
+    def _is_unread(self, change: Change) -> bool:
+        """Return whether `change` is of a carried attribute whose restored value model code has not read."""
+        key = (change.node.path, change.name)
+        if change.name is None or key not in self._carried or id(change.node.target) not in self._tracked:
+            return False
+        first_read = self._tracked[id(change.node.target)][1].get(change.name, MISSING)
+        return first_read is not self._carried[key]
+
+    def capture(self, has_canonical_nans: bool = False) -> StoredAttributes:
         changes = self.graph.find_changes()
         input_paths = {change.path for change in changes if self._is_step_input(change)}
         values = []
@@ -102,7 +131,9 @@ class AttributeState:
             is_kept = is_input or ((input_paths or self._was_read(change)) and not change.holds_graph)
             tensor_count = len(tensors)
             try:
-                data = encode_attribute(change.value if is_kept else DISCARDED, self.graph, tensors)
+                data = encode_attribute(
+                    change.value if is_kept else DISCARDED, self.graph, tensors, has_canonical_nans
+                )
             except UnsupportedValueError as error:
                 if is_input:
                     raise _create_object_error(change, f"put a new {error} in") from None
@@ -153,7 +184,7 @@ class AttributeState:
             value = decode_attribute(data, self.graph, stored.tensors)
             self.graph.nodes[path].write_value(name, value)
             if value is not DISCARDED:
-                self._carried.add((path, name))
+                self._carried[path, name] = value
         for _, reads in self._tracked.values():
             reads.clear()
 

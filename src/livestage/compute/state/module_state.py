@@ -66,12 +66,12 @@ class ModuleState:
     def preserve_buffers(self) -> Iterator[None]:
         values = {entry: value.clone() for entry, value in self.get_buffers().items()}
         yield
-        self._set_buffers(values)
+        self.set_buffers(values)
 
     def load_buffers(self, image: ImageBuffer) -> None:
-        self._set_buffers({entry: image.get_tensor(entry) for entry in self._buffers})
+        self.set_buffers({entry: image.get_tensor(entry) for entry in self._buffers})
 
-    def _set_buffers(self, values: Mapping[TensorEntry, torch.Tensor]) -> None:
+    def set_buffers(self, values: Mapping[TensorEntry, torch.Tensor]) -> None:
         for entry, buffer in self._buffers.items():
             # Model code may have assigned a view of some other tensor to `data`.
             buffer.data = self._buffer_memory[entry].copy_(values[entry])

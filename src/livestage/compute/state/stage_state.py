@@ -3,12 +3,14 @@
 So capturing a version and loading one copy no weights, and a failed update cannot damage its parent.
 """
 
+from collections.abc import Mapping
+
 import torch
 from torch import nn
 
 from livestage.compute.guards.global_variables import GlobalVariables
 from livestage.compute.model import PipelineModel
-from livestage.compute.state.adam import BlockwiseAdam, create_adam_entries, is_blockwise_adam
+from livestage.compute.state.adam import BlockwiseAdam, GradientReader, create_adam_entries, is_blockwise_adam
 from livestage.compute.state.attributes import AttributeState, StoredAttributes
 from livestage.compute.state.images import MAX_POOLED_IMAGE_COUNT, ImageBuffer, ImagePool
 from livestage.compute.state.initial_weights import read_weight
@@ -16,6 +18,7 @@ from livestage.compute.state.module_state import ModuleState
 from livestage.compute.state.object_graph import ObjectGraph
 from livestage.compute.state.optimizer import StageOptimizer
 from livestage.compute.state.values import decode_values, encode_values
+from livestage.compute.tensors import view_as_bytes
 from livestage.protocol.digests import compute_digest
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.records import LossMode, StepSpec
@@ -168,6 +171,20 @@ class StageState:
     def has_overflowed_buffer(self) -> bool:
         return self.module_state.has_overflowed_buffer(self._buffer)
 
+    def find_changed_buffers(self) -> dict[TensorEntry, torch.Tensor]:
+        return {
+            entry: value
+            for entry, value in self.module_state.get_buffers().items()
+            if not torch.equal(view_as_bytes(value), view_as_bytes(self._buffer.get_tensor(entry)))
+        }
+
+    def adopt_pass_results(
+        self, buffers: dict[TensorEntry, torch.Tensor], attributes: StoredAttributes
+    ) -> None:
+        """Set the buffers and attributes as another executor's passes left them."""
+        self.module_state.set_buffers(self.module_state.get_buffers() | buffers)
+        self.attributes.restore(attributes)
+
     def find_gradient_storage(self) -> dict[nn.Parameter, torch.Tensor]:
         """Lend out the next image's weights, which are unused until `update`, to hold gradients."""
         if self._adam is None or not self._pool.can_acquire(MAX_POOLED_IMAGE_COUNT - 1):
@@ -179,11 +196,20 @@ class StageState:
             if entry in self._adam.written_entries
         }
 
-    def update(self, spec: StepSpec, loss: float, gradient_divisor: float) -> None:
-        """Apply the parameters' gradients and advance the scheduler. After a failure, call `load`."""
+    def update(
+        self,
+        spec: StepSpec,
+        loss: float,
+        gradient_divisor: float,
+        readers: Mapping[nn.Parameter, GradientReader],
+    ) -> None:
+        """Apply the gradients, in `grad` or `readers`, and advance the scheduler. After a failure, `load`."""
         if self._adam is not None:
-            self._update_blockwise(self._adam, spec, loss, gradient_divisor)
+            self._update_blockwise(self._adam, spec, loss, gradient_divisor, readers)
         else:
+            for parameter, read_gradient in readers.items():
+                values = torch.from_numpy(read_gradient(slice(0, parameter.numel())))
+                parameter.grad = values.to(parameter.dtype, copy=True).view(parameter.shape)
             self._update_with_optimizer(spec, loss, gradient_divisor)
         if self._fills_pool:
             # Otherwise the first pin, at any later time, would make a step wait for a new image's pages.
@@ -195,7 +221,14 @@ class StageState:
             return self._stored_attributes
         return self.attributes.capture()
 
-    def _update_blockwise(self, adam: BlockwiseAdam, spec: StepSpec, loss: float, divisor: float) -> None:
+    def _update_blockwise(
+        self,
+        adam: BlockwiseAdam,
+        spec: StepSpec,
+        loss: float,
+        divisor: float,
+        readers: Mapping[nn.Parameter, GradientReader],
+    ) -> None:
         groups = [{**group, "lr": group["lr"] * spec.learning_rate_scale} for group in self.optimizer.groups]
         if spec.loss_mode is not LossMode.MICROBATCH_MEAN:
             self._check_none_unfrozen(adam)
@@ -210,7 +243,7 @@ class StageState:
         }
         target = self._write_tensors(tensors, {}, attributes)
         weights = {self.module_state.parameters[entry]: tensor for entry, tensor in written.items()}
-        digests = adam.update(self._buffer, weights, target, groups, divisor)
+        digests = adam.update(self._buffer, weights, target, groups, divisor, readers)
         self._set_version(target, target.publish(digests), attributes)
 
     def _check_none_unfrozen(self, adam: BlockwiseAdam) -> None:

@@ -6,7 +6,7 @@ over all rows also writes the gradient once, where autograd reads and writes it 
 
 import contextlib
 import functools
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Set
 from typing import Any
 
 import torch
@@ -14,6 +14,7 @@ from torch import nn
 from torch.overrides import TorchFunctionMode, redispatch_function
 
 from livestage.compute.numerics import compute_squared_norm
+from livestage.compute.step.flat_gradient import FlatGradient
 from livestage.compute.step.linear import DeferredLinear, LinearMode
 
 
@@ -23,6 +24,9 @@ class StageGradients:
     def __init__(self, module: nn.Module) -> None:
         self.mode = LinearMode()
         self._parameters = list(module.parameters())
+        self.trainable_parameters: list[nn.Parameter] = []
+        """As the build left them. A pass can change `requires_grad`."""
+        self._flat_gradients: dict[int, FlatGradient] = {}
         self._layers: list[DeferredLinear] = []
         for layer in module.modules():
             if "forward" in vars(layer):
@@ -45,6 +49,7 @@ class StageGradients:
 
     def select_layers(self) -> None:
         """Leave to autograd the layers that `create_optimizer` has frozen or given hooks."""
+        self.trainable_parameters = [parameter for parameter in self._parameters if parameter.requires_grad]
         for layer in self._layers:
             layer.is_selected = all(
                 _is_deferrable(item) for item in (layer.weight, layer.bias) if item is not None
@@ -77,6 +82,24 @@ class StageGradients:
         """Complete every `grad`. A deferred one is written to its tensor in `storage`, if there is one."""
         for layer in self._layers:
             layer.compute_gradients(storage)
+
+    def compute_selected(
+        self, parameters: Set[nn.Parameter], find_storage: Callable[[], Mapping[nn.Parameter, torch.Tensor]]
+    ) -> None:
+        """Like `compute_deferred`, for only the layers that use one of `parameters`."""
+        layers = [
+            layer
+            for layer in self._layers
+            if layer.inputs and (layer.weight in parameters or layer.bias in parameters)
+        ]
+        storage = find_storage() if layers else {}
+        for layer in layers:
+            layer.compute_gradients(storage)
+
+    def get_flat_gradient(self, slice_count: int) -> FlatGradient:
+        if slice_count not in self._flat_gradients:
+            self._flat_gradients[slice_count] = FlatGradient(self.trainable_parameters, slice_count)
+        return self._flat_gradients[slice_count]
 
     def compute_squared_norm(self) -> float:
         squared_norm = 0.0

@@ -21,7 +21,7 @@ class UnsplittableError(InvalidInputError):
         self.reason = reason
 
     def __str__(self) -> str:
-        return f"{self.reason}, so the model needs microbatch_count = 1"
+        return f"{self.reason}, so the model needs microbatch_count = 1 and data_parallel_size = 1"
 
 
 def compute_scalar_loss(model: PipelineModel, output: Any, batch: Mapping[str, torch.Tensor]) -> torch.Tensor:

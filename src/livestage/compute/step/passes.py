@@ -33,10 +33,17 @@ from livestage.compute.step.losses import (
     may_be_time_major,
     normalize_loss_weights,
 )
-from livestage.compute.tensors import PayloadLayout, decode_arguments, decode_payload, encode_payload
+from livestage.compute.step.shard_limits import check_loss_weight_known
+from livestage.compute.tensors import (
+    PayloadLayout,
+    decode_arguments,
+    decode_payload,
+    encode_gradients,
+    encode_payload,
+)
 from livestage.protocol.digests import Buffer, compute_digest
 from livestage.protocol.errors import CorruptDataError, InvariantError
-from livestage.protocol.job import JobConfig
+from livestage.protocol.job import BoundaryBits, JobConfig
 from livestage.protocol.records import LossMode, StepSpec
 from livestage.protocol.schedule import StagePass, get_microbatch_rows, get_pass
 
@@ -55,6 +62,7 @@ class Phase(enum.IntEnum):
     FINISH = 5
     CONSTRUCT = 6
     HOST = 7
+    GRADIENT_CODEC = 8
 
 
 def derive_seed(config: JobConfig, phase: Phase, stage: int = 0, step: int = 0, index: int = 0) -> int:
@@ -102,13 +110,17 @@ class StepPasses:
     output. `backward` then only returns the result.
     """
 
-    def __init__(self, stage: BuiltStage, spec: StepSpec, batch: Buffer, host_inputs: HostInputs) -> None:
+    def __init__(
+        self, stage: BuiltStage, spec: StepSpec, shard: int | None, batch: Buffer, host_inputs: HostInputs
+    ) -> None:
+        """If `shard` is `None`, there are no passes, and only the update runs model code."""
         self.spec = spec
+        self.shard = shard
         self.loss = 0.0
         self.has_microbatch_seeds = True
         self._stage = stage
         self._batch: dict[str, torch.Tensor] = {}
-        if not spec.is_skipped and (stage.is_first or stage.is_last):
+        if shard is not None and not spec.is_skipped and (stage.is_first or stage.is_last):
             self._batch = dict(sorted(safetensors.torch.load(bytes(batch)).items()))
             row_counts = {len(tensor) for tensor in self._batch.values()}
             if row_counts != {spec.row_count} or spec.microbatch_count > spec.row_count:
@@ -142,7 +154,7 @@ class StepPasses:
             yield
 
     def _check_order(self, stage_pass: StagePass | None) -> None:
-        if stage_pass != get_pass(self.spec, self._pass_count):
+        if self.shard is None or stage_pass != get_pass(self.spec, self._pass_count, self.shard):
             raise InvariantError(
                 f"{stage_pass or 'finish_backward'} is out of order after {self._pass_count} passes"
             )
@@ -163,7 +175,7 @@ class StepPasses:
             if stage.is_last:
                 microbatch.output = self._run_module(index, arguments)
                 self._has_shared_rows |= "batch" in layout
-                if index == 0:
+                if self._pass_count == 0:
                     self._loss_weights = self._choose_loss_weights(microbatch.output)
                 if self._loss_weights is not None:
                     self._check_loss_weight(index)
@@ -174,9 +186,8 @@ class StepPasses:
             else:
                 edited_names = [name for name, is_edited in layout.get("batch", {}).items() if is_edited]
                 edits = BatchEdits(microbatch.rows, edited_names)
-                payload = _encode_outputs(
-                    microbatch, _list_tensors(self._run_module(index, arguments)), edits
-                )
+                outputs = _list_tensors(self._run_module(index, arguments))
+                payload = _encode_outputs(microbatch, outputs, edits, self.spec.full_plan.boundary_bits)
         if microbatch.loss_gradients is not None:
             self._run_backward(index, microbatch.loss_gradients)
         self._pass_count += 1
@@ -201,12 +212,16 @@ class StepPasses:
 
     def _choose_loss_weights(self, first_output: Any) -> list[float] | None:
         model, spec = self._stage.model, self.spec
+        if spec.is_sharded:
+            check_loss_weight_known(model)
         if spec.loss_mode is LossMode.MICROBATCH_MEAN or spec.microbatch_count == 1:
             return self._get_row_weights()
         if declares_loss_weight(model):
             microbatches = map(self._copy_rows, range(spec.microbatch_count))
             self._declared_weights = [float(model.compute_loss_weight(rows)) for rows in microbatches]
             return normalize_loss_weights(self._declared_weights)
+        if spec.is_sharded:
+            return self._get_row_weights()
         if spec.loss_mode is LossMode.WHOLE_BATCH_IF_JOINABLE and (
             find_row_mismatch(first_output, self._row_counts[0]) or self.guard.find_loss_side_channel()
         ):
@@ -281,7 +296,9 @@ class StepPasses:
             self._run_backward(index, microbatch.loss_gradients or [])
         del self._microbatches[index]
         self._pass_count += 1
-        return b"" if self._stage.is_first else encode_payload(_list_gradients(microbatch.inputs))
+        if self._stage.is_first:
+            return b""
+        return encode_gradients(_list_gradients(microbatch.inputs), self.spec.full_plan.boundary_bits)
 
     def _run_backward(self, index: int, gradients: Tensors) -> None:
         microbatch = self._microbatches[index]
@@ -320,13 +337,15 @@ def _receive_arguments(microbatch: _Microbatch, layout: PayloadLayout) -> Tensor
     return tensors[:argument_count]
 
 
-def _encode_outputs(microbatch: _Microbatch, outputs: Tensors, edits: BatchEdits) -> bytes:
+def _encode_outputs(
+    microbatch: _Microbatch, outputs: Tensors, edits: BatchEdits, bits: BoundaryBits
+) -> bytes:
     names = edits.select_tensors(outputs)
     microbatch.roots, views = merge_aliases([*outputs, *(microbatch.rows[name] for name in names)])
     layout = PayloadLayout() if views is None else PayloadLayout(views=views)
     if names:
         layout["batch"] = names
-    return encode_payload(microbatch.roots, layout)
+    return encode_payload(microbatch.roots, layout, bits)
 
 
 def _list_tensors(value: object) -> Tensors:

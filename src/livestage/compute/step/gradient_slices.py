@@ -1,0 +1,214 @@
+"""The pieces and sums of one sharded step. Both have one format, which `docs/formats.md` defines.
+
+A payload is a `Reduction`, the size of a `_Header`, that header, and the encoding of each present segment.
+An infinite `squared_norm` marks a step that must be skipped. Otherwise a piece's `squared_norm` is 0.
+"""
+
+import functools
+import math
+import threading
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+import torch
+from msgspec import Struct
+from torch import nn
+
+from livestage.compute.state.adam import GradientReader
+from livestage.compute.state.attributes import StoredAttributes
+from livestage.compute.step.flat_gradient import Segment
+from livestage.compute.step.gradient_codec import Floats, GradientCodec
+from livestage.compute.step.passes import BuiltStage, Phase, derive_seed
+from livestage.compute.step.shard_limits import create_shard_dependence_error
+from livestage.compute.step.shard_state import ShardState, decode_shard_state, encode_shard_state
+from livestage.protocol.digests import Buffer
+from livestage.protocol.errors import CorruptDataError, check_invariant
+from livestage.protocol.records import REDUCTION_SIZE, Reduction, StepSpec
+from livestage.protocol.schedule import get_shard_microbatches
+from livestage.storage.state_layout import TensorEntry
+
+_HEADER_OFFSET = REDUCTION_SIZE + 4
+_scratch = threading.local()
+
+
+class _Header(Struct, array_like=True, forbid_unknown_fields=True):
+    slice_index: int
+    presence: list[bool]
+    """By segment, whether its parameter has a gradient."""
+    state: ShardState | None = None
+    """In slice 0, that of shard 0, unless a buffer has overflowed."""
+    attribute_digests: dict[str, bytes] = {}
+    """In a piece of slice 0, `AttributeState.compute_input_digests`."""
+    divergent_attribute: str | None = None
+    """In the sum of slice 0, the path of an attribute whose digest differs between shards."""
+
+
+class _Payload(NamedTuple):
+    reduction: Reduction
+    header: _Header
+    segments: dict[Segment, memoryview]
+
+
+class GradientSlices:
+    def __init__(self, stage: BuiltStage, spec: StepSpec) -> None:
+        self._stage = stage
+        self._spec = spec
+        self._layout = stage.gradients.get_flat_gradient(spec.slice_count)
+        seed = derive_seed(stage.config, Phase.GRADIENT_CODEC, stage.index, spec.step)
+        self._codec = GradientCodec(spec.full_plan.gradient_bits, seed)
+        self._sums: dict[int, _Payload] = {}
+        self._summed_segments: dict[Segment, memoryview] = {}
+        self._shard_state: tuple[dict[TensorEntry, torch.Tensor], StoredAttributes] | None = None
+
+    def compute_piece(self, shard: int, slice_index: int, loss: float) -> Buffer:
+        """Complete and encode the parameters' gradients in one slice."""
+        segments, state = self._get_segments(slice_index), self._stage.state
+        parameters = {segment.parameter for segment in segments}
+        self._stage.gradients.compute_selected(parameters, state.find_gradient_storage)
+        header = _Header(slice_index, [segment.parameter.grad is not None for segment in segments])
+        reduction = Reduction()
+        if slice_index == 0 and state.has_overflowed_buffer():
+            reduction = Reduction(loss, math.inf)
+        elif slice_index == 0:
+            reduction, attributes = Reduction(loss), state.attributes.capture(has_canonical_nans=True)
+            header.attribute_digests = state.attributes.compute_input_digests(state.stored_attributes)
+            header.state = encode_shard_state(state, attributes) if shard == 0 else None
+        payload, outputs = self._allocate_payload(header)
+        for segment in segments:
+            if (gradient := segment.parameter.grad) is not None:
+                gradient = segment.parameter.grad = gradient.detach().to_dense().contiguous()
+                values = gradient.view(-1)[segment.start : segment.stop].float().numpy()
+                self._codec.encode(values, segment.offset, shard, outputs[segment])
+        payload[:REDUCTION_SIZE] = reduction.encode()
+        return payload.toreadonly()
+
+    def sum_pieces(self, slice_index: int, payloads: Sequence[Buffer]) -> Buffer:
+        shard_count = self._spec.shard_count
+        check_invariant(len(payloads) == shard_count, f"got {len(payloads)} pieces of {shard_count} shards")
+        pieces = [self._parse_payload(slice_index, payload) for payload in payloads]
+        presence = list(map(any, zip(*(piece.header.presence for piece in pieces), strict=True)))
+        header = _Header(slice_index, presence, pieces[0].header.state)
+        header.divergent_attribute = self._find_divergent_attribute(pieces)
+        payload, outputs = self._allocate_payload(header)
+        total = functools.reduce(Reduction.add, (piece.reduction for piece in pieces))
+        squared_norm = total.squared_norm
+        for segment, output in outputs.items():
+            terms = [piece.segments[segment] for piece in pieces if segment in piece.segments]
+            squared_norm += self._add_segment(segment, terms, output)
+        squared_norm = squared_norm if math.isfinite(squared_norm) else math.inf
+        payload[:REDUCTION_SIZE] = Reduction(total.loss, squared_norm).encode()
+        return payload.toreadonly()
+
+    def _add_segment(self, segment: Segment, terms: Sequence[Buffer], output: memoryview) -> float:
+        """Return the squared norm, which is infinite if the sum overflows the parameter's dtype."""
+        squared_norm = self._codec.add(terms, segment.offset, segment.element_count, output)
+        if math.sqrt(squared_norm) > torch.finfo(segment.parameter.dtype).max:
+            values = np.empty(segment.element_count, np.float32)
+            self._codec.decode(output, segment.offset, values)
+            if not torch.from_numpy(values).to(segment.parameter.dtype).isfinite().all():
+                return math.inf
+        return squared_norm
+
+    def _find_divergent_attribute(self, pieces: list[_Payload]) -> str | None:
+        expected = pieces[0].header.attribute_digests.items()
+        paths = (
+            path
+            for shard, piece in enumerate(pieces)
+            if get_shard_microbatches(self._spec, shard)
+            for path, _ in piece.header.attribute_digests.items() ^ expected
+        )
+        return min(paths, default=None)
+
+    def load_sum(self, slice_index: int, payload: Buffer) -> Reduction:
+        parsed = self._parse_payload(slice_index, bytes(payload))  # The caller may reuse its buffer.
+        if slice_index == 0 and parsed.header.state is not None:
+            self._shard_state = decode_shard_state(self._stage.state, parsed.header.state)
+        elif slice_index == 0 and math.isfinite(parsed.reduction.squared_norm):
+            raise CorruptDataError("the sum of slice 0 lacks the buffers and attributes of shard 0")
+        self._sums[slice_index] = parsed
+        return parsed.reduction
+
+    def check_complete(self) -> None:
+        count = self._spec.slice_count
+        check_invariant(len(self._sums) == count, f"apply was called with {len(self._sums)} of {count} sums")
+
+    def prepare_update(self) -> dict[nn.Parameter, GradientReader]:
+        """Adopt shard 0's buffers and attributes. Return a reader for each parameter that has a gradient."""
+        if (path := self._sums[0].header.divergent_attribute) is not None:
+            raise create_shard_dependence_error(f"attribute {path}")
+        self._summed_segments = {
+            key: data for item in self._sums.values() for key, data in item.segments.items()
+        }
+        readers: dict[nn.Parameter, GradientReader] = {}
+        for parameter, segments in self._layout.segments.items():
+            presence = {segment in self._summed_segments for segment in segments}
+            if len(presence) > 1:
+                name = self._stage.state.module_state.parameter_names[parameter]
+                raise CorruptDataError(f"the sums have only a part of the gradient of {name!r}")
+            if True in presence:
+                readers[parameter] = functools.partial(self._decode_elements, segments)
+        if self._shard_state is not None:
+            self._stage.state.adopt_pass_results(*self._shard_state)
+        return readers
+
+    def _decode_elements(self, segments: list[Segment], elements: slice) -> Floats:
+        element_count, get_size = elements.stop - elements.start, self._codec.get_encoded_size
+        if len(getattr(_scratch, "values", ())) < element_count:
+            _scratch.values = np.empty(element_count, np.float32)
+        values: Floats = _scratch.values[:element_count]
+        for segment in segments:
+            start, stop = max(segment.start, elements.start), min(segment.stop, elements.stop)
+            if start < stop:
+                skipped_count = start - segment.start
+                data = self._summed_segments[segment][
+                    get_size(skipped_count) : get_size(stop - segment.start)
+                ]
+                output = values[start - elements.start : stop - elements.start]
+                self._codec.decode(data, segment.offset + skipped_count, output)
+        return values
+
+    def _get_segments(self, slice_index: int) -> list[Segment]:
+        count = self._spec.slice_count
+        check_invariant(0 <= slice_index < count, f"slice_index {slice_index} is not below {count}")
+        return self._layout.slices[slice_index]
+
+    def _locate_segments(self, header: _Header, offset: int) -> tuple[dict[Segment, slice], int]:
+        """Return the byte range of each present segment, and the payload's size."""
+        ranges = {}
+        for segment, is_present in zip(self._layout.slices[header.slice_index], header.presence, strict=True):
+            if is_present:
+                ranges[segment] = slice(offset, offset + self._codec.get_encoded_size(segment.element_count))
+                offset = ranges[segment].stop
+        return ranges, offset
+
+    def _allocate_payload(self, header: _Header) -> tuple[memoryview, dict[Segment, memoryview]]:
+        """The caller writes the `Reduction` and the returned segments."""
+        encoded = msgspec.msgpack.encode(header)
+        data_offset = _HEADER_OFFSET + len(encoded)
+        ranges, size = self._locate_segments(header, data_offset)
+        payload = np.empty(size, np.uint8).data
+        payload[REDUCTION_SIZE:data_offset] = len(encoded).to_bytes(4, "little") + encoded
+        return payload, {segment: payload[span] for segment, span in ranges.items()}
+
+    def _parse_payload(self, slice_index: int, payload: Buffer) -> _Payload:
+        view, segment_count = memoryview(payload), len(self._get_segments(slice_index))
+        description = f"the payload of gradient slice {slice_index}, of {len(view)} bytes,"
+        data_offset = _HEADER_OFFSET + int.from_bytes(view[REDUCTION_SIZE:_HEADER_OFFSET], "little")
+        try:
+            header = msgspec.msgpack.decode(view[_HEADER_OFFSET:data_offset], type=_Header)
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            raise CorruptDataError(f"{description} has a malformed header: {error}") from error
+        if (header.slice_index, len(header.presence)) != (slice_index, segment_count):
+            raise CorruptDataError(
+                f"{description} has slice_index {header.slice_index} and {len(header.presence)} segments; "
+                f"expected {segment_count} segments"
+            )
+        ranges, size = self._locate_segments(header, data_offset)
+        if size != len(view):
+            raise CorruptDataError(f"{description} has a header that describes {size} bytes")
+        reduction = Reduction.decode(view[:REDUCTION_SIZE])
+        if not reduction.squared_norm >= 0:
+            raise CorruptDataError(f"{description} has squared_norm {reduction.squared_norm}")
+        return _Payload(reduction, header, {segment: view[span] for segment, span in ranges.items()})

@@ -1,0 +1,54 @@
+"""The buffers and attributes that a shard's passes leave. Every holder adopts those of shard 0."""
+
+import numpy as np
+import torch
+from msgspec import Struct
+
+from livestage.compute.state.attribute_values import decode_attribute
+from livestage.compute.state.attributes import StoredAttributes
+from livestage.compute.state.stage_state import ATTRIBUTES_KEY, StageState
+from livestage.compute.state.values import decode_values, encode_values
+from livestage.compute.tensors import read_tensor_bytes, view_as_bytes
+from livestage.protocol.errors import CorruptDataError
+from livestage.storage.state_layout import TensorEntry
+
+
+class ShardState(Struct, frozen=True, array_like=True):
+    buffers: dict[str, bytes]
+    """Only those that differ from the parent version's."""
+    attribute_values: str
+    attribute_tensors: list[bytes]
+
+
+def encode_shard_state(state: StageState, attributes: StoredAttributes) -> ShardState:
+    return ShardState(
+        {entry.name: bytes(read_tensor_bytes(item)) for entry, item in state.find_changed_buffers().items()},
+        encode_values({ATTRIBUTES_KEY: attributes.values}),
+        [bytes(read_tensor_bytes(tensor)) for tensor in attributes.tensors],
+    )
+
+
+def decode_shard_state(
+    state: StageState, encoded: ShardState
+) -> tuple[dict[TensorEntry, torch.Tensor], StoredAttributes]:
+    """Return the changed buffers and all attributes, or raise `CorruptDataError`."""
+    known_buffers = {entry.name: (entry, value) for entry, value in state.module_state.get_buffers().items()}
+    graph, buffers = state.attributes.graph, {}
+    try:
+        for name, data in encoded.buffers.items():
+            entry, value = known_buffers[name]
+            buffers[entry] = torch.empty(entry.shape, dtype=value.dtype)
+            view_as_bytes(buffers[entry]).numpy().data[:] = data
+        tensors = [
+            torch.from_numpy(np.frombuffer(data, np.uint8).copy()) for data in encoded.attribute_tensors
+        ]
+        values = decode_values(encoded.attribute_values)[ATTRIBUTES_KEY]
+        for path, _, data in values:
+            if path not in graph.nodes:
+                raise KeyError(path)
+            decode_attribute(data, graph, tensors)
+    except (AttributeError, LookupError, RuntimeError, TypeError, ValueError) as error:
+        raise CorruptDataError(
+            f"the buffers or attributes of a gradient sum are malformed: {error!r}"
+        ) from error
+    return buffers, StoredAttributes(values, tensors)

@@ -1,0 +1,98 @@
+"""Models with `compute_loss_weight`, which data-parallel shards need."""
+
+import torch
+from msgspec.structs import replace
+from torch import nn
+
+from tests.compute import composed, hazards, models, process_state
+from tests.compute.components import WIDTH, Dense
+
+
+class RowWeighted:
+    def compute_loss_weight(self, batch):
+        return len(batch["features"])
+
+
+class Composed(RowWeighted, composed.Composed):
+    pass
+
+
+class ProcessModel(RowWeighted, process_state.ProcessModel):
+    pass
+
+
+class Triggered(RowWeighted, hazards.Triggered):
+    pass
+
+
+class Regressor(RowWeighted, models.Regressor):
+    """Has the layers of the subclass of `models.Regressor` that `structure` names."""
+
+    source_modules = (__name__, models.__name__)
+
+    def __init__(self, structure="Regressor", amsgrad=None, **options):
+        super().__init__(**options)
+        self.structure, self.amsgrad = structure, amsgrad
+
+    def build_unsplit(self):
+        return getattr(models, self.structure)(width=self.width).build_unsplit()
+
+    def create_optimizer(self, module):
+        if self.amsgrad is None:
+            return super().create_optimizer(module)
+        return torch.optim.Adam(module.parameters(), lr=0.1, eps=0.1, amsgrad=self.amsgrad)
+
+
+class StatefulLayer(Dense):
+    """Performs `action` on the microbatches in which a feature reaches `threshold`."""
+
+    def __init__(self, action, threshold):
+        super().__init__()
+        self.action, self.threshold = action, threshold
+        self.row_count, self.table, self.last_input = 0, None, None
+        self.register_buffer("total", torch.zeros(()))
+        self.embedding = nn.Embedding(2, WIDTH, sparse=True)
+        self.half_bias = nn.Parameter(torch.zeros((), dtype=torch.float16))
+        if action == "hook":
+            self.linear.bias.register_hook(torch.sign)
+
+    def forward(self, values):
+        match self.action if values.max() >= self.threshold else None:
+            case "count_rows":
+                self.row_count += len(values)
+            case "sum_rows":
+                self.total += values.abs().sum()
+            case "overflow":
+                self.total += torch.inf
+            case "clamp":
+                self.linear.bias.data.clamp_(-10, 10)
+            case "sparse":
+                values = values + self.embedding(torch.tensor(1))
+            case "overflow_half":
+                return super().forward(values) + self.half_bias.float() * 50 + 1000
+            case "cache":
+                self.table = torch.arange(WIDTH) / WIDTH if self.table is None else self.table
+                self.last_input = values.detach()
+                values = values + self.table
+        return super().forward(values)
+
+
+class Stateful(Composed):
+    def __init__(self, action, threshold=0.0):
+        super().__init__()
+        self.action, self.threshold = action, threshold
+
+    def build_unsplit(self):
+        return nn.Sequential(StatefulLayer(self.action, self.threshold), nn.Identity(), nn.Identity())
+
+    def create_optimizer(self, module):
+        if self.action == "sparse":
+            return torch.optim.SparseAdam(module[0].embedding.parameters())
+        return super().create_optimizer(module)
+
+
+def create_job(model=Composed, shard_count=3, gradient_bits=32, boundary_bits=32, **options):
+    job = composed.create_job(model, **options)
+    return replace(
+        job, data_parallel_size=shard_count, gradient_bits=gradient_bits, boundary_bits=boundary_bits
+    )

@@ -1,0 +1,233 @@
+"""Sharded steps equal the unsplit model or are refused, and their bits do not depend on the holder."""
+
+import math
+import random
+
+import pytest
+import torch
+from msgspec.structs import replace
+
+from livestage.compute.executor import TorchStageExecutor
+from livestage.compute.manifest import build_manifest
+from livestage.compute.model import load_model
+from livestage.compute.tensors import decode_payload, encode_gradients, encode_payload
+from livestage.protocol.batches import encode_batch
+from livestage.protocol.errors import CorruptDataError, InvalidInputError, InvariantError
+from livestage.protocol.job import JobConfig
+from livestage.protocol.records import Reduction
+from livestage.protocol.schedule import get_shard_microbatches
+from tests.compute import components, composed, models, process_state
+from tests.compute.composed import assert_equals_unsplit, create_batch, start_pipeline
+from tests.compute.hazards import TRIGGER_VALUE, create_triggering_batch
+from tests.compute.pipeline import LocalPipeline
+from tests.compute.sharded import ProcessModel, Regressor, Stateful, Triggered, create_job
+
+BATCHES = [create_batch(seed, row_count) for seed, row_count in enumerate([10, 2, 1, 7])]
+REGRESSOR_BATCHES = [models.create_batch(seed, row_count) for seed, row_count in enumerate([8, 2, 7])]
+REFUSED_LAYERS = {}
+
+
+@pytest.mark.parametrize("layer", [*components.LAYERS, *components.LAYER_PAIRS])
+def test_each_layer_equals_the_unsplit_model_or_is_refused(tmp_path, layer):
+    job = create_job(layers=[layer], max_gradient_norm=0.5)
+    if layer in REFUSED_LAYERS:
+        with pytest.raises(InvalidInputError, match="data_parallel_size = 1"):
+            build_manifest(job)
+    else:
+        assert_equals_unsplit(start_pipeline(job), BATCHES, tmp_path)
+
+
+@pytest.mark.parametrize("optimizer", components.OPTIMIZERS)
+def test_each_optimizer_equals_the_unsplit_model(tmp_path, optimizer):
+    job = create_job(optimizer=optimizer, max_gradient_norm=0.5)
+    assert_equals_unsplit(start_pipeline(job), BATCHES, tmp_path)
+    assert_bits_independent_of_holder(job, BATCHES[:2])
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        *({"structure": name} for name in ("TiedWithinStage", "Routed", "Frozen", "Recurrent", "Attention")),
+        {"structure": "SparseEmbedding", "optimizer": "sgd"},
+        {"width": 613, "max_gradient_norm": 1},
+        {"stage_count": 6, "shard_count": 16},
+    ],
+    ids=str,
+)
+def test_model_structures_equal_the_unsplit_model(tmp_path, options):
+    assert_equals_unsplit(start_pipeline(create_job(Regressor, **options)), REGRESSOR_BATCHES, tmp_path)
+
+
+def assert_bits_independent_of_holder(job, batches):
+    """One pipeline computes all shards, one computes a random selection, and new executors only load sums."""
+    reference, holder, generator = LocalPipeline(job), LocalPipeline(job), random.Random(0)
+    for batch in batches:
+        learners = [TorchStageExecutor(job, stage) for stage in range(job.stage_count)]
+        for learner, executor in zip(learners, reference.executors, strict=True):
+            learner.load(executor.capture())
+        total, spec = reference.run_step(batch), reference.spec
+        for index, executor in enumerate([*holder.executors, *learners]):
+            executor.begin_step(spec, b"")
+            for slice_index in generator.sample(range(spec.slice_count), spec.slice_count):
+                executor.load_sum(slice_index, reference.sums[index % job.stage_count][slice_index])
+        for shard in generator.choices(range(spec.shard_count), k=3):
+            assert holder.run_shard(spec, shard, batch)[0] == reference.pieces[shard]
+            holder.executors[0].begin_shard(1, encode_batch(batch))
+            for index in get_shard_microbatches(spec, 1):
+                holder.executors[0].forward(index, b"")
+        for executors in (holder.executors, learners):
+            assert [executor.apply(total) for executor in executors] == reference.digests
+
+
+@pytest.mark.parametrize("gradient_bits", [32, 8, 4, 2])
+@pytest.mark.parametrize(
+    "options", [{"structure": "Stochastic"}, {"width": 613, "boundary_bits": 16}], ids=str
+)
+def test_bits_are_independent_of_the_shards_that_a_holder_computed(gradient_bits, options):
+    job = create_job(Regressor, gradient_bits=gradient_bits, **options)
+    assert_bits_independent_of_holder(build_manifest(job).config, REGRESSOR_BATCHES)
+
+
+@pytest.mark.parametrize("gradient_bits", [8, 4, 2])
+def test_blockwise_adam_and_pytorch_decode_the_same_gradient(tmp_path, gradient_bits):
+    """In the first step, AMSGrad equals Adam."""
+    updates = []
+    for amsgrad in (False, True):
+        job = create_job(Regressor, gradient_bits=gradient_bits, width=1031, amsgrad=amsgrad)
+        pipeline = LocalPipeline(job)
+        assert pipeline.executors[1].built.state.has_fixed_layout != amsgrad
+        pipeline.run_step(REGRESSOR_BATCHES[0])
+        updates.append(pipeline.load_weights(tmp_path))
+    torch.testing.assert_close(*updates, rtol=1e-5, atol=1e-7)
+
+
+def test_state_has_the_buffers_of_shard_zero(tmp_path):
+    job, batch = create_job(Regressor, shard_count=2, structure="Stochastic"), models.create_batch(0)
+    sharded, first_half = (
+        LocalPipeline(job),
+        LocalPipeline(replace(job, data_parallel_size=1, microbatch_count=2)),
+    )
+    sharded.run_step(batch)
+    first_half.run_step({name: array[:4] for name, array in batch.items()})
+    actual, expected = sharded.load_weights(tmp_path), first_half.load_weights(tmp_path)
+    assert actual["6.running_mean"].any()
+    assert torch.equal(actual["6.running_mean"], expected["6.running_mean"])
+
+
+def test_cache_attribute_is_carried_with_a_write_only_attribute(tmp_path):
+    job = create_job(Stateful, action="cache", microbatch_count=3)
+    assert_equals_unsplit(start_pipeline(job), BATCHES, tmp_path)
+    assert_bits_independent_of_holder(job, BATCHES)
+
+
+@pytest.mark.parametrize(
+    ("action", "value"), [("none", math.nan), ("overflow", TRIGGER_VALUE), ("overflow_half", TRIGGER_VALUE)]
+)
+@pytest.mark.parametrize("gradient_bits", [32, 4])
+def test_non_finite_gradient_or_buffer_skips_the_update(action, value, gradient_bits):
+    pipeline = LocalPipeline(create_job(Stateful, 3, gradient_bits, action=action, threshold=TRIGGER_VALUE))
+    digests, batch = pipeline.digests, create_batch(0)
+    # Each shard's float16 gradient is finite, and their sum is not.
+    batch["features"][slice(None) if action == "overflow_half" else -1] = value
+    assert pipeline.run_step(batch).squared_norm == math.inf
+    assert pipeline.digests == digests
+    assert math.isfinite(pipeline.run_step(create_batch(1)).squared_norm)
+    assert pipeline.digests != digests
+
+
+REFUSALS = [
+    (Stateful, "count_rows", "attribute stage.0.row_count.* depends on the rows"),
+    (Stateful, "hook", "'0.linear.bias' has a gradient hook"),
+    (Stateful, "clamp", "writes parameter '0.linear.bias'"),
+    (Stateful, "sparse", "sparse gradient for SparseAdam"),
+    (Triggered, "inject", "injects a gradient"),
+    (Triggered, "unfreeze", "'0.frozen' was built with requires_grad=False"),
+    (ProcessModel, "time.time", r"reads time.time\(\)"),
+    (ProcessModel, "cache_table", "fills the global cache"),
+]
+
+
+@pytest.mark.parametrize(("model", "action", "message"), REFUSALS)
+def test_trial_and_running_job_refuse_by_name(model, action, message):
+    process_state.TABLES.clear()
+    pattern = f"{message}.*data_parallel_size = 1"
+    with pytest.raises(InvalidInputError, match=pattern):
+        build_manifest(create_job(model, action=action, threshold=0))
+    with pytest.raises(InvalidInputError, match=pattern):
+        LocalPipeline(create_job(model, action=action, threshold=TRIGGER_VALUE)).run_step(
+            create_triggering_batch(9)
+        )
+
+
+def test_trial_refuses_a_buffer_that_accumulates_rows():
+    with pytest.raises(InvalidInputError, match=r"buffer '0\.total' of stage 0 depends on the rows"):
+        build_manifest(create_job(Stateful, action="sum_rows"))
+
+
+def test_model_without_loss_weight_is_refused():
+    job = create_job(composed.Composed)
+    with pytest.raises(InvalidInputError, match="define compute_loss_weight"):
+        build_manifest(job)
+    with pytest.raises(InvalidInputError, match="define compute_loss_weight"):
+        LocalPipeline(job).run_step(BATCHES[0])
+
+
+@pytest.mark.parametrize("expert_count", [1, 4])
+def test_forecaster_has_the_same_losses_with_shards(expert_count):
+    model, losses = "livestage.forecasting.model:TrafficForecaster", []
+    for shard_count in (1, 3):
+        options = {"expert_count": expert_count}
+        job = JobConfig(
+            name="test", model=model, stage_count=2, data_parallel_size=shard_count, options=options
+        )
+        pipeline, batch = start_pipeline(job), load_model(job).create_example_batch()
+        losses.append([pipeline.run_step(batch).loss for _ in range(3)])
+    assert losses[1] == pytest.approx(losses[0], rel=1e-5)
+    assert losses[1][-1] < losses[1][0]
+
+
+def test_malformed_payloads_raise_corrupt_data_error_and_change_nothing():
+    job = create_job(Stateful, gradient_bits=4, action="cache")
+    pipeline, executor = LocalPipeline(job), LocalPipeline(job).executors[0]
+    total, generator = pipeline.run_step(BATCHES[0]), random.Random(0)
+    sums = list(map(bytes, pipeline.sums[0]))
+    executor.begin_step(pipeline.spec, b"")
+    for payload in (b"", sums[0][:18], sums[0][:40], sums[0][:-1], sums[0] + b"\0", sums[1], bytes(500)):
+        with pytest.raises(CorruptDataError):
+            executor.load_sum(0, payload)
+        with pytest.raises(CorruptDataError):
+            executor.sum_pieces(0, [pipeline.pieces[0][0][0], payload, pipeline.pieces[2][0][0]])
+    with pytest.raises(InvariantError, match="0 of"):
+        executor.apply(Reduction())
+    error_count = 0
+    for index in range(len(sums[0])):
+        payload = bytearray(sums[0])
+        payload[index] ^= 1 << generator.randrange(8)
+        try:
+            executor.load_sum(0, payload)
+        except CorruptDataError:
+            error_count += 1
+    assert error_count > 50
+    for index, payload in enumerate(sums):
+        executor.load_sum(index, payload)
+    assert executor.apply(total) == pipeline.digests[0]
+
+
+def test_16_bit_boundary_rounds_only_differentiable_float32_tensors():
+    values = torch.linspace(-3, 3, 1000)
+    tensors = [values.clone().requires_grad_(), values, values.double().requires_grad_(), None]
+    decoded = decode_payload(encode_payload(tensors, bits=16))
+    torch.testing.assert_close(decoded, [values.bfloat16().float(), *tensors[1:]], rtol=0, atol=0)
+    assert decoded[0].requires_grad
+    assert len(encode_gradients([values], 16)) < 2050
+    special = torch.tensor([torch.finfo().min, math.inf, math.nan])
+    assert decode_payload(encode_gradients([special], 16))[0].isfinite().tolist() == [True, False, False]
+    assert encode_gradients([special[2:]], 16) == encode_gradients([-special[2:]], 16)
+
+
+def test_16_bit_boundary_changes_a_step_only_by_rounding():
+    exact, rounded = (
+        LocalPipeline(create_job(shard_count=1, boundary_bits=bits)).run_step(BATCHES[0]) for bits in (32, 16)
+    )
+    assert rounded.squared_norm != exact.squared_norm
+    assert rounded.squared_norm == pytest.approx(exact.squared_norm, rel=0.01)
