@@ -24,14 +24,23 @@ from tests.compute.sharded import ProcessModel, Regressor, Stateful, Triggered, 
 
 BATCHES = [create_batch(seed, row_count) for seed, row_count in enumerate([10, 2, 1, 7])]
 REGRESSOR_BATCHES = [models.create_batch(seed, row_count) for seed, row_count in enumerate([8, 2, 7])]
-REFUSED_LAYERS = {}
+REFUSED_LAYERS = {
+    **dict.fromkeys(["ParameterHook", "PostAccumulateHook"], "has a gradient hook"),
+    **dict.fromkeys(
+        ["BalancingLoss", "InjectingHook", "NormalizingHook", "InnerBackward"], "microbatch_count"
+    ),
+    **dict.fromkeys(["Counter", "ClosureCounter", "RunningStatistics", "OwnGenerators"], "attribute stage"),
+    **dict.fromkeys(["AveragedTeacher", "ClampedWeights", "RenormalizedEmbedding"], "writes parameter"),
+    "Caches": "GLOBAL_MASKS",
+}
 
 
 @pytest.mark.parametrize("layer", [*components.LAYERS, *components.LAYER_PAIRS])
 def test_each_layer_equals_the_unsplit_model_or_is_refused(tmp_path, layer):
     job = create_job(layers=[layer], max_gradient_norm=0.5)
+    components.GLOBAL_MASKS.clear()
     if layer in REFUSED_LAYERS:
-        with pytest.raises(InvalidInputError, match="data_parallel_size = 1"):
+        with pytest.raises(InvalidInputError, match=f"{REFUSED_LAYERS[layer]}.*data_parallel_size = 1"):
             build_manifest(job)
     else:
         assert_equals_unsplit(start_pipeline(job), BATCHES, tmp_path)

@@ -6,7 +6,15 @@ import pytest
 from msgspec.structs import replace
 
 from livestage.protocol.job import JobConfig, JobManifest, StageManifest
-from livestage.protocol.records import BatchRecord, CommitRecord, Reduction, StageResult, StepSpec
+from livestage.protocol.records import (
+    BatchRecord,
+    CommitRecord,
+    LossMode,
+    Reduction,
+    StageResult,
+    StepPlan,
+    StepSpec,
+)
 from livestage.protocol.status import CommitSummary, Halt, HaltReason, JobState, StageStatus
 from livestage.testbed.checking.checker import check_history
 from livestage.testbed.checking.evidence import Evidence
@@ -296,3 +304,23 @@ def test_a_step_that_never_commits_counts_until_the_end():
     assert figures.determine_outcome(Timeline(history)) == "incomplete"
     history.samples.append(create_sample(9.0, halted_stage=0))
     assert figures.determine_outcome(Timeline(history)) == "halts"
+
+
+def test_sharded_steps_are_checked_by_their_sums_and_partial_reductions():
+    history, evidence = create_run()
+    record = evidence.records[-1]
+    results = tuple(replace(result, forward_output=digest("shards")) for result in record.results)
+    spec = replace(record.spec, plan=StepPlan(1, LossMode.WHOLE_BATCH, shard_count=2, slice_count=4))
+    for disk in history.final_disks:
+        disk.records[-1] = replace(disk.records[-1], backward_digest=digest("empty").hex())
+
+    def list_violated_promises(results):
+        evidence.records[-1] = replace(record, spec=spec, results=results)
+        record_hash = evidence.records[-1].compute_hash().hex()
+        history.commits[-1].summary = replace(history.commits[-1].summary, record_hash=record_hash)
+        history.coordinator_logs = {}
+        return [violation.promise for violation in check_history(history, evidence)]
+
+    assert list_violated_promises(results) == []
+    assert set(list_violated_promises((results[0], replace(results[1], forward_input=b"")))) == {"P1"}
+    assert list_violated_promises((results[0], replace(results[1], backward_output=b""))) == ["P2"]

@@ -2,6 +2,7 @@
 
 A stage applies the total that the log records, and the parent checks that total afterwards. So no
 stage waits for it, and weight gradients and updates run whenever the process has no tensor to work on.
+The shards of a step pass through the pipeline one after another.
 """
 
 import contextlib
@@ -61,12 +62,14 @@ class _StageReplay:
         self.stage = stage
         self.step = plan.origin.step
         self.has_ended = False
-        self.needs_update = False
+        self.has_completed_passes = False
         self._plan = plan
         self._log = log
         self._mailbox = mailbox
         self._reports = reports
         self._is_last = stage == len(log.manifest.stages) - 1
+        self._pieces: dict[int, list[Buffer]] = {}
+        """By slice, in shard order."""
 
     @contextlib.contextmanager
     def report_failure(self) -> Iterator[None]:
@@ -76,7 +79,7 @@ class _StageReplay:
         except Exception as error:
             message = str(error) if isinstance(error, LivestageError) else traceback.format_exc()
             self._reports.send(StageFailure(self.step, self.stage, message))
-            self.has_ended, self.needs_update = True, False
+            self.has_ended, self.has_completed_passes = True, False
 
     def start(self) -> None:
         self._executor = self._plan.origin.create_executor(self._log.manifest, self.stage)
@@ -91,9 +94,10 @@ class _StageReplay:
             else:
                 self._record, batch = self._log.read_record(self.step), b""
             self._report = StageReport(self.step, self.stage)
-            self._executor.begin_step(self._record.spec, batch)
+            self._batch = batch
+            self._executor.begin_step(self._record.spec, b"" if self._record.spec.is_sharded else batch)
             if not self._record.spec.is_skipped:
-                self._schedule_next_pass()
+                self._begin_shard(0)
                 return
             self._apply(Reduction())
         image = self._executor.capture()
@@ -104,20 +108,26 @@ class _StageReplay:
         self._reports.send(StageFinished(self.stage, image.descriptor))
         self.has_ended = True
 
+    def _begin_shard(self, shard: int) -> None:
+        self._shard, self._pass_count = shard, 0
+        if self._record.spec.is_sharded:
+            self._executor.begin_shard(shard, self._batch)
+        self._schedule_next_pass()
+
     def handle_transfer(self, transfer: Transfer) -> None:
-        if self.needs_update:
-            self.update()
+        while self.has_completed_passes:
+            self.finish_shard()
         if transfer.is_forward:
             self._run_forward(transfer.microbatch, transfer.payload)
         else:
             self._run_backward(transfer.microbatch, transfer.payload)
+        self._pass_count += 1
         self._schedule_next_pass()
 
     def _schedule_next_pass(self) -> None:
         """A pass at an end of the pipeline has no input. Any other starts when its input arrives."""
-        position = len(self._report.activations) + len(self._report.gradients)
-        if (stage_pass := get_pass(self._record.spec, position)) is None:
-            self.needs_update = True
+        if (stage_pass := get_pass(self._record.spec, self._pass_count, self._shard)) is None:
+            self.has_completed_passes = True
         elif self.stage == 0 if stage_pass.is_forward else self._is_last:
             self._mailbox.send(Transfer(self.stage, *stage_pass, b""))
 
@@ -133,11 +143,25 @@ class _StageReplay:
         if self.stage > 0:
             self._mailbox.send(Transfer(self.stage - 1, False, index, gradient))
 
-    def update(self) -> None:
-        self.needs_update = False
-        self._report.reduction = self._executor.finish_backward()
+    def finish_shard(self) -> None:
+        """Complete the weight gradients, and begin the next shard or step."""
+        self.has_completed_passes, spec = False, self._record.spec
+        for index in range(spec.slice_count):
+            self._pieces.setdefault(index, []).append(self._executor.compute_piece(index))
+        if self._shard + 1 < spec.shard_count:
+            self._begin_shard(self._shard + 1)
+            return
+        self._report.reduction = self._sum_pieces() if spec.is_sharded else self._executor.finish_backward()
         self._apply(self._record.reduction)
         self._begin_next_step()
+
+    def _sum_pieces(self) -> Reduction:
+        reduction = Reduction()
+        for index in range(self._record.spec.slice_count):
+            payload = self._executor.sum_pieces(index, self._pieces.pop(index))
+            self._report.sums.append(compute_digest(payload))
+            reduction = reduction.add(self._executor.load_sum(index, payload))
+        return reduction
 
     def _apply(self, total: Reduction) -> None:
         self._report.state_digest = self._executor.apply(total)
@@ -162,7 +186,7 @@ def run_stages(plan: ReplayPlan, process_index: int, reports: Connection) -> Non
             stage.start()
     while os.getppid() == plan.parent_pid:
         # The lowest stage is the first that the next step needs.
-        due = next((stage for stage in stages.values() if stage.needs_update), None)
+        due = next((stage for stage in stages.values() if stage.has_completed_passes), None)
         transfer = mailbox.receive(PARENT_CHECK_INTERVAL_S if due is None else 0)
         if transfer is not None:
             if not (stage := stages[transfer.stage]).has_ended:
@@ -170,4 +194,4 @@ def run_stages(plan: ReplayPlan, process_index: int, reports: Connection) -> Non
                     stage.handle_transfer(transfer)
         elif due is not None:
             with due.report_failure():
-                due.update()
+                due.finish_shard()

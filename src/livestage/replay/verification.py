@@ -3,9 +3,11 @@
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
-from livestage.protocol.digests import combine_digests, compute_digest
+from livestage.protocol.digests import combine_digests, compute_digest, compute_stream_digest
 from livestage.protocol.errors import CorruptDataError
-from livestage.protocol.records import CommitRecord, Reduction, StageResult
+from livestage.protocol.records import CommitRecord, Reduction, StageResult, StepSpec
+from livestage.protocol.schedule import get_shard_microbatches
+from livestage.protocol.shards import join_output_digests
 
 
 class ReplayMismatchError(CorruptDataError):
@@ -19,12 +21,13 @@ class ReplayMismatchError(CorruptDataError):
 
 @dataclass
 class StageReport:
-    """What one stage computed in one step. The lists have one digest per microbatch."""
+    """What one stage computed in one step. The lists have one digest per microbatch or slice."""
 
     step: int
     stage: int
     activations: list[bytes] = field(default_factory=list)
     gradients: list[bytes] = field(default_factory=list)
+    sums: list[bytes] = field(default_factory=list)
     reduction: Reduction = field(default_factory=Reduction)
     state_digest: bytes = b""
 
@@ -51,9 +54,37 @@ def compute_results(reports: Sequence[StageReport]) -> tuple[list[StageResult], 
     return results, total
 
 
+def compute_sharded_results(
+    spec: StepSpec, reports: Sequence[StageReport]
+) -> tuple[list[StageResult], Reduction]:
+    """Like `compute_results`, for a sharded step."""
+    shards = [get_shard_microbatches(spec, shard) for shard in range(spec.shard_count)]
+    results: list[StageResult] = []
+    total = Reduction()
+    for report in reversed(reports):
+        partial_input, total = total, total.add(report.reduction)
+        outputs = (
+            (
+                combine_digests(report.activations[shard.start : shard.stop]),
+                combine_digests(report.gradients[shard.start : shard.stop]),
+            )
+            for shard in shards
+        )
+        result = StageResult(
+            combine_digests(report.sums),
+            join_output_digests(outputs),
+            compute_stream_digest([partial_input.encode()]),
+            compute_stream_digest([total.encode()]),
+            report.state_digest,
+        )
+        results.insert(0, result)
+    return results, total
+
+
 def verify_step(record: CommitRecord, reports: Sequence[StageReport]) -> None:
     """Raise `ReplayMismatchError` for the first difference in execution order, which causes the others."""
-    results, total = compute_results(reports)
+    spec = record.spec
+    results, total = compute_sharded_results(spec, reports) if spec.is_sharded else compute_results(reports)
     stages = range(len(reports))
 
     def compare(stage: int, *names: str) -> None:
@@ -62,6 +93,8 @@ def verify_step(record: CommitRecord, reports: Sequence[StageReport]) -> None:
             if actual != expected:
                 raise ReplayMismatchError(record.step, stage, name, actual.hex(), expected.hex())
 
+    for stage in stages if spec.is_sharded else ():  # The shards' streams precede the sums.
+        compare(stage, "forward_output")
     for stage in stages:
         compare(stage, "forward_input", "forward_output")
     for stage in reversed(stages):

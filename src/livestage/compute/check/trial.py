@@ -21,7 +21,7 @@ from livestage.protocol.digests import Buffer, compute_secure_digest
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.job import JobConfig, TensorSchema
 from livestage.protocol.records import LossMode, Reduction, StepPlan, StepSpec
-from livestage.protocol.schedule import create_plan, iterate_passes
+from livestage.protocol.schedule import create_plan, get_shard_microbatches, iterate_passes
 from livestage.storage.memory import release_freed_memory
 
 _COLLECTED_STATE_BYTES = 64 << 20
@@ -82,22 +82,26 @@ def create_batch_schema(model: PipelineModel, batch: bytes) -> dict[str, TensorS
     return schema
 
 
+def _iterate_shards(executor: TorchStageExecutor, example: ExampleStep) -> Iterator[int]:
+    """Begin the step and each shard. Shard 0 is last, and leaves the buffers and attributes of the step."""
+    spec = example.spec
+    executor.begin_step(spec, b"" if spec.is_sharded else example.batch)
+    for shard in reversed(range(spec.shard_count)):
+        if spec.is_sharded:
+            executor.begin_shard(shard, example.batch)
+        yield shard
+
+
 def run_stage_passes(
     executor: TorchStageExecutor,
     example: ExampleStep,
     inputs: Sequence[Buffer],
     output_gradients: Sequence[Buffer] | None = None,
 ) -> StageRun:
-    """Begin a step and run its passes. By default, the stage's outputs stand in for their gradients.
-
-    Shard 0 runs last, so the module is left with the buffers and attributes that the step keeps.
-    """
+    """Begin a step and run its passes. By default, the stage's outputs stand in for their gradients."""
     spec = example.spec
-    executor.begin_step(spec, b"" if spec.is_sharded else example.batch)
     run = StageRun([b""] * spec.microbatch_count, [b""] * spec.microbatch_count)
-    for shard in reversed(range(spec.shard_count)):
-        if spec.is_sharded:
-            executor.begin_shard(shard, example.batch)
+    for shard in _iterate_shards(executor, example):
         for is_forward, index in iterate_passes(spec, shard):
             if is_forward:
                 start_time = time.perf_counter()
@@ -134,9 +138,12 @@ def run_forward_passes(
     executor: TorchStageExecutor, example: ExampleStep, inputs: Sequence[Buffer]
 ) -> list[Buffer]:
     """Return the outputs of a step, and discard it."""
-    executor.begin_step(example.spec, example.batch)
+    outputs = list(inputs)
     try:
-        return [executor.forward(index, payload) for index, payload in enumerate(inputs)]
+        for shard in _iterate_shards(executor, example):
+            for index in get_shard_microbatches(example.spec, shard):
+                outputs[index] = executor.forward(index, inputs[index])
+        return outputs
     finally:
         executor.abort_step()
 

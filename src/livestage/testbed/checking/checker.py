@@ -70,13 +70,15 @@ def _find_rebuildable_version(disk: WorkerDisk, stage: int, evidence: Evidence) 
     state_digests = {step: result.state_digest.hex() for step, result in results.items()}
     if evidence.manifest is not None:
         state_digests[0] = evidence.manifest.stages[stage].initial_digest.hex()
+    # The record of a sharded step has the gradient's sums, and no backward stream.
+    sharded_steps = {record.step for record in evidence.records if record.spec.is_sharded}
     replayable_steps = {
         record.step
         for record in disk.records
         if record.stage == stage
         and (result := results.get(record.step)) is not None
         and record.forward_digest == result.forward_input.hex()
-        and record.backward_digest == result.backward_input.hex()
+        and (record.step in sharded_steps or record.backward_digest == result.backward_input.hex())
     }
     newest_version = -1
     for checkpoint in disk.checkpoints:
@@ -140,9 +142,9 @@ def _check_log_order(evidence: Evidence) -> Iterator[str]:
             yield f"previous_hash of step {record.step} is not the hash of the entry before it"
         previous_hash = _hash_record(record)
         for stage, (result, following) in enumerate(pairwise(record.results)):
-            if (result.forward_output, result.backward_input) != (
-                following.forward_input,
-                following.backward_output,
+            # A sharded step logs only the output digests of its tensors, which the replay verifies.
+            if result.backward_input != following.backward_output or (
+                not record.spec.is_sharded and result.forward_output != following.forward_input
             ):
                 yield f"stages {stage} and {stage + 1} used different boundary tensors in step {record.step}"
 

@@ -36,7 +36,8 @@ def _inspect_checkpoint(path: Path) -> StoredCheckpoint:
 
 def _inspect_record(path: Path) -> StoredRecord:
     record = step_records.decode_step_record(memoryview(path.read_bytes()), path.name)
-    forward = compute_stream_digest(record.forward.payloads[: record.spec.microbatch_count])
+    payload_count = record.spec.slice_count if record.spec.is_sharded else record.spec.microbatch_count
+    forward = compute_stream_digest(record.forward.payloads[:payload_count])
     backward = compute_stream_digest(record.backward.payloads)
     return StoredRecord(record.stage, record.spec.step, forward.hex(), backward.hex())
 
