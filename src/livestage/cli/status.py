@@ -16,7 +16,7 @@ from livestage.protocol.status import (
     StoreMemberState,
     WorkerStatus,
 )
-from livestage.protocol.text import MAX_LISTED_NAMES, format_duration, format_names
+from livestage.protocol.text import MAX_LISTED_NAMES, format_duration, format_names, format_stages
 
 EXIT_NOT_HEALTHY = 3
 _COLORS = {
@@ -100,6 +100,9 @@ def _describe_rows(status: ClusterStatus) -> Iterator[tuple[str, str]]:
     if status.holders_per_stage < holders_per_stage:
         target += f", which needs {holders_per_stage * len(status.stages)} workers in service"
     yield "Holders", f"{holder_counts} (by stage; {target})"
+    if status.data_parallel_size > 1:
+        yield "Shards", _describe_shards(status)
+    yield "Compute", f"{status.useful_compute_share:.0%} useful; the rest is redundant or idle"
     roles = Counter(_describe_role(worker) for worker in status.workers)
     yield "Workers", ", ".join(f"{count} {role}" for role, count in roles.most_common()) or "none registered"
     yield (
@@ -125,6 +128,17 @@ def _describe_rows(status: ClusterStatus) -> Iterator[tuple[str, str]]:
             yield label, f"{len(lines) - MAX_LISTED_NAMES} more: see --json"
 
 
+def _describe_shards(status: ClusterStatus) -> str:
+    stages: dict[str, list[int]] = {}
+    for stage in status.stages:
+        text = "+".join(str(len(names)) for names in stage.shards) + " holders"
+        if (count := stage.count_serial_shards()) > 1:
+            text += f" with up to {count} shards each"
+        stages.setdefault(text, []).append(stage.stage)
+    groups = (f"{text} in {format_stages(indexes)}" for text, indexes in stages.items())
+    return f"{status.data_parallel_size}, on {'; '.join(groups)}"
+
+
 def _describe_migration(status: ClusterStatus, migration: MigrationStatus) -> str:
     has_source = migration.received_bytes or status.stages[migration.stage].holders
     progress = f"{migration.remaining_bytes / 1e6:.1f} MB left" if has_source else "no holder to copy from"
@@ -146,6 +160,8 @@ def _format_workers(status: ClusterStatus) -> str:
         notes = [name for name, is_set in flags.items() if is_set] + (
             [worker.problem] if worker.problem else []
         )
+        groups = () if worker.stage is None else status.stages[worker.stage].shards
+        notes += [f"shard {shard}" for shard, names in enumerate(groups) if worker.name in names]
         stage, version = ("-", "-") if worker.stage is None else (worker.stage, worker.durable_version)
         rows.append(
             (

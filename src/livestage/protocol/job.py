@@ -5,9 +5,12 @@ from typing import Annotated, Any, Literal
 
 from msgspec import UNSET, Meta, Struct, UnsetType
 
+from livestage.protocol.quorum import QUORUM_SIZE
+
 MAX_STAGE_COUNT = 256
 MAX_MICROBATCH_COUNT = 1024
 MAX_SHARD_COUNT = 16
+MAX_HOLDER_COUNT = 3 * MAX_SHARD_COUNT
 MANIFEST_FORMAT_VERSION = 1
 
 MatmulPrecision = Literal["float32", "int8"]
@@ -34,7 +37,7 @@ class JobConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     boundary_bits: BoundaryBits = 32
     training_mode: bool | UnsetType = UNSET
     """Whether to call `train()` on the built modules. `build_manifest` sets it, unless the job file does."""
-    holders_per_stage: Annotated[int, Meta(ge=2, le=16)] = 5
+    holders_per_stage: Annotated[int, Meta(ge=2, le=MAX_HOLDER_COUNT)] = 5
     max_lag_steps: Annotated[int, Meta(ge=1, le=64)] = 4
     max_gradient_norm: Annotated[float, Meta(gt=0)] | None = None
     initial_snapshot: str | None = None
@@ -45,6 +48,15 @@ class JobConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """For a `ModuleModel`, each stage's submodules and tensors. `build_manifest` fills it in."""
     options: dict[str, Any] = {}
     """Keyword arguments of the model class."""
+
+    @property
+    def leading_holder_count(self) -> int:
+        """The holders of a stage that a commit waits for, if none computes more than one shard."""
+        return max(QUORUM_SIZE, self.computations_per_shard * self.data_parallel_size)
+
+    @property
+    def target_holder_count(self) -> int:
+        return max(self.holders_per_stage, self.leading_holder_count)
 
 
 class TensorSchema(Struct, frozen=True):

@@ -31,6 +31,10 @@ class StageAssignment(Struct, frozen=True, array_like=True):
         groups = (*enumerate(self.sources), *enumerate(self.checkers))
         return [shard for shard, names in groups if name in names]
 
+    def list_shard_holders(self) -> list[tuple[str, ...]]:
+        """Return each shard's sources and checkers."""
+        return [sources + checkers for sources, checkers in zip(self.sources, self.checkers, strict=True)]
+
     def get_reducers(self, slice_index: int) -> tuple[str, ...]:
         return self.reducers[slice_index % len(self.reducers)] if self.reducers else ()
 

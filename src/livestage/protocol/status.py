@@ -1,6 +1,7 @@
 """The JSON bodies of the coordinator's HTTP API."""
 
 import enum
+from collections import Counter
 
 from msgspec import Struct
 
@@ -66,6 +67,12 @@ class StageStatus(Struct, frozen=True, kw_only=True):
     """Live learners."""
     offline: tuple[str, ...]
     """Members that the leader does not hear."""
+    shards: tuple[tuple[str, ...], ...] = ()
+    """By shard, the live holders that compute it in the next step. Empty in a job with one shard."""
+
+    def count_serial_shards(self) -> int:
+        """Return the most shards that one holder computes, which multiplies the time of the passes."""
+        return max(Counter(name for names in self.shards for name in names).values(), default=1)
 
 
 class CoordinatorStatus(Struct, frozen=True, kw_only=True):
@@ -179,6 +186,9 @@ class ClusterFacts(CoordinatorFacts, frozen=True, kw_only=True):
     configured_holders: int
     holders_per_stage: int
     """The current target, which a small fleet lowers."""
+    data_parallel_size: int = 1
+    useful_compute_share: float = 0.0
+    """The servers that would train as fast without repeating any work, over the workers in service."""
     stages: tuple[StageStatus, ...]
     workers: tuple[WorkerStatus, ...]
     migrations: tuple[MigrationStatus, ...]

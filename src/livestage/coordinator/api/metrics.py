@@ -58,7 +58,9 @@ class _StatusCollector(Collector):
         yield _create_gauge("is_leader", "1 on the leader.", self._status is not None)
         yield _create_gauge("coordinators", "Configured coordinators.", len(self._config.coordinators))
         yield _create_gauge("backlog_limit_steps", "max_pending_batches.", self._config.max_pending_batches)
-        yield _create_gauge("configured_holders", "The job's holders_per_stage.", self._job.holders_per_stage)
+        yield _create_gauge(
+            "configured_holders", "The job's target of holders per stage.", self._job.target_holder_count
+        )
         family = GaugeMetricFamily(
             "livestage_condition", "1 for each current condition.", labels=["kind", "severity"]
         )
@@ -109,6 +111,16 @@ def _collect_fleet_metrics(status: ClusterStatus) -> Iterator[Metric]:
     )
     holder_counts = {str(stage.stage): len(stage.holders) for stage in status.stages}
     yield _create_labelled_gauge("stage_holders", "Live holders.", "stage", holder_counts)
+    shard_counts = {str(stage.stage): stage.count_serial_shards() for stage in status.stages}
+    yield _create_labelled_gauge(
+        "stage_serial_shards", "The most shards on one holder.", "stage", shard_counts
+    )
+    yield _create_gauge("shards", "The job's data_parallel_size.", status.data_parallel_size)
+    yield _create_gauge(
+        "useful_compute_ratio",
+        "The share of the workers that is not redundant or idle.",
+        status.useful_compute_share,
+    )
     role_counts = Counter(worker.role.value if worker.is_live else "offline" for worker in status.workers)
     roles = {role: role_counts[role] for role in (*(role.value for role in Role), "offline")}
     yield _create_labelled_gauge("workers", "Workers by role.", "role", roles)

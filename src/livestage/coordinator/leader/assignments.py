@@ -52,7 +52,10 @@ class Assignments:
         """By stage, the assignment of a step that has not started."""
         self._layout_holders: dict[int, tuple[list[str], list[str]]] = {}
         self._steps: dict[int, list[_StageWork]] = {}
-        self._departing_holders: Collection[str] = ()
+        self._departure_times: dict[str, float] = {}
+        """When placement last asked for each departing holder."""
+        self._is_blocked = False
+        """No step can commit soon, so a holder's shard is no reason to keep it."""
         self._avoided_holders: dict[str, float] = {}
         """Holders that were cut off until a commit, each with the time until which it is no source."""
         self._overdue_count = 0
@@ -73,14 +76,19 @@ class Assignments:
             return stages[stage].current
         return self._layouts[stage] if self._layouts else StageAssignment()
 
-    def find_assigned_holders(self, stage: int) -> set[str]:
-        """Return the holders that have a shard in a listed step."""
+    def find_needed_holders(self, stage: int) -> set[str]:
+        """Return the holders that have a shard in a listed step, unless the steps are blocked."""
+        if self._is_blocked:
+            return set()
         assignments = (stages[stage].current for stages in self._steps.values())
-        return {name for item in assignments for names in item.sources + item.checkers for name in names}
+        return {name for item in assignments for names in item.list_shard_holders() for name in names}
 
-    def set_departing_holders(self, names: Collection[str]) -> None:
-        """Give `names` no work in steps that have not started."""
-        self._departing_holders = names
+    def is_departing(self, name: str) -> bool:
+        return name in self._departure_times
+
+    def request_departures(self, names: Collection[str]) -> None:
+        """Give `names` no work in steps that have not started, for as long as the request is repeated."""
+        self._departure_times |= dict.fromkeys(names, self._context.get_time())
 
     def handle_commit(self, record: CommitRecord) -> None:
         now, self._overdue_count = self._context.get_time(), 0
@@ -98,6 +106,12 @@ class Assignments:
         """Follow the holders and their liveness. Return the stages in which a listed step has changed."""
         if self._context.job.data_parallel_size == 1:
             return set()
+        now = self._context.get_time()
+        self._departure_times = {
+            name: time for name, time in self._departure_times.items() if now - time < TIMEOUTS.silence_s
+        }
+        is_stuck = (self._clock.get_running_s(now) or 0.0) > self._health.get_stuck_timeout()
+        self._is_blocked = is_stuck or bool(self._fleet.get_short_stages())
         self._update_overdue_count()
         self._layouts = self._layouts or [StageAssignment()] * len(self._fleet.stages)
         next_step, changed_stages = self._state.head + 1, set()
@@ -129,22 +143,20 @@ class Assignments:
 
     def _update_layout(self, index: int, holders: list[WorkerState]) -> None:
         job, head = self._context.job, self._state.head
-        staying = _prefer_holders(
-            holders, [w for w in holders if w.member.name not in self._departing_holders]
-        )
+        staying = _prefer_holders(holders, [w for w in holders if w.member.name not in self._departure_times])
         # Beyond this, a holder delays a step more than a second shard on another holder does.
-        usual_s = statistics.median_low([w.step_busy_s for w in staying if w.step_busy_s] or [0.0])
+        usual_s = statistics.median_low([w.usual_busy_s for w in staying if w.usual_busy_s] or [0.0])
         max_busy_s = OVERDUE_STEP_FACTOR * usual_s + TIMEOUTS.lag_s
         timely = [
             worker
             for worker in staying
             if not NO_VERSION < worker.version < head - 1
             and not worker.has_lost_state
-            and worker.step_busy_s <= max_busy_s
+            and worker.usual_busy_s <= max_busy_s
             and worker.member.name not in self._avoided_holders
         ]
         indexes = {w.member.name: w.member.replica_index for w in _prefer_holders(staying, timely)}
-        slots = shard_layout.fill_slots(indexes, job.computations_per_shard * job.data_parallel_size)
+        slots = shard_layout.fill_slots(indexes, job.leading_holder_count)
         trailing = [worker.member.name for worker in staying if worker.member.name not in indexes]
         if (slots, trailing) != self._layout_holders.get(index):
             self._layout_holders[index] = (slots, trailing)
@@ -192,5 +204,5 @@ def _prefer_holders(holders: list[WorkerState], preferred: list[WorkerState]) ->
 
 
 def _is_complete(assignment: StageAssignment, holders: set[str], computation_count: int) -> bool:
-    groups = map(tuple.__add__, assignment.sources, assignment.checkers)
+    groups = assignment.list_shard_holders()
     return all(len(names) >= computation_count and holders.issuperset(names) for names in groups)

@@ -120,6 +120,8 @@ class Committer:
     def find_unconfirmed_shards(self, stage: int) -> list[int]:
         """Return the shards of step `head + 1` that too few votes of `stage` have."""
         job, vote_set = self._context.job, self._vote_sets.get((self._state.head + 1, self._state.generation))
+        if job.data_parallel_size == 1:
+            return []
         stage_votes = vote_set.votes[stage].values() if vote_set else ()
         counts = Counter(result.shard for vote in stage_votes for result in vote.shards)
         return [

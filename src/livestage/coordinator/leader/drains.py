@@ -96,9 +96,13 @@ class DrainForecast:
 
     def _forecast_stage(self, index: int, time_left_s: float) -> tuple[float, str | None]:
         stage, state_bytes = self._roster.stages[index], self._manifest.stages[index].state_bytes
-        if len(stage.get_staying_holders()) >= QUORUM_SIZE:
+        staying_count, leading_count = len(stage.get_staying_holders()), self._roster.leading_count
+        if staying_count >= leading_count:
             return 0.0, None
         copy_s = CATCH_UP_FACTOR * state_bytes * 8e-6 / self._link_mbps
+        if staying_count >= QUORUM_SIZE:  # The server stays only to keep the steps at full speed.
+            expected_s = self._estimate_replacement(stage, self._times_to_head_s, copy_s, leading_count)
+            return 0.0 if expected_s == math.inf else max(0.0, min(expected_s, time_left_s)), None
         expected_s = self._estimate_replacement(stage, self._times_to_head_s, copy_s)
         if expected_s == math.inf:
             return copy_s, f"no server can take over stage {index}, which would have fewer than two holders"
@@ -118,10 +122,14 @@ class DrainForecast:
         )
 
     def _estimate_replacement(
-        self, stage: StageServers, times_to_head_s: Mapping[str, float], copy_s: float
+        self,
+        stage: StageServers,
+        times_to_head_s: Mapping[str, float],
+        copy_s: float,
+        holder_count: int = QUORUM_SIZE,
     ) -> float:
-        """Return the time until `stage` has `QUORUM_SIZE` staying holders, which can be infinite."""
-        missing_count = QUORUM_SIZE - len(stage.get_staying_holders())
+        """Return the time until `stage` has `holder_count` staying holders, which can be infinite."""
+        missing_count = holder_count - len(stage.get_staying_holders())
         times_s = [times_to_head_s.get(s.member.name, copy_s) for s in stage.learners if s.is_staying]
         if len(times_s) >= missing_count:
             return sorted(times_s)[missing_count - 1]

@@ -47,6 +47,9 @@ class ExtraHolders:
         now, waits_s = self._context.get_time(), self._committer.quorum_waits_s
         is_steady, share = self._is_fleet_steady(), 1 / OVERDUE_STEP_FACTOR
         limit_s = max(TIMEOUTS.tick_s, step_time_s * (share if is_steady else 1 - share))
+        leading_count = self._context.job.leading_holder_count
+        if any(QUORUM_SIZE <= len(stage.get_live_holders()) < leading_count for stage in self._fleet.stages):
+            waits_s = {}  # Commits wait for holders with several shards, which are not slow.
         self._slow_times = {
             s: self._slow_times.get(s, now) for s, wait_s in waits_s.items() if wait_s > limit_s
         }
@@ -105,7 +108,7 @@ class ExtraHolders:
             return None  # The batch is the cause, and would delay a further holder too.
         candidates = []
         for index, stage_votes in enumerate(self._committer.get_counted_votes()):
-            if len(stage_votes) < QUORUM_SIZE:
+            if len(stage_votes) < QUORUM_SIZE or self._committer.find_unconfirmed_shards(index):
                 stage = self._fleet.stages[index]
                 working_count = sum(map(self._is_working, stage.get_live_holders()))
                 has_learner = any(map(self._is_catching_up, stage.learners))

@@ -4,6 +4,7 @@ Handling a heartbeat or a vote takes constant time.
 """
 
 import math
+import statistics
 from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass, field
 
@@ -20,6 +21,7 @@ from livestage.protocol.timeouts import TIMEOUTS
 MAX_ADDRESS_LENGTH = 260
 MAX_ZONE_LENGTH = 64
 MAX_REPLACED_INCARNATIONS = 8
+BUSY_SAMPLE_COUNT = 5
 
 
 @dataclass(slots=True, eq=False)
@@ -39,6 +41,9 @@ class WorkerState:
     was_vote_late: bool = False
     needed_version: int = NO_VERSION
     replaced_incarnations: tuple[int, ...] = ()
+    busy_samples_s: tuple[float, ...] = (0.0,) * BUSY_SAMPLE_COUNT
+    usual_busy_s: float = 0.0
+    """The median `step_busy_s` of the holder's last steps, or 0 until it has reported most of these."""
 
     @property
     def is_live(self) -> bool:
@@ -242,12 +247,17 @@ class Fleet:
             worker.needed_version = NO_VERSION
         if member.role is not old.role:
             worker.role_version, worker.was_vote_late = self._state.membership_version, False
+            worker.busy_samples_s, worker.usual_busy_s = (0.0,) * BUSY_SAMPLE_COUNT, 0.0
             if old.role is Role.HOLDER:
                 worker.needed_version, worker.voted_version = member.last_version, NO_VERSION
             elif old.role is not Role.LEARNER:
                 worker.liveness.allow_slow_heartbeat(self._context.get_time())
 
     def _record_report(self, worker: WorkerState, heartbeat: Heartbeat) -> None:
+        is_new_step = worker.report is None or heartbeat.durable_version > worker.report.durable_version
+        if is_new_step and worker.member.role is Role.HOLDER:
+            worker.busy_samples_s = (*worker.busy_samples_s[1:], heartbeat.step_busy_s)
+            worker.usual_busy_s = statistics.median(worker.busy_samples_s)
         worker.report = heartbeat
         if heartbeat.durable_version == NO_VERSION:
             worker.voted_version = NO_VERSION

@@ -51,7 +51,9 @@ class Health:
         for index, stage in enumerate(stages):
             holders = stage.get_live_holders()
             failures = [(w, failure) for w in holders if (failure := get_current_failure(w, self._state))]
-            if failures and len(holders) - len(failures) < QUORUM_SIZE:
+            # A failing shard is passed from holder to holder, which would take long to reach all of them.
+            is_shard_failing = self._context.job.data_parallel_size > 1 and len(failures) >= 2 * QUORUM_SIZE
+            if is_shard_failing or (failures and len(holders) - len(failures) < QUORUM_SIZE):
                 traceback = failures[0][1].traceback[-MAX_TRACEBACK_LENGTH:]
                 return self._create_halt(HaltReason.MODEL_ERROR, [index], [w for w, _ in failures], traceback)
         if self._committer.rerun_count >= MAX_SILENT_RERUNS:

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from livestage.coordinator.context import Context
 from livestage.coordinator.leader import observation
+from livestage.coordinator.leader.assignments import Assignments
 from livestage.coordinator.leader.committer import Committer
 from livestage.coordinator.leader.drains import DrainForecast, start_drain
 from livestage.coordinator.leader.extra_holders import ExtraHolders
@@ -17,6 +18,7 @@ from livestage.coordinator.members import DrainKind, Member
 from livestage.coordinator.placement import promotion, retirement
 from livestage.coordinator.placement.planner import can_start_learner, plan_assignments
 from livestage.coordinator.placement.roster import Roster
+from livestage.coordinator.placement.slots import arrange_slots
 from livestage.coordinator.schema import StoredState
 from livestage.coordinator.transactions import Draft
 from livestage.protocol.messages import Role
@@ -45,6 +47,7 @@ class Membership:
         committer: Committer,
         migrations: Migrations,
         extra_holders: ExtraHolders,
+        assignments: Assignments,
     ) -> None:
         self.registration_time = self.change_time = context.get_time()
         self._context = context
@@ -54,12 +57,14 @@ class Membership:
         self._committer = committer
         self._migrations = migrations
         self._extra_holders = extra_holders
+        self._assignments = assignments
         self._edits: list[Callable[[Roster, Draft], None]] = []
         self._faulty_steps: dict[str, int] = {}
         self._forecast: DrainForecast | None = None
         self._is_pass_requested = False
         self._pass_head = state.head
         self._pass_time, self._placement_time = -math.inf, context.get_time()
+        self._exchange_time = context.get_time()
         self._settled_time = context.get_time() + (TIMEOUTS.silence_s if state.members else 0.0)
         """A new leader removes and places no worker until they have had time to report."""
 
@@ -93,13 +98,16 @@ class Membership:
                 for w in self._fleet.workers.values()
             ),
             job.stage_count,
-            job.holders_per_stage,
+            job.target_holder_count,
             state.head,
             retention_floor=state.progress.retention_floor,
             has_initial_snapshot=job.initial_snapshot is not None,
             version=state.membership_version + 1,
             unix_time=self._context.environment.get_unix_time(),
             extra_holders=self._extra_holders.counts,
+            shard_count=job.data_parallel_size,
+            leading_count=job.leading_holder_count,
+            step_time_s=self._clock.step_time_s or 0.0,
         )
         recent_head = self._clock.get_recent_head(now)
         for index, stage in enumerate(self._fleet.stages):
@@ -109,6 +117,8 @@ class Membership:
                 server = roster.servers[worker.member.name]
                 server.version = self._fleet.get_durable_version(worker)
                 server.is_head_voter, server.is_late = worker.member.name in voters, worker in late_holders
+            if roster.is_sharded:
+                observation.observe_shards(roster, index, stage.holders, self._assignments)
             for worker in stage.learners:
                 if worker.report is not None:
                     server = roster.servers[worker.member.name]
@@ -136,6 +146,7 @@ class Membership:
             edit(roster, draft)
         self._apply_reports(roster)
         self._apply_rules(roster, self._pass_time)
+        self._assignments.request_departures(roster.departure_requests)
         members = tuple(server.member for server in roster.servers.values())
         changed = [m for m in members if m.name not in workers or workers[m.name].member is not m]
         removed = [name for name in workers if name not in roster.servers]
@@ -184,7 +195,9 @@ class Membership:
 
     def _apply_rules(self, roster: Roster, now: float) -> None:
         # A busy leader can be late for the start of a step, so its first pass in each step counts as early.
-        is_mid_step = self._pass_head == roster.head and self._clock.is_mid_step(now)
+        is_mid_step = (
+            self._pass_head == roster.head and self._clock.is_mid_step(now) and not roster.is_sharded
+        )
         limits, self._pass_head = self._compute_limits(now), roster.head
         promotion.promote_learners(roster, limits)
         if now >= self._settled_time:
@@ -195,7 +208,13 @@ class Membership:
         if self._can_place(now) or roster.recovering_stages:
             self._placement_time = now
             _place_servers(roster)
+        else:
+            roster.growing_stages = set(range(len(roster.stages)))
         retirement.retire_leavers(roster, is_mid_step)
+        if roster.is_sharded:
+            can_exchange = now - self._exchange_time >= TIMEOUTS.trend_s
+            self._exchange_time = now if can_exchange else self._exchange_time
+            arrange_slots(roster, can_exchange)
 
     def _can_place(self, now: float) -> bool:
         """Before the first commit, placement waits for more registrations, to have a choice of zones."""
@@ -217,9 +236,10 @@ def _place_servers(roster: Roster) -> None:
     """Another stage deletes a server's files, so a member retires first."""
     for name, stage in plan_assignments(roster).items():
         server = roster.servers[name]
+        roster.growing_stages.add(stage)
         if not can_start_learner(roster, stage):
             continue
         if server.member.stage in (None, stage) or not roster.has_state_to_keep(roster.get_stage(server)):
             roster.assign_stage(server, stage, "learner_added")
-        elif not server.member.is_retiring:
+        elif not server.member.is_retiring and roster.request_departure(server):
             roster.retire_member(server, "member_moving")

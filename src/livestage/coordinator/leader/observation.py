@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from livestage.coordinator.leader.assignments import Assignments
 from livestage.coordinator.leader.committer import Committer
 from livestage.coordinator.leader.fleet import WorkerState
 from livestage.coordinator.leader.migrations import MigrationPhase, Migrations
@@ -36,6 +37,15 @@ def observe_learner(server: Server, report: Heartbeat, stage: int, committer: Co
         server.is_verified = is_reachable and report.durable_digest == committer.get_state_digest(
             stage, server.version
         )
+
+
+def observe_shards(roster: Roster, stage: int, holders: list[WorkerState], assignments: Assignments) -> None:
+    needed_holders = assignments.find_needed_holders(stage)
+    for worker in holders:
+        name = worker.member.name
+        server = roster.servers[name]
+        server.has_shard, server.is_departing = name in needed_holders, assignments.is_departing(name)
+        server.usual_busy_s = worker.usual_busy_s
 
 
 def register_worker(roster: Roster, name: str, heartbeat: Heartbeat) -> None:

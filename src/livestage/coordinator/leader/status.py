@@ -36,6 +36,7 @@ def collect_facts(
         for name in sorted(fleet.workers)
     )
     usable_count = sum(w.is_live and not w.is_draining and w.role is not Role.RELEASED for w in workers)
+    stages = tuple(_create_stage_status(leader, index) for index in range(len(fleet.stages)))
     return ClusterFacts(
         **asdict(common),
         job_name=context.job.name,
@@ -61,24 +62,39 @@ def collect_facts(
         learning_rate_scale=get_learning_rate_scale(state, state.head + 1),
         non_finite_step_count=state.progress.non_finite_step_count,
         last_non_finite_step=state.progress.last_non_finite_step,
-        configured_holders=context.job.holders_per_stage,
+        configured_holders=context.job.target_holder_count,
         holders_per_stage=max(
-            QUORUM_SIZE, min(context.job.holders_per_stage, usable_count // context.job.stage_count)
+            QUORUM_SIZE, min(context.job.target_holder_count, usable_count // context.job.stage_count)
         ),
-        stages=tuple(
-            StageStatus(
-                stage=index,
-                holders=tuple(worker.member.name for worker in stage.get_live_holders()),
-                learners=tuple(worker.member.name for worker in stage.learners if worker.is_live),
-                offline=tuple(w.member.name for w in stage.holders + stage.learners if not w.is_live),
-            )
-            for index, stage in enumerate(fleet.stages)
-        ),
+        data_parallel_size=context.job.data_parallel_size,
+        useful_compute_share=_compute_useful_share(stages, workers, context.job.data_parallel_size),
+        stages=stages,
         workers=workers,
         migrations=tuple(_end_offline_migration(leader, item) for item in leader.migrations.get_statuses()),
         drains_at_risk=_list_drains_at_risk(leader, workers),
         incidents=tuple(context.incidents),
     )
+
+
+def _create_stage_status(leader: Leader, index: int) -> StageStatus:
+    stage, assignment = leader.fleet.stages[index], leader.assignments.get_next_assignment(index)
+    holders = tuple(worker.member.name for worker in stage.get_live_holders())
+    return StageStatus(
+        stage=index,
+        holders=holders,
+        learners=tuple(worker.member.name for worker in stage.learners if worker.is_live),
+        offline=tuple(w.member.name for w in stage.holders + stage.learners if not w.is_live),
+        shards=tuple(tuple(filter(holders.__contains__, names)) for names in assignment.list_shard_holders()),
+    )
+
+
+def _compute_useful_share(
+    stages: tuple[StageStatus, ...], workers: tuple[WorkerStatus, ...], shard_count: int
+) -> float:
+    if any(len(stage.holders) < QUORUM_SIZE for stage in stages):
+        return 0.0
+    worker_count = sum(worker.is_live and worker.role is not Role.RELEASED for worker in workers)
+    return shard_count * len(stages) / max(map(StageStatus.count_serial_shards, stages)) / worker_count
 
 
 def _find_halt(leader: Leader) -> Halt | None:

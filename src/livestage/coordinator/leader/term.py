@@ -77,7 +77,14 @@ class Leader:
             context, state, self.fleet, self.committer, self.migrations, self.health
         )
         self.membership = Membership(
-            context, state, self.fleet, self.clock, self.committer, self.migrations, self._extra_holders
+            context,
+            state,
+            self.fleet,
+            self.clock,
+            self.committer,
+            self.migrations,
+            self._extra_holders,
+            self.assignments,
         )
         self.throttle = Throttle(context, self.fleet, self.clock, self.migrations)
         self._views = Views(
@@ -310,7 +317,7 @@ class Leader:
             return False
         self._startable_time = min(self._startable_time, now)
         is_complete = all(
-            len(stage.get_live_holders()) >= self.context.job.holders_per_stage for stage in stages
+            len(stage.get_live_holders()) >= self.context.job.target_holder_count for stage in stages
         )
         has_learners = any(learner.is_live for stage in stages for learner in stage.learners)
         is_quiet = now - membership.registration_time >= 2 * TIMEOUTS.silence_s and (

@@ -93,7 +93,7 @@ class Throttle:
         old_delay_s = self._gradual_delay_s
         replaced = {index for index, stage in enumerate(self._fleet.stages) if _has_replaced_leaver(stage)}
         needed_s = max(map(self._find_gradual_delay, self._fleet.stages))
-        if replaced:
+        if replaced and self._context.job.data_parallel_size == 1:  # With shards, a leaver needs no gap.
             needed_s = max(needed_s, old_delay_s, SOFT_MAX_DELAY_S * bool(replaced & self._replaced_stages))
         if self._is_within_feed_gap(needed_s):
             needed_s = 0.0

@@ -34,7 +34,7 @@ class _StagePlan:
             if server.member.drain is DrainKind.SIGNAL
             or (not server.is_live and server.has_state and server.member.drain is None)
         ]
-        grace_s = _get_grace_period(len(self.holders), len(absent))
+        grace_s = _get_grace_period(len(self.holders), len(absent), roster.leading_count)
         self.awaited_count = sum(
             server.silent_s < (min(grace_s, TIMEOUTS.restart_s) if server.member.drain else grace_s)
             for server in absent
@@ -63,9 +63,9 @@ class _StagePlan:
         self.zones[server.member.zone] += 1
 
 
-def _get_grace_period(holder_count: int, absent_count: int) -> float:
+def _get_grace_period(holder_count: int, absent_count: int, leading_count: int) -> float:
     """Return how long a stage waits for an absent member, whose return needs no copy."""
-    if holder_count < QUORUM_SIZE:
+    if holder_count < leading_count:
         return 0.0
     if holder_count == QUORUM_SIZE:
         return TIMEOUTS.restart_s if absent_count == 1 else TIMEOUTS.demotion_s
@@ -182,6 +182,7 @@ def _take_from_largest_stage(plan: _StagePlan, plans: list[_StagePlan], roster: 
                 servers,
                 key=lambda s: (
                     s.member.role is Role.HOLDER,
+                    not s.is_departing,
                     plan.zones[s.member.zone],
                     -s.member.replica_index,
                 ),

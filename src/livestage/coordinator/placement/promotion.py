@@ -98,7 +98,8 @@ def _promote_learner(roster: Roster, stage: StageServers, learner: Server) -> No
         exit_head=NO_VERSION,
     )
     learner.is_stalled = False
-    _order_replicas(roster, stage)
+    if not roster.is_sharded:
+        _order_replicas(roster, stage)
 
 
 def _order_replicas(roster: Roster, stage: StageServers) -> None:

@@ -18,7 +18,10 @@ ABSENT_SPARE_TIMEOUT_S = 7 * 86400.0
 
 
 def retire_leavers(roster: Roster, is_step_running: bool = False) -> None:
-    """A holder leaves between two steps, so that no stream and no vote is lost, unless its time is up."""
+    """A holder leaves between two steps, so that no stream and no vote is lost, unless its time is up.
+
+    Sharded steps overlap, so there it leaves after its last step instead, and `is_step_running` is false.
+    """
     leavers = [s for stage in roster.stages for s in stage.holders + stage.learners if s.member.drain]
     for server in sorted(leavers, key=lambda s: (s.is_live, s.member.drain_deadline or 0.0)):
         stage = roster.get_stage(server)
@@ -82,9 +85,41 @@ def _should_stay(leaver: Server, roster: Roster, is_step_running: bool) -> bool:
     if not leaver.is_live or member.drain is DrainKind.QUARANTINE:
         return False
     time_left_s, staying = roster.get_time_left(leaver), stage.get_staying_holders()
+    if roster.is_sharded:
+        # The two steps that views list must end before the deadline.
+        margin_s = max(TIMEOUTS.deadline_margin_s, 2 * roster.step_time_s + TIMEOUTS.silence_s)
+        if time_left_s > margin_s and (
+            _is_needed_for_shards(leaver, roster) or _is_needed_for_copy(leaver, roster)
+        ):
+            return True
+        return not roster.request_departure(leaver) and time_left_s > TIMEOUTS.retry_s
     if time_left_s <= TIMEOUTS.deadline_margin_s:
         can_leave_at_commit = sum(not holder.is_late for holder in staying) >= QUORUM_SIZE
         return is_step_running and can_leave_at_commit and time_left_s > TIMEOUTS.retry_s
+    return is_step_running or _is_needed_for_copy(leaver, roster)
+
+
+def _is_needed_for_shards(leaver: Server, roster: Roster) -> bool:
+    """Return whether another holder would compute two shards, until a replacement that is on its way."""
+    stage = roster.get_stage(leaver)
+    staying = stage.get_staying_holders()
+    # A replacement that has reached the head once counts also while its vote for the next is on its way.
+    ready_count = sum(holder.version >= roster.head - leaver.is_departing for holder in staying)
+    has_replacement = (
+        len(staying) >= roster.leading_count
+        or leaver.member.stage in roster.growing_stages
+        or any(learner.is_staying for learner in stage.learners)
+    )
+    leavers = [
+        s for s in stage.get_live_holders() if s.member.drain in (DrainKind.OPERATOR, DrainKind.SIGNAL)
+    ]
+    leavers.sort(key=lambda s: (s.is_departing, -roster.get_time_left(s), s.member.replica_index))
+    return has_replacement and ready_count + leavers.index(leaver) < roster.leading_count
+
+
+def _is_needed_for_copy(leaver: Server, roster: Roster) -> bool:
+    member, stage = leaver.member, roster.get_stage(leaver)
+    staying = stage.get_staying_holders()
     learners = [learner for learner in stage.learners if learner.is_staying]
     is_last_source = any(
         member.name in learner.copy_sources
@@ -96,7 +131,7 @@ def _should_stay(leaver: Server, roster: Roster, is_step_running: bool) -> bool:
         roster.holders_per_stage > QUORUM_SIZE + 1 >= len(stage.get_live_holders())
         and sum(holder.version >= roster.head - 1 for holder in staying) <= QUORUM_SIZE
     )
-    return is_step_running or is_last_source or (is_third_holder and bool(learners))
+    return is_last_source or (is_third_holder and bool(learners))
 
 
 def _release_server(roster: Roster, server: Server) -> None:
@@ -116,7 +151,7 @@ def _release_server(roster: Roster, server: Server) -> None:
 def _transfer_replica_index(leaver: Server, roster: Roster) -> None:
     """Move the third holder to a leaver's replica 0, so that replica 1 keeps its holder and its streams."""
     holders = sorted(roster.get_stage(leaver).holders, key=lambda s: s.member.replica_index)
-    if len(holders) > QUORUM_SIZE and holders[0] is leaver:
+    if len(holders) > QUORUM_SIZE and holders[0] is leaver and not roster.is_sharded:
         roster.update_member(holders[QUORUM_SIZE], None, replica_index=leaver.member.replica_index)
 
 
@@ -145,6 +180,7 @@ def _trim_holders(roster: Roster, stage: StageServers, target: int) -> None:
             max(
                 staying,
                 key=lambda s: (
+                    s.is_departing,
                     s.version < roster.head - 1,
                     needs_both_voters and not s.is_head_voter,
                     s.is_late,
@@ -156,5 +192,5 @@ def _trim_holders(roster: Roster, stage: StageServers, target: int) -> None:
             )
         )
     for server in surplus:
-        if roster.can_retire(server):
+        if roster.can_retire(server) and roster.request_departure(server):
             roster.retire_member(server, "holder_retired")

@@ -33,6 +33,12 @@ class Server:
     is_head_voter: bool = False
     """The commit of the head counted this holder's vote, so the holder gets its inputs in time."""
     is_late: bool = False
+    usual_busy_s: float = 0.0
+    """A holder's time for one shard and the update, or 0 before it is known."""
+    has_shard: bool = False
+    """The holder has a shard in a step that views list."""
+    is_departing: bool = False
+    """The holder is about to retire, and gets no shard of a further step."""
     membership_version: int = 0
     """The newest that the worker has reported. It was running, with `version`, after that was stored."""
     copy_sources: tuple[str, ...] = ()
@@ -88,9 +94,16 @@ class Roster:
         version: int = 1,
         unix_time: float = 0.0,
         extra_holders: dict[int, int] | None = None,
+        shard_count: int = 1,
+        leading_count: int = QUORUM_SIZE,
+        step_time_s: float = 0.0,
     ) -> None:
         """`version` is the membership version that the changes will have."""
         self.holders_per_stage = holders_per_stage
+        self.is_sharded = shard_count > 1
+        self.leading_count = leading_count
+        """With fewer holders in a stage, steps are slower or do not commit."""
+        self.step_time_s = step_time_s
         self.head = head
         self.retention_floor = retention_floor
         self._has_initial_snapshot = has_initial_snapshot
@@ -101,6 +114,9 @@ class Roster:
         self.servers: dict[str, Server] = {}
         self.stages = [StageServers() for _ in range(stage_count)]
         self.recovering_stages: set[int] = set()
+        self.growing_stages: set[int] = set()
+        """Those for which placement has a server, which may still have to leave another stage."""
+        self.departure_requests: set[str] = set()
         self.events: list[tuple[str, str]] = []
         """What was changed and for which worker, to be logged once it is stored."""
         for server in servers:
@@ -141,6 +157,13 @@ class Roster:
         """Return whether two other live holders that are not draining have voted for the head."""
         others = [] if holder.member.stage is None else self.stages[holder.member.stage].get_staying_holders()
         return sum(other is not holder and other.version >= self.head for other in others) >= QUORUM_SIZE
+
+    def request_departure(self, server: Server) -> bool:
+        """Return whether `server` can retire without restarting a shard. If not, it gets no further shard."""
+        if server.has_shard:
+            self.departure_requests.add(server.member.name)
+            server.is_departing = True
+        return not server.has_shard
 
     def update_member(self, server: Server, event: str | None, **changes: Any) -> None:
         old, new = server.member, replace(server.member, **changes)

@@ -9,7 +9,7 @@ from msgspec import Meta, Struct
 
 from livestage.protocol.config_files import format_value, load_config
 from livestage.protocol.errors import InvalidInputError
-from livestage.protocol.job import MAX_STAGE_COUNT
+from livestage.protocol.job import MAX_HOLDER_COUNT, MAX_STAGE_COUNT
 from livestage.provisioning.fleet_config import MAX_COORDINATOR_COUNT, MAX_WORKER_COUNT
 from livestage.testbed.disks import DiskMode
 from livestage.testbed.network import DropDirection
@@ -53,7 +53,7 @@ class ScenarioJob(_Table, frozen=True, kw_only=True):
     stage_state_mb: Positive
     activation_mb: Positive = 16.0
     step_period_s: Annotated[float, Meta(ge=0, le=3600)]
-    holders_per_stage: Annotated[int, Meta(ge=2, le=16)] = 5
+    holders_per_stage: Annotated[int, Meta(ge=2, le=MAX_HOLDER_COUNT)] = 5
 
 
 class ScenarioFleet(_Table, frozen=True, kw_only=True):
