@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from livestage.compute.executor import TorchStageExecutor
 from livestage.compute.manifest import build_manifest
 from livestage.compute.model import load_model
+from livestage.compute.step import passes
 from livestage.compute.tensors import decode_payload, encode_gradients, encode_payload
 from livestage.protocol.batches import encode_batch
 from livestage.protocol.errors import CorruptDataError, InvalidInputError, InvariantError
@@ -65,6 +66,23 @@ def test_each_optimizer_equals_the_unsplit_model(tmp_path, optimizer):
 )
 def test_model_structures_equal_the_unsplit_model(tmp_path, options):
     assert_equals_unsplit(start_pipeline(create_job(Regressor, **options)), REGRESSOR_BATCHES, tmp_path)
+
+
+@pytest.mark.parametrize(("limit", "expected_order"), [(0, "fbfb"), (1 << 20, "ffbb")])
+def test_last_stage_runs_a_backward_pass_early_only_for_large_outputs(
+    monkeypatch, tmp_path, limit, expected_order
+):
+    monkeypatch.setattr(passes, "MAX_RETAINED_OUTPUT_BYTES", limit)
+    pipeline = start_pipeline(create_job(shard_count=2, stage_count=1))
+    order, original = [], passes.StepPasses.run_model_code
+
+    def record_phase(self, phase, index=0):
+        order.append({passes.Phase.FORWARD: "f", passes.Phase.BACKWARD: "b"}.get(phase, ""))
+        return original(self, phase, index)
+
+    monkeypatch.setattr(passes.StepPasses, "run_model_code", record_phase)
+    assert_equals_unsplit(pipeline, BATCHES[:1], tmp_path)
+    assert "".join(order) == 2 * expected_order
 
 
 def assert_bits_independent_of_holder(job, batches):

@@ -45,10 +45,12 @@ from livestage.protocol.digests import Buffer, compute_digest
 from livestage.protocol.errors import CorruptDataError, InvariantError
 from livestage.protocol.job import BoundaryBits, JobConfig
 from livestage.protocol.records import LossMode, StepSpec
-from livestage.protocol.schedule import StagePass, get_microbatch_rows, get_pass
+from livestage.protocol.schedule import StagePass, get_microbatch_rows, get_pass, get_shard_microbatches
 
 MODEL_CODE_LOCK = threading.RLock()
 """The default generators are global, so executors in one process take turns to run model code."""
+MAX_RETAINED_OUTPUT_BYTES = 64 << 20
+"""It determines the order of the last stage's passes, and so is part of a sharded job's bits."""
 
 
 class Phase(enum.IntEnum):
@@ -107,7 +109,8 @@ class StepPasses:
     """The last stage joins its outputs and computes one loss, unless each microbatch has a loss weight.
 
     With weights, a microbatch's loss and backward pass directly follow its forward pass, which frees its
-    output. `backward` then only returns the result.
+    output. `backward` then only returns the result. That halves the rate of the pipeline's forward passes, so
+    a sharded step does it only if a shard's outputs exceed `MAX_RETAINED_OUTPUT_BYTES`.
     """
 
     def __init__(
@@ -130,6 +133,7 @@ class StepPasses:
         self._microbatches: dict[int, _Microbatch] = {}
         self._loss_weights: list[float] | None = None
         self._declared_weights: list[float] = []
+        self._is_backward_immediate = False
         self._has_shared_rows = stage.is_first
         """Whether `get_inputs` or a module may have edited the microbatches' rows."""
         self.guard = (
@@ -177,6 +181,7 @@ class StepPasses:
                 self._has_shared_rows |= "batch" in layout
                 if self._pass_count == 0:
                     self._loss_weights = self._choose_loss_weights(microbatch.output)
+                    self._is_backward_immediate = self._should_free_outputs(microbatch.output)
                 if self._loss_weights is not None:
                     self._check_loss_weight(index)
                     self._add_weighted_loss(microbatch, self._loss_weights[index])
@@ -188,8 +193,8 @@ class StepPasses:
                 edits = BatchEdits(microbatch.rows, edited_names)
                 outputs = _list_tensors(self._run_module(index, arguments))
                 payload = _encode_outputs(microbatch, outputs, edits, self.spec.full_plan.boundary_bits)
-        if microbatch.loss_gradients is not None:
-            self._run_backward(index, microbatch.loss_gradients)
+        if self._is_backward_immediate:
+            self._run_backward(index, microbatch.loss_gradients or [])
         self._pass_count += 1
         return payload
 
@@ -227,6 +232,15 @@ class StepPasses:
         ):
             return self._get_row_weights()
         return None
+
+    def _should_free_outputs(self, first_output: Any) -> bool:
+        if not self.spec.is_sharded:
+            return self._loss_weights is not None
+        leaves = [leaf for leaf in tree_leaves(first_output) if leaf is not None]
+        if not all(isinstance(leaf, torch.Tensor) for leaf in leaves):
+            return True  # The size of another object is unknown.
+        size = sum(leaf.numel() * leaf.element_size() for leaf in leaves)
+        return bool(size * len(get_shard_microbatches(self.spec, 0)) > MAX_RETAINED_OUTPUT_BYTES)
 
     def _add_weighted_loss(self, microbatch: _Microbatch, weight: float) -> None:
         if weight != 0:  # The mean over no elements is NaN.
@@ -289,8 +303,8 @@ class StepPasses:
         microbatch = self._microbatches[index]
         if not self._stage.is_last:
             self._run_backward(index, decode_payload(gradient))
-        elif self._loss_weights is None:
-            if index == 0:
+        elif not self._is_backward_immediate:
+            if self._loss_weights is None and index == 0:
                 with self.run_model_code(Phase.LOSS):
                     self._compute_loss()
             self._run_backward(index, microbatch.loss_gradients or [])
