@@ -15,6 +15,7 @@ from torch import Tensor, distributions, nn
 from torch.nn import functional
 
 from livestage.compute.numerics import activate_profile, compute_fingerprint
+from tests.numerics.codec_reference import compute_native_digest
 
 
 class Attention(nn.Module):
@@ -242,7 +243,7 @@ def compute_digests() -> dict[str, str]:
     return {
         name: xxhash.xxh3_64_hexdigest(b"".join(tensor.numpy().tobytes() for tensor in run_workload(name)))
         for name in WORKLOADS
-    }
+    } | {"gradient codec": compute_native_digest()}
 
 
 if __name__ == "__main__":

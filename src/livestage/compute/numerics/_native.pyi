@@ -1,6 +1,8 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from livestage.protocol.digests import Buffer
+
 _Floats = NDArray[np.float32]
 
 def replace_library_functions() -> None:
@@ -17,6 +19,19 @@ def list_kernel_forms() -> list[str]:
 
 def select_kernel_form(name: str, /) -> None:
     """Use another kernel form, for tests and benchmarks. No product may be running."""
+
+def encode_gradient(
+    bits: int, seed: int, offset: int, values: _Floats, shard: int, output: Buffer, /
+) -> None:
+    """See `GradientCodec.encode`."""
+
+def decode_gradient(bits: int, seed: int, offset: int, payload: Buffer, output: _Floats, /) -> None:
+    """See `GradientCodec.decode`."""
+
+def add_gradients(
+    bits: int, seed: int, offset: int, element_count: int, pieces: tuple[Buffer, ...], output: Buffer, /
+) -> float:
+    """See `GradientCodec.add`."""
 
 def run_fma_loop(iteration_count: int, /) -> float:
     """Run register-only FMA chains in the selected form, and return the float32 operation count."""

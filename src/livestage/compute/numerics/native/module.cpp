@@ -5,6 +5,7 @@
 #include <cstring>
 #include <stdexcept>
 
+#include "codec_module.h"
 #include "matmul.h"
 #include "replacements.h"
 #include "thread_pool.h"
@@ -118,6 +119,9 @@ PyMethodDef methods[] = {
     {"set_part_count", set_part_count, METH_VARARGS, nullptr},
     {"list_kernel_forms", list_kernel_forms, METH_NOARGS, nullptr},
     {"select_kernel_form", select_kernel_form, METH_VARARGS, nullptr},
+    {"encode_gradient", livestage::python::encode_gradient, METH_VARARGS, nullptr},
+    {"decode_gradient", livestage::python::decode_gradient, METH_VARARGS, nullptr},
+    {"add_gradients", livestage::python::add_gradients, METH_VARARGS, nullptr},
     {"run_fma_loop", run_fma_loop, METH_VARARGS, nullptr},
     {"update_adam", update_adam, METH_VARARGS, nullptr},
     {"compute_squared_norm", compute_squared_norm, METH_VARARGS, nullptr},
