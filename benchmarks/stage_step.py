@@ -18,7 +18,7 @@ from benchmarks.peers.launch import create_job
 from benchmarks.peers.workload import BLOCK_BUILDERS, Workload
 from livestage.compute import executor
 from livestage.compute.model import load_model
-from livestage.compute.numerics import activate_profile
+from livestage.compute.numerics import _native, activate_profile
 from livestage.compute.state import images, stage_state
 from livestage.compute.step import gradients
 from livestage.compute.tensors import encode_payload
@@ -40,6 +40,7 @@ def disable_optimization(name):
 
 def measure_steps(arguments):
     activate_profile(arguments.cores)
+    _native.select_kernel_form(arguments.form)
     workload = Workload(
         arguments.model, arguments.width, arguments.tokens, tokens_per_row=arguments.tokens_per_row
     )
@@ -52,7 +53,7 @@ def measure_steps(arguments):
     row_count = arguments.tokens // arguments.tokens_per_row
     values = torch.randn(row_count // arguments.microbatches, arguments.tokens_per_row, arguments.width)
     gradient, activation = encode_payload([values]), encode_payload([values.requires_grad_()])
-    plan = StepPlan(arguments.microbatches, LossMode.WHOLE_BATCH)
+    plan = StepPlan(arguments.microbatches, LossMode.WHOLE_BATCH, matmul_precision=arguments.precision)
     if arguments.without == "guards":  # A step of version 0.1 has none.
         plan = arguments.microbatches
     phases = defaultdict(list)
@@ -100,6 +101,8 @@ def main():
     parser.add_argument("--model", choices=BLOCK_BUILDERS, default="dense")
     parser.add_argument("--microbatches", type=int, default=16)
     parser.add_argument("--cores", type=int, default=1)
+    parser.add_argument("--precision", choices=["float32", "int8"], default="float32")
+    parser.add_argument("--form", choices=_native.list_kernel_forms(), default=_native.list_kernel_forms()[0])
     parser.add_argument("--steps", type=int, default=20)
     parser.add_argument("--without", choices=["deferred-gradients", "blockwise-adam", "image-pool", "guards"])
     arguments = parser.parse_args()

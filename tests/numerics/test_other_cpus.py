@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 import safetensors.numpy
+from msgspec.structs import replace
 
 from livestage.compute.manifest import build_manifest
 from livestage.compute.numerics import activate_profile, compute_fingerprint
@@ -49,6 +50,11 @@ def create_user_run() -> tuple[JobConfig, list]:
     return job, batches
 
 
+def create_int8_run() -> tuple[JobConfig, list]:
+    job, batches = create_user_run()
+    return replace(job, matmul_precision="int8"), batches
+
+
 @pytest.mark.parametrize(("cpu", "core_count"), HOSTS)
 def test_workloads_and_fingerprint_give_equal_bits(cpu: str | None, core_count: int) -> None:
     other = json.loads(run_python(cpu, "-m", "tests.numerics.workloads", core_count))
@@ -61,7 +67,7 @@ def test_emulated_cpus_give_different_bits_without_the_profile() -> None:
 
 
 @pytest.mark.parametrize(("cpu", "core_count"), HOSTS)
-@pytest.mark.parametrize("create_run", [create_forecaster_run, create_user_run])
+@pytest.mark.parametrize("create_run", [create_forecaster_run, create_user_run, create_int8_run])
 def test_log_replays_to_equal_bits(tmp_path: Path, create_run, cpu: str | None, core_count: int) -> None:
     job, batches = create_run()
     manifest = build_manifest(job)

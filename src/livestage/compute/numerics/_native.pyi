@@ -51,3 +51,40 @@ def update_adam(
 
 def compute_squared_norm(values: _Floats, /) -> float:
     """Return the sum of the squares of a contiguous array, in a fixed order. Releases the GIL."""
+
+# In the int8 functions, `shape` is the weight's, arrays are contiguous, and the GIL is released.
+
+def count_int8_weight_bytes(shape: tuple[int, int], /) -> int:
+    """Return the size of `packed`."""
+
+def pack_int8_weight(
+    shape: tuple[int, int],
+    packed: NDArray[np.uint8],
+    values: _Floats,
+    first_panel: int,
+    is_stale: NDArray[np.bool_],
+    is_threaded: bool,
+    /,
+) -> None:
+    """Quantize panel `first_panel + index` of the weight `values` where `is_stale[index]`, and clear that."""
+
+def compute_int8_output(
+    shape: tuple[int, int], packed: NDArray[np.uint8], inputs: _Floats, bias: _Floats, outputs: _Floats, /
+) -> None:
+    """Write `inputs @ weight.T + bias` to `outputs`. `bias` may be empty."""
+
+def compute_int8_input_gradient(
+    shape: tuple[int, int], packed: NDArray[np.uint8], output_gradients: _Floats, input_gradients: _Floats, /
+) -> None:
+    """Write `output_gradients @ weight` to `input_gradients`."""
+
+def compute_int8_weight_gradient(
+    shape: tuple[int, int],
+    output_gradients: list[_Floats],
+    inputs: list[_Floats],
+    accumulate: bool,
+    weight_gradient: _Floats,
+    bias_gradient: _Floats,
+    /,
+) -> None:
+    """Write both gradients, given the rows in two lists. With `accumulate`, add to `weight_gradient`."""

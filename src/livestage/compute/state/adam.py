@@ -1,6 +1,7 @@
 """Adam and AdamW as one pass over memory: write a block's update to the next image, and hash it.
 
-Each block stays in the cache between the two operations. The block size does not change the bits.
+Weights that have an int8 form are also quantized. Each block stays in the cache between these operations.
+The block size does not change the bits.
 """
 
 import functools
@@ -16,6 +17,7 @@ from torch import nn
 
 from livestage.compute.numerics import _native, get_core_count, run_parallel
 from livestage.compute.state.images import ImageBuffer
+from livestage.compute.state.quantized_weights import QuantizedWeights
 from livestage.storage.state_layout import StateLayout, TensorEntry, TensorKind
 
 BLOCK_ELEMENT_COUNT = 1 << 17
@@ -129,11 +131,13 @@ class BlockwiseAdam:
         groups: list[dict[str, Any]],
         gradient_divisor: float,
         readers: Mapping[nn.Parameter, GradientReader],
+        quantized_weights: QuantizedWeights,
     ) -> dict[int, bytes]:
         """Write the updated weights and moments to `target`. Return the digests of the chunks hashed.
 
         `written_weights` replaces the weights in `source` that model code has changed.
         `readers` has the gradients that are not in a parameter's `grad`.
+        `quantized_weights` gets the new weights, except for a few rows that stay stale.
         """
         replacements = {parameter: tensor.numpy().ravel() for parameter, tensor in written_weights.items()}
         old, new = source.bytes.view(np.float32), target.bytes.view(np.float32)
@@ -148,6 +152,7 @@ class BlockwiseAdam:
                     coefficients = compute_coefficients(group, float(new[index]), gradient_divisor)
                     updates[parameter] = reader, coefficients
         digests: dict[int, bytes] = {}
+        quantized_weights.invalidate_entries()
 
         def update_segment(segment: _Segment) -> None:
             weights, averages, squares = segment.ranges
@@ -161,10 +166,18 @@ class BlockwiseAdam:
             else:
                 new[weights], new[averages], new[squares] = sources
 
+        def quantize_segment(segment: _Segment, first_element: int) -> None:
+            """The calling thread has written the parameter from `first_element` to the segment's end."""
+            if (entry := quantized_weights.entries.get(segment.parameter)) is not None:
+                weights = new[segment.ranges[0].start - segment.elements.start :][: segment.parameter.numel()]
+                entry.quantize_range(weights, first_element, segment.elements.stop)
+
         def update_blocks(blocks: list[tuple[_Block, list[int]]]) -> None:
+            starts: dict[nn.Parameter, int] = {}
             for block, completed_chunks in blocks:
                 for segment in block.segments:
                     update_segment(segment)
+                    quantize_segment(segment, starts.setdefault(segment.parameter, segment.elements.start))
                 digests.update({index: target.hash_chunk(index) for index in completed_chunks})
 
         key = (target.chunk_size, get_core_count())

@@ -17,6 +17,7 @@ from livestage.compute.state.initial_weights import read_weight
 from livestage.compute.state.module_state import ModuleState
 from livestage.compute.state.object_graph import ObjectGraph
 from livestage.compute.state.optimizer import StageOptimizer
+from livestage.compute.state.quantized_weights import QuantizedWeights
 from livestage.compute.state.values import decode_values, encode_values
 from livestage.compute.tensors import view_as_bytes
 from livestage.protocol.digests import compute_digest
@@ -43,6 +44,7 @@ class StageState:
         self.module_state = ModuleState(module)
         self._entries = {parameter: entry for entry, parameter in self.module_state.parameters.items()}
         self._pool = image_pool or ImagePool()
+        self.quantized_weights = QuantizedWeights()
         self._snapshot_names = model.snapshot_names
         self._fills_pool = fills_pool
         self.optimizer = StageOptimizer(model, module, self.module_state.parameter_names)
@@ -243,8 +245,8 @@ class StageState:
         }
         target = self._write_tensors(tensors, {}, attributes)
         weights = {self.module_state.parameters[entry]: tensor for entry, tensor in written.items()}
-        digests = adam.update(self._buffer, weights, target, groups, divisor, readers)
-        self._set_version(target, target.publish(digests), attributes)
+        digests = adam.update(self._buffer, weights, target, groups, divisor, readers, self.quantized_weights)
+        self._set_version(target, target.publish(digests), attributes, is_quantized=True)
 
     def _check_none_unfrozen(self, adam: BlockwiseAdam) -> None:
         for group in self.optimizer.groups:
@@ -310,9 +312,15 @@ class StageState:
             values[ATTRIBUTES_KEY] = attributes.values
         return self._layout.encode_trailer(encode_values(values))
 
-    def _set_version(self, buffer: ImageBuffer, image: StateImage, attributes: StoredAttributes) -> None:
+    def _set_version(
+        self, buffer: ImageBuffer, image: StateImage, attributes: StoredAttributes, is_quantized: bool = False
+    ) -> None:
+        """With `is_quantized`, the update has already replaced the previous version's int8 weights."""
         self._buffer, self.image, self._stored_attributes = buffer, image, attributes
+        if not is_quantized:
+            self.quantized_weights.invalidate_entries()
         self.restore_version()
+        self.quantized_weights.bind_parameters(self._entries)
 
     def _bind_optimizer_tensors(self, buffer: ImageBuffer) -> None:
         entries = (entry for entry in buffer.layout.entries if entry.kind is TensorKind.OPTIMIZER)

@@ -9,7 +9,15 @@ import torch
 from torch import nn
 
 from livestage.compute.numerics import multiply_matrices
+from livestage.compute.numerics.int8 import compute_parameter_gradients
+from livestage.compute.state.quantized_weights import QuantizedWeights
 from livestage.storage.files import allocate_buffer
+
+MIN_INT8_FEATURE_COUNT = 32
+"""A layer with fewer inputs or outputs stays in float32, because quantizing would cost what int8 saves.
+
+Logged steps depend on this value.
+"""
 
 
 @dataclass
@@ -20,6 +28,8 @@ class LinearMode:
     """True during the pipeline's backward pass, and false during one that model code starts."""
     is_exact: bool = True
     """False for steps of version 0.1, which also deferred frozen layers and `autograd.grad` calls."""
+    quantized_weights: QuantizedWeights | None = None
+    """Set in a step whose `matmul_precision` is "int8"."""
     recent_gradients: list[tuple[list[torch.Tensor], int]] = field(default_factory=list)
     """The list and index of each output gradient that the current backward pass has saved."""
 
@@ -37,6 +47,11 @@ class DeferredLinear:
     def _own_storage(self) -> torch.Tensor:
         memory = allocate_buffer(self.weight.nbytes)
         return torch.frombuffer(memory, dtype=torch.float32).view(self.weight.shape)
+
+    @property
+    def quantized_weights(self) -> QuantizedWeights | None:
+        """`None` if this layer's products are float32."""
+        return self.mode.quantized_weights if min(self.weight.shape) >= MIN_INT8_FEATURE_COUNT else None
 
     def compute_output(
         self, input: torch.Tensor, weight: torch.Tensor, bias: torch.Tensor | None
@@ -58,18 +73,24 @@ class DeferredLinear:
     def compute_gradients(self, storage: Mapping[nn.Parameter, torch.Tensor]) -> None:
         if not self.inputs:
             return
-        inputs, output_gradients = _concatenate_rows(self.inputs), _concatenate_rows(self.output_gradients)
-        self.inputs.clear()
-        self.output_gradients.clear()
+        accumulate = self.weight.grad is not None
         if self.weight.grad is None:
             target = storage.get(self.weight)
             self.weight.grad = self._own_storage if target is None else target
-            multiply_matrices(output_gradients.T, inputs, out=self.weight.grad)
         else:  # The weight is tied to another layer.
             self.weight.grad = self.weight.grad.to_dense().contiguous()
-            multiply_matrices(output_gradients.T, inputs, out=self.weight.grad, accumulate=True)
-        if self.bias is not None:
-            gradient = output_gradients.sum(0)
+        gradient: torch.Tensor | None
+        if self.quantized_weights is not None and any(input.numel() for input in self.inputs):
+            gradient = compute_parameter_gradients(
+                self.output_gradients, self.inputs, self.weight.grad, accumulate
+            )
+        else:
+            inputs, output_gradients = map(_concatenate_rows, (self.inputs, self.output_gradients))
+            multiply_matrices(output_gradients.T, inputs, out=self.weight.grad, accumulate=accumulate)
+            gradient = None if self.bias is None else output_gradients.sum(0)
+        self.inputs.clear()
+        self.output_gradients.clear()
+        if self.bias is not None and gradient is not None:
             self.bias.grad = gradient if self.bias.grad is None else gradient + self.bias.grad
 
 
@@ -80,13 +101,26 @@ class _LinearFunction(torch.autograd.Function):
     ) -> torch.Tensor:
         context.save_for_backward(input, weight)
         context.layer = layer
+        # For an input of another shape, `linear` raises PyTorch's own error.
+        if (cache := layer.quantized_weights) is not None and input.shape[-1:] == weight.shape[1:]:
+            output: torch.Tensor = cache.quantize_weight(layer.weight).compute_output(input, bias)
+            return output
         # Autograd forbids in-place operators on a view that a Function returns, and linear can return one.
         return nn.functional.linear(input, weight, bias).detach()
 
     @staticmethod
     def backward(context: Any, *gradients: torch.Tensor) -> tuple[torch.Tensor | None, ...]:
         (input, weight), (gradient,), layer = context.saved_tensors, gradients, context.layer
-        input_gradient = gradient.matmul(weight) if context.needs_input_grad[0] else None
+        if not context.needs_input_grad[0]:
+            input_gradient = None
+        elif (
+            (cache := layer.quantized_weights) is not None
+            and layer.mode.is_deferring
+            and not torch.is_grad_enabled()
+        ):
+            input_gradient = cache.quantize_weight(layer.weight).compute_input_gradient(gradient)
+        else:  # Model code may differentiate or batch a backward pass that it starts.
+            input_gradient = gradient.matmul(weight)
         # `_is_checkpoint_valid` is false inside `autograd.grad`, whose results must not reach `grad`.
         if layer.mode.is_deferring and (torch.autograd._is_checkpoint_valid() or not layer.mode.is_exact):  # type: ignore[no-untyped-call]
             layer.mode.recent_gradients.append((layer.output_gradients, len(layer.output_gradients)))

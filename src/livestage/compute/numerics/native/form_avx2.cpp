@@ -86,7 +86,7 @@ KERNEL_TARGET void transpose_avx2(const float* source, int64_t source_stride, fl
 }
 
 KernelForm create_avx2_form() {
-  KernelForm form{"avx2", {}, {}, run_fma_loop<Float32>, update_adam};
+  KernelForm form{"avx2", {}, {}, run_fma_loop<Float32>, update_adam, create_avx2_int8_kernels()};
   add_tiles<Float32, 1, 12>(form.float32);
   add_tiles<Float32, 2, 6>(form.float32);
   form.float32.transpose = transpose_avx2;

@@ -35,7 +35,9 @@ DEFINE_VECTOR(Float64, double, __m512d, __mmask8, pd)
 }  // namespace
 
 KernelForm create_avx512_form() {
-  KernelForm form{"avx512", {}, {}, run_fma_loop<Float32>, update_adam};
+  const Int8Kernels int8 =
+      __builtin_cpu_supports("avx512vnni") ? create_vnni_int8_kernels() : create_avx2_int8_kernels();
+  KernelForm form{"avx512", {}, {}, run_fma_loop<Float32>, update_adam, int8};
   add_tiles<Float32, 1, 12>(form.float32);
   add_tiles<Float32, 2, 12>(form.float32);
   add_tiles<Float32, 3, 8>(form.float32);

@@ -32,8 +32,8 @@ Kernels<T> create_kernels() {
 }  // namespace
 
 KernelForm create_portable_form() {
-  return {"portable", create_kernels<float>(), create_kernels<double>(), run_fma_loop<Scalar<float>>,
-          update_adam};
+  return {"portable",  create_kernels<float>(),       create_kernels<double>(), run_fma_loop<Scalar<float>>,
+          update_adam, create_portable_int8_kernels()};
 }
 
 }  // namespace livestage

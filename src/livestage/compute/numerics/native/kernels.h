@@ -3,6 +3,8 @@
 
 #include <cstdint>
 
+#include "int8_kernels.h"
+
 namespace livestage {
 
 constexpr int MAX_TILE_VECTORS = 4;
@@ -75,6 +77,7 @@ struct KernelForm {
   // Runs independent register-only FMA chains, and returns the number of float32 operations.
   double (*run_fma_loop)(int64_t iteration_count);
   void (*update_adam)(const AdamUpdate&);
+  Int8Kernels int8;
 };
 
 KernelForm create_avx512_form();

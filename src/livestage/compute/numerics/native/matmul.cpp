@@ -5,21 +5,18 @@
 // few tokens and a large weight reads the weight once, in place, in either orientation.
 #include "matmul.h"
 
-#include <unistd.h>
-
 #include <algorithm>
 #include <atomic>
 #include <cmath>
 #include <cstring>
-#include <new>
 #include <type_traits>
 
+#include "blocking.h"
 #include "thread_pool.h"
 
 namespace livestage {
 namespace {
 
-constexpr int64_t CACHE_LINE_BYTES = 64;
 constexpr double MIN_MULTIPLY_ADDS_PER_TASK = 1 << 20;
 constexpr double MIN_MULTIPLY_ADDS_PER_EXTRA_TASK = 1 << 25;
 constexpr int MAX_TASKS_PER_THREAD = 4;
@@ -35,41 +32,7 @@ constexpr int64_t PACKED_DEPTH = 384;
 constexpr int64_t STRIP_ROW_COUNT = 48;  // A multiple of every tile height.
 constexpr int64_t MAX_STAGED_BYTES = 4 << 20;
 
-// Half of the L2 cache holds the packed block of B.
-const int64_t PACKED_BLOCK_BYTES =
-    std::clamp<int64_t>(sysconf(_SC_LEVEL2_CACHE_SIZE) / 2, 128 << 10, 1 << 20);
-
 std::atomic<const KernelForm*> selected_form{&get_supported_forms().front()};
-
-int64_t divide_up(int64_t value, int64_t divisor) { return (value + divisor - 1) / divisor; }
-int64_t round_up(int64_t value, int64_t multiple) { return divide_up(value, multiple) * multiple; }
-
-// The size of near-equal blocks of about `limit` or less that cover `total`.
-int64_t choose_block_size(int64_t total, int64_t limit, int64_t multiple) {
-  return total <= limit ? total : round_up(divide_up(total, divide_up(total, limit)), multiple);
-}
-
-class ScratchBuffer {
- public:
-  ~ScratchBuffer() { operator delete(data_, ALIGNMENT); }
-
-  template <typename T>
-  T* reserve(int64_t element_count) {
-    const size_t size = element_count * sizeof(T);
-    if (size > size_) {
-      void* data = operator new(size, ALIGNMENT);
-      operator delete(data_, ALIGNMENT);
-      data_ = data;
-      size_ = size;
-    }
-    return static_cast<T*>(data_);
-  }
-
- private:
-  static constexpr std::align_val_t ALIGNMENT{CACHE_LINE_BYTES};
-  void* data_ = nullptr;
-  size_t size_ = 0;
-};
 
 thread_local ScratchBuffer a_buffer, b_buffer, c_buffer;
 

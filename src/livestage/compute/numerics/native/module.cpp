@@ -133,4 +133,12 @@ PyModuleDef module = {
 
 }  // namespace
 
-PyMODINIT_FUNC PyInit__native() { return PyModule_Create(&module); }
+namespace livestage {
+extern PyMethodDef int8_methods[];
+}
+
+PyMODINIT_FUNC PyInit__native() {
+  PyObject* result = PyModule_Create(&module);
+  if (result != nullptr && PyModule_AddFunctions(result, livestage::int8_methods) != 0) Py_CLEAR(result);
+  return result;
+}

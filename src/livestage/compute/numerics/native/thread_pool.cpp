@@ -9,6 +9,7 @@
 #include <condition_variable>
 #include <mutex>
 #include <thread>
+#include <vector>
 
 namespace livestage {
 namespace {
@@ -111,6 +112,18 @@ int get_thread_count() { return configured_thread_count; }
 void run_tasks(int task_count, const std::function<void(int)>& task) {
   if (task_count > 1 && get_thread_count() > 1 && pool->try_run(task_count, task)) return;
   for (int index = 0; index < task_count; ++index) task(index);
+}
+
+void run_ranges(int64_t count, int64_t min_count, const std::function<void(int64_t, int64_t)>& task) {
+  const int divisor = 2 * get_thread_count() - 1;
+  std::vector<int64_t> bounds{0};
+  while (const int64_t remaining_count = count - bounds.back()) {
+    bounds.push_back(std::min(count, bounds.back() + std::max(min_count, remaining_count / divisor)));
+  }
+  run_tasks(bounds.size() - 1, [&](int index) {
+    const IeeeModeGuard guard;
+    task(bounds[index], bounds[index + 1]);
+  });
 }
 
 }  // namespace livestage

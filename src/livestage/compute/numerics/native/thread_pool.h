@@ -27,4 +27,8 @@ int get_thread_count();
 // part, and runs every task itself if the pool is busy. The first exception is rethrown.
 void run_tasks(int task_count, const std::function<void(int)>& task);
 
+// Calls `task(start, stop)` in IEEE mode for ranges that cover 0 to `count`. The ranges shrink down to
+// `min_count`, so that threads of unequal speed finish together.
+void run_ranges(int64_t count, int64_t min_count, const std::function<void(int64_t, int64_t)>& task);
+
 }  // namespace livestage

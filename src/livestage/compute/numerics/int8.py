@@ -1,0 +1,86 @@
+"""A linear layer's three products on int8 operands. `native/int8_matmul.h` defines their bits.
+
+The functions take float32 tensors, release the GIL, use up to `core_count` threads, and bypass autograd.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+
+from livestage.compute.numerics import _native
+from livestage.storage.files import allocate_buffer
+
+PANEL_ROW_COUNT = 16
+"""`PANEL_ROWS` in `native/int8_kernels.h`: the rows of a weight that are packed together."""
+
+
+class QuantizedWeight:
+    """A weight matrix with one scale per row, packed for both passes in 2 bytes per element."""
+
+    def __init__(self, output_count: int, input_count: int) -> None:
+        self._shape = output_count, input_count
+        self._packed = np.frombuffer(allocate_buffer(_native.count_int8_weight_bytes(self._shape)), np.uint8)
+        self._is_stale = np.ones(-(-output_count // PANEL_ROW_COUNT), np.bool_)
+        """For each panel."""
+
+    def invalidate_rows(self) -> None:
+        self._is_stale.fill(True)
+
+    def quantize_stale_rows(self, weight: torch.Tensor) -> None:
+        """Call this before the first product, and between `invalidate_rows` and the next one."""
+        if self._is_stale.any():
+            _native.pack_int8_weight(self._shape, self._packed, _read_array(weight), 0, self._is_stale, True)
+
+    def quantize_range(self, weight: NDArray[np.float32], start: int, stop: int) -> None:
+        """Quantize the stale panels within elements `start` to `stop` of `weight`, on the calling thread."""
+        panel_size = PANEL_ROW_COUNT * self._shape[1]
+        first_panel = -(-start // panel_size)
+        is_stale = self._is_stale[first_panel : stop // panel_size]
+        _native.pack_int8_weight(self._shape, self._packed, weight, first_panel, is_stale, False)
+
+    def compute_output(self, input: torch.Tensor, bias: torch.Tensor | None) -> torch.Tensor:
+        """Return `input @ weight.T + bias`."""
+        output = input.new_empty((*input.shape[:-1], self._shape[0]))
+        bias_array = np.empty(0, np.float32) if bias is None else _read_array(bias)
+        _native.compute_int8_output(self._shape, self._packed, _read_array(input), bias_array, output.numpy())
+        return output
+
+    def compute_input_gradient(self, output_gradient: torch.Tensor) -> torch.Tensor:
+        """Return `output_gradient @ weight`."""
+        result = output_gradient.new_empty((*output_gradient.shape[:-1], self._shape[1]))
+        _native.compute_int8_input_gradient(
+            self._shape, self._packed, _read_array(output_gradient), result.numpy()
+        )
+        return result
+
+
+def compute_parameter_gradients(
+    output_gradients: Sequence[torch.Tensor],
+    inputs: Sequence[torch.Tensor],
+    out: torch.Tensor,
+    accumulate: bool,
+) -> torch.Tensor:
+    """Store the weight gradient in the contiguous `out` or, with `accumulate`, add it. Return the bias's.
+
+    The bits depend on the sequence of rows, and not on its division into tensors.
+    """
+    output_count, input_count = out.shape
+    bias_gradient = out.new_empty(output_count)
+    _native.compute_int8_weight_gradient(
+        (output_count, input_count),
+        list(map(_read_array, output_gradients)),
+        list(map(_read_array, inputs)),
+        accumulate,
+        out.detach().numpy(),
+        bias_gradient.numpy(),
+    )
+    return bias_gradient
+
+
+def _read_array(tensor: torch.Tensor) -> NDArray[np.float32]:
+    if tensor.dtype is not torch.float32:
+        raise ValueError(f"an operand of an int8 product has dtype {tensor.dtype}, expected torch.float32")
+    # During a pass, `Parameter.detach` would copy the parameter, because model code can write to the result.
+    return torch.Tensor.detach(tensor).contiguous().numpy(force=True)

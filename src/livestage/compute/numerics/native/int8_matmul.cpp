@@ -1,0 +1,129 @@
+// Blocking and threading around the int8 tiles.
+//
+// A strip of A's rows stays in the L2 cache while B streams past it. The tiles that share one part of B
+// prefetch the next part at an even rate, so a product of a few tokens reads the weight while it computes.
+#include "int8_matmul.h"
+
+#include "matmul.h"
+#include "thread_pool.h"
+
+namespace livestage {
+namespace {
+
+constexpr int64_t TILE_COLUMNS = MAX_TILE_PANELS * PANEL_ROWS;
+constexpr int64_t MIN_STRIP_ROWS = 64, MAX_STRIP_ROWS = 256;
+constexpr int64_t MIN_MULTIPLY_ADDS_PER_TASK = 1 << 21;
+constexpr float ZEROS[TILE_COLUMNS] = {};
+
+thread_local ScratchBuffer operand_buffer;
+
+// C = A B^T + addend. The addend is null, one row with a stride of 0, or C itself.
+struct Int8Product {
+  const PackedMatrix &a, &b;
+  const float* addend;
+  int64_t addend_row_stride;
+  float* c;
+};
+
+// Runs a tile of which only `height` rows and `width` columns are inside C.
+void multiply_partial_tile(const Int8Tile& tile, int64_t height, int64_t width) {
+  float values[INT8_TILE_ROWS * TILE_COLUMNS] = {};
+  Int8Tile staged = tile;
+  staged.addend = staged.c = values;
+  staged.addend_row_stride = staged.c_row_stride = TILE_COLUMNS;
+  for (int64_t i = 0; i < height; ++i) {
+    std::copy_n(tile.addend + i * tile.addend_row_stride, width, values + i * TILE_COLUMNS);
+  }
+  get_selected_form().int8.multiply_tile(staged);
+  for (int64_t i = 0; i < height; ++i)
+    std::copy_n(values + i * TILE_COLUMNS, width, tile.c + i * tile.c_row_stride);
+}
+
+// Adds one block's terms to the TILE_COLUMNS columns from `column` on, in the rows of one strip.
+void multiply_block(const Int8Product& p, int64_t first_row, int64_t stop_row, int64_t column,
+                    int64_t block) {
+  const auto multiply_tile = get_selected_form().int8.multiply_tile;
+  const int64_t column_count = p.b.row_count, width = std::min(TILE_COLUMNS, column_count - column);
+  Int8Tile tile;
+  tile.group_count = p.b.get_padded_depth(block) / GROUP_DEPTH;
+  tile.panel_count = divide_up(width, PANEL_ROWS);
+  tile.b = p.b.get_panel(block, column / PANEL_ROWS);
+  tile.b_scales = p.b.get_scales(block) + column;
+  tile.c_row_stride = column_count;
+  const float* addend = block > 0 ? p.c : p.addend;
+  tile.addend_row_stride = block > 0 ? column_count : p.addend_row_stride;
+
+  const int64_t next_block = (block + 1) % p.b.block_count;
+  const int64_t next_column = next_block > 0 ? column : (column + width) % column_count;
+  const int64_t prefetch_count = divide_up(stop_row - first_row, INT8_TILE_ROWS) * 2 * tile.group_count;
+  tile.prefetch_address = reinterpret_cast<uintptr_t>(p.b.get_panel(next_block, next_column / PANEL_ROWS));
+  tile.prefetch_step_bytes =
+      std::min(CACHE_LINE_BYTES, divide_up(TILE_COLUMNS * p.b.get_padded_depth(next_block), prefetch_count));
+  for (int64_t j = 0; j < TILE_COLUMNS; j += PANEL_ROWS)
+    __builtin_prefetch(p.b.get_scales(next_block) + next_column + j);
+
+  for (int64_t row = first_row; row < stop_row; row += INT8_TILE_ROWS) {
+    tile.a = p.a.get_panel(block, row / PANEL_ROWS) + row % PANEL_ROWS * GROUP_DEPTH;
+    tile.a_scales = p.a.get_scales(block) + row;
+    tile.a_sums = p.a.get_sums(block) + row;
+    tile.addend = addend == nullptr ? ZEROS : addend + row * tile.addend_row_stride + column;
+    tile.c = p.c + row * column_count + column;
+    if (row + INT8_TILE_ROWS <= stop_row && width % PANEL_ROWS == 0) {
+      multiply_tile(tile);
+    } else {
+      multiply_partial_tile(tile, std::min(INT8_TILE_ROWS, stop_row - row), width);
+    }
+    tile.prefetch_address += 2 * tile.group_count * tile.prefetch_step_bytes;
+  }
+}
+
+void multiply_packed(const Int8Product& p) {
+  const int64_t max_height =
+      std::clamp(PACKED_BLOCK_BYTES / p.a.padded_depth, MIN_STRIP_ROWS, MAX_STRIP_ROWS);
+  const int64_t height = choose_block_size(p.a.padded_row_count, max_height, PANEL_ROWS);
+  const int64_t tiles_per_row = divide_up(p.b.row_count, TILE_COLUMNS);
+  const int64_t min_count = divide_up(MIN_MULTIPLY_ADDS_PER_TASK, height * TILE_COLUMNS * p.a.padded_depth);
+  run_ranges(divide_up(p.a.row_count, height) * tiles_per_row, min_count, [&](int64_t start, int64_t stop) {
+    for (int64_t index = start; index < stop; ++index) {
+      const int64_t row = index / tiles_per_row * height, column = index % tiles_per_row * TILE_COLUMNS;
+      for (int64_t block = 0; block < p.a.block_count; ++block) {
+        multiply_block(p, row, std::min(row + height, p.a.row_count), column, block);
+      }
+    }
+  });
+}
+
+void multiply_rows(const float* rows, int64_t row_count, const float* factors, const PackedMatrix& b,
+                   const float* bias, float* c) {
+  PackedMatrix a(row_count, b.depth);
+  a.data = operand_buffer.reserve<uint8_t>(a.count_bytes());
+  pack_rows(rows, factors, a);
+  multiply_packed({a, b, bias, 0, c});
+}
+
+}  // namespace
+
+void compute_int8_output(const float* inputs, int64_t row_count, const PackedWeight& weight,
+                         const float* bias, float* outputs) {
+  multiply_rows(inputs, row_count, nullptr, weight.matrix, bias, outputs);
+}
+
+void compute_int8_input_gradient(const float* output_gradients, int64_t row_count, const PackedWeight& weight,
+                                 float* input_gradients) {
+  multiply_rows(output_gradients, row_count, weight.matrix.get_scales(0), weight.transposed, nullptr,
+                input_gradients);
+}
+
+void compute_int8_weight_gradient(const RowList& output_gradients, const RowList& inputs, bool accumulate,
+                                  float* weight_gradient, float* bias_gradient) {
+  PackedMatrix a(output_gradients.column_count, inputs.rows.size()),
+      b(inputs.column_count, inputs.rows.size());
+  a.data = operand_buffer.reserve<uint8_t>(a.count_bytes() + b.count_bytes());
+  b.data = a.data + a.count_bytes();
+  pack_columns(output_gradients.rows, 0, a, bias_gradient);
+  pack_columns(inputs.rows, UNSIGNED_OFFSET, b, nullptr);
+  multiply_packed(
+      {a, b, accumulate ? weight_gradient : nullptr, accumulate ? b.row_count : 0, weight_gradient});
+}
+
+}  // namespace livestage

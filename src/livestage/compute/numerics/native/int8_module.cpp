@@ -1,0 +1,176 @@
+// The int8 functions of the Python module `_native`. `_native.pyi` documents them.
+#include <Python.h>
+
+#include <deque>
+
+#include "int8_matmul.h"
+#include "thread_pool.h"
+
+namespace livestage {
+namespace {
+
+// A contiguous buffer argument.
+struct Buffer : Py_buffer {
+  Buffer() : Py_buffer{} {}
+  ~Buffer() { PyBuffer_Release(this); }
+  float* get_floats() const { return len > 0 ? static_cast<float*>(buf) : nullptr; }
+  int64_t count_rows(int64_t column_count) const { return len / sizeof(float) / column_count; }
+
+  bool check_size(const char* name, Py_ssize_t expected_size) const {
+    if (len != expected_size)
+      PyErr_Format(PyExc_ValueError, "%s has %zd bytes, expected %zd", name, len, expected_size);
+    return len == expected_size;
+  }
+  bool check_shape(const char* name, int64_t row_count, int64_t column_count) const {
+    return check_size(name, row_count * column_count * sizeof(float));
+  }
+};
+
+struct WeightShape {
+  long long output_count, input_count;
+};
+
+int parse_shape(PyObject* object, WeightShape* shape) {
+  if (!PyArg_Parse(object, "(LL)", &shape->output_count, &shape->input_count)) return false;
+  if (shape->output_count > 0 && shape->input_count > 0) return true;
+  PyErr_Format(PyExc_ValueError, "shape must be positive, got %R", object);
+  return false;
+}
+
+bool bind_weight(const Buffer& packed, PackedWeight& weight) {
+  weight.set_memory(packed.buf);
+  return packed.check_size("packed", weight.count_bytes());
+}
+
+// Appends the rows of each array in the list `arrays` to `target`. `buffers` keeps them valid.
+bool collect_rows(PyObject* arrays, const char* name, std::deque<Buffer>& buffers, RowList& target) {
+  for (Py_ssize_t index = 0; index < PyList_Size(arrays); ++index) {
+    Buffer& buffer = buffers.emplace_back();
+    if (PyObject_GetBuffer(PyList_GetItem(arrays, index), &buffer, PyBUF_SIMPLE) != 0) return false;
+    const int64_t row_count = buffer.count_rows(target.column_count);
+    if (!buffer.check_shape(name, row_count, target.column_count)) return false;
+    for (int64_t i = 0; i < row_count; ++i)
+      target.rows.push_back(buffer.get_floats() + i * target.column_count);
+  }
+  return true;
+}
+
+PyObject* run_without_gil(const std::function<void()>& function) {
+  PyThreadState* state = PyEval_SaveThread();
+  try {
+    function();
+  } catch (const std::bad_alloc&) {
+    PyEval_RestoreThread(state);
+    return PyErr_NoMemory();
+  }
+  PyEval_RestoreThread(state);
+  Py_RETURN_NONE;
+}
+
+PyObject* count_weight_bytes(PyObject*, PyObject* arguments) {
+  WeightShape shape;
+  if (!PyArg_ParseTuple(arguments, "O&", parse_shape, &shape)) return nullptr;
+  return PyLong_FromLongLong(PackedWeight(shape.output_count, shape.input_count).count_bytes());
+}
+
+PyObject* pack_weight(PyObject*, PyObject* arguments) {
+  WeightShape shape;
+  Buffer packed, values, is_stale;
+  long long first_panel;
+  int is_threaded;
+  if (!PyArg_ParseTuple(arguments, "O&w*y*Lw*p", parse_shape, &shape, &packed, &values, &first_panel,
+                        &is_stale, &is_threaded)) {
+    return nullptr;
+  }
+  PackedWeight weight(shape.output_count, shape.input_count);
+  if (!bind_weight(packed, weight) || !values.check_shape("values", shape.output_count, shape.input_count))
+    return nullptr;
+  if (first_panel < 0 || first_panel + is_stale.len > weight.matrix.panel_count) {
+    return PyErr_Format(PyExc_ValueError, "%zd panels from first_panel=%lld exceed the weight", is_stale.len,
+                        first_panel);
+  }
+  return run_without_gil([&] {
+    bool* flags = static_cast<bool*>(is_stale.buf);
+    run_ranges(is_stale.len, is_threaded ? 1 : is_stale.len, [&](int64_t start, int64_t stop) {
+      for (int64_t index = start; index < stop; ++index) {
+        if (flags[index]) pack_weight_panel(values.get_floats(), first_panel + index, weight);
+        flags[index] = false;
+      }
+    });
+  });
+}
+
+PyObject* compute_output(PyObject*, PyObject* arguments) {
+  WeightShape shape;
+  Buffer packed, inputs, bias, outputs;
+  if (!PyArg_ParseTuple(arguments, "O&y*y*y*w*", parse_shape, &shape, &packed, &inputs, &bias, &outputs))
+    return nullptr;
+  PackedWeight weight(shape.output_count, shape.input_count);
+  const int64_t row_count = outputs.count_rows(shape.output_count);
+  if (!bind_weight(packed, weight) || !inputs.check_shape("inputs", row_count, shape.input_count) ||
+      !bias.check_shape("bias", bias.len > 0, shape.output_count)) {
+    return nullptr;
+  }
+  if (row_count == 0) Py_RETURN_NONE;
+  return run_without_gil([&] {
+    compute_int8_output(inputs.get_floats(), row_count, weight, bias.get_floats(), outputs.get_floats());
+  });
+}
+
+PyObject* compute_input_gradient(PyObject*, PyObject* arguments) {
+  WeightShape shape;
+  Buffer packed, gradients, results;
+  if (!PyArg_ParseTuple(arguments, "O&y*y*w*", parse_shape, &shape, &packed, &gradients, &results))
+    return nullptr;
+  PackedWeight weight(shape.output_count, shape.input_count);
+  const int64_t row_count = results.count_rows(shape.input_count);
+  if (!bind_weight(packed, weight) ||
+      !gradients.check_shape("output_gradients", row_count, shape.output_count))
+    return nullptr;
+  if (row_count == 0) Py_RETURN_NONE;
+  return run_without_gil(
+      [&] { compute_int8_input_gradient(gradients.get_floats(), row_count, weight, results.get_floats()); });
+}
+
+PyObject* compute_weight_gradient(PyObject*, PyObject* arguments) try {
+  WeightShape shape;
+  PyObject *gradient_arrays, *input_arrays;
+  int accumulate;
+  Buffer weight_gradient, bias_gradient;
+  if (!PyArg_ParseTuple(arguments, "O&O!O!pw*w*", parse_shape, &shape, &PyList_Type, &gradient_arrays,
+                        &PyList_Type, &input_arrays, &accumulate, &weight_gradient, &bias_gradient)) {
+    return nullptr;
+  }
+  std::deque<Buffer> buffers;
+  RowList gradients{{}, shape.output_count}, inputs{{}, shape.input_count};
+  if (!collect_rows(gradient_arrays, "an array in output_gradients", buffers, gradients) ||
+      !collect_rows(input_arrays, "an array in inputs", buffers, inputs) ||
+      !weight_gradient.check_shape("weight_gradient", shape.output_count, shape.input_count) ||
+      !bias_gradient.check_shape("bias_gradient", 1, shape.output_count)) {
+    return nullptr;
+  }
+  if (inputs.rows.empty() || inputs.rows.size() != gradients.rows.size()) {
+    return PyErr_Format(PyExc_ValueError,
+                        "inputs has %zu rows and output_gradients has %zu, expected equal positive counts",
+                        inputs.rows.size(), gradients.rows.size());
+  }
+  return run_without_gil([&] {
+    compute_int8_weight_gradient(gradients, inputs, accumulate, weight_gradient.get_floats(),
+                                 bias_gradient.get_floats());
+  });
+} catch (const std::bad_alloc&) {
+  return PyErr_NoMemory();
+}
+
+}  // namespace
+
+PyMethodDef int8_methods[] = {
+    {"count_int8_weight_bytes", count_weight_bytes, METH_VARARGS, nullptr},
+    {"pack_int8_weight", pack_weight, METH_VARARGS, nullptr},
+    {"compute_int8_output", compute_output, METH_VARARGS, nullptr},
+    {"compute_int8_input_gradient", compute_input_gradient, METH_VARARGS, nullptr},
+    {"compute_int8_weight_gradient", compute_weight_gradient, METH_VARARGS, nullptr},
+    {},
+};
+
+}  // namespace livestage

@@ -1,0 +1,47 @@
+"""The int8 forms of a stage's weights. They are a cache, and no part of the state image."""
+
+from collections.abc import Iterable
+
+from torch import nn
+
+from livestage.compute.numerics.int8 import QuantizedWeight
+
+
+class QuantizedWeights:
+    """A weight gets its entry at its first int8 product, so a stage that runs none pays nothing."""
+
+    def __init__(self) -> None:
+        self.entries: dict[nn.Parameter, QuantizedWeight] = {}
+        self._image_addresses: dict[nn.Parameter, int] = {}
+        self._written: set[nn.Parameter] = set()
+        """The parameters whose entries hold values that model code wrote, and not the image's."""
+
+    def invalidate_entries(self) -> None:
+        """Call this before another image becomes the current one."""
+        for entry in self.entries.values():
+            entry.invalidate_rows()
+
+    def bind_parameters(self, parameters: Iterable[nn.Parameter]) -> None:
+        """Complete the entries from `parameters`, which have become views of the current image.
+
+        In the next step's first pass, the stages would do that one after another.
+        """
+        self._image_addresses = {parameter: parameter.data_ptr() for parameter in parameters}
+        self.entries = {key: entry for key, entry in self.entries.items() if key in self._image_addresses}
+        self._written.clear()
+        for parameter, entry in self.entries.items():
+            entry.quantize_stale_rows(parameter)
+
+    def quantize_weight(self, parameter: nn.Parameter) -> QuantizedWeight:
+        """Return the int8 form of the current values of `parameter`."""
+        if (entry := self.entries.get(parameter)) is None:
+            entry = self.entries[parameter] = QuantizedWeight(*parameter.shape)
+        if parameter.data_ptr() != self._image_addresses.get(parameter):
+            # Only an image is immutable. A write through `parameter.data` changes no version counter.
+            self._written.add(parameter)
+            entry.invalidate_rows()
+        elif parameter in self._written:
+            self._written.remove(parameter)
+            entry.invalidate_rows()
+        entry.quantize_stale_rows(parameter)
+        return entry

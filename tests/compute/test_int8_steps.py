@@ -1,0 +1,141 @@
+"""Steps with `matmul_precision = "int8"`: their accuracy, and the cache of quantized weights."""
+
+import math
+
+import pytest
+import torch
+from msgspec.structs import replace
+from torch import nn
+from torch.utils.checkpoint import checkpoint
+
+from livestage.compute.numerics import _native, activate_profile
+from livestage.compute.state import adam
+from tests.compute.models import Regressor, create_batch, create_job
+from tests.compute.pipeline import LocalPipeline
+
+WIDTH = 70
+
+
+class Variant(nn.Module):
+    def __init__(self, kind):
+        super().__init__()
+        self.kind = kind
+        self.first, self.second = nn.Linear(WIDTH, WIDTH), nn.Linear(WIDTH, WIDTH, bias=False)
+        self.attention = nn.MultiheadAttention(WIDTH, 2, batch_first=True)
+        if kind == "tied":
+            self.second.weight = self.first.weight
+
+    def forward(self, hidden):
+        if self.kind == "attention":
+            return self.attention(hidden, hidden, hidden)[0]
+        if self.kind == "checkpoint":
+            return checkpoint(lambda values: self.first(values).tanh(), hidden, use_reentrant=False)
+        if self.kind == "derivative":
+            return torch.autograd.grad(self.first(hidden).tanh().sum(), hidden, create_graph=True)[0]
+        if self.kind == "empty":
+            return self.first(hidden) + self.second(hidden[:0]).sum()
+        if self.kind == "written":
+            alias = self.second.weight.data
+            with torch.no_grad():
+                self.second(hidden)
+            alias.neg_()
+        return self.second(self.first(hidden).tanh_())
+
+
+class WideRegressor(Regressor):
+    def __init__(self, kind, optimizer):
+        super().__init__(optimizer)
+        self.kind = kind
+
+    def build_unsplit(self):
+        layers = nn.Linear(4, WIDTH), nn.Linear(WIDTH, WIDTH), Variant(self.kind), nn.Linear(WIDTH, 1)
+        return nn.Sequential(*layers)
+
+
+def create_pipeline(kind="plain", optimizer="adamw", precision="int8"):
+    job = create_job(
+        stage_count=2, microbatch_count=1 if kind == "written" else 3, kind=kind, optimizer=optimizer
+    )
+    return LocalPipeline(replace(job, model=f"{__name__}:WideRegressor", matmul_precision=precision))
+
+
+def load_version(pipeline, source):
+    pipeline.step = source.step
+    for executor, source_executor in zip(pipeline.executors, source.executors, strict=True):
+        executor.load(source_executor.capture())
+    return pipeline
+
+
+def compute_gradients(pipeline):
+    batch = create_batch(0)
+    pipeline.run_passes(pipeline.create_spec(batch), batch)
+    parameters = [parameter for executor in pipeline.executors for parameter in executor.module.parameters()]
+    return [parameter.grad for parameter in parameters if parameter.grad is not None]
+
+
+@pytest.fixture(params=[1, 3])
+def use_small_update_blocks(request, monkeypatch):
+    """Make the update's blocks and threads end inside a weight's rows."""
+    monkeypatch.setattr(adam, "BLOCK_ELEMENT_COUNT", 1024)
+    monkeypatch.setattr(adam, "THREADED_BLOCK_ELEMENT_COUNT", 1024)
+    activate_profile(request.param)
+    yield
+    activate_profile()
+
+
+@pytest.mark.parametrize(
+    "kind", ["plain", "tied", "attention", "checkpoint", "derivative", "empty", "written"]
+)
+def test_gradients_approximate_those_of_float32(kind):
+    actual = compute_gradients(create_pipeline(kind))
+    expected = compute_gradients(create_pipeline(kind, precision="float32"))
+    assert not all(map(torch.equal, actual, expected))
+    for actual_gradient, expected_gradient in zip(actual, expected, strict=True):
+        assert (actual_gradient - expected_gradient).norm() <= 0.04 * expected_gradient.norm()
+
+
+def test_narrow_layers_keep_the_bits_of_float32():
+    pipelines = [
+        LocalPipeline(replace(create_job(width=31), matmul_precision=item)) for item in ("int8", "float32")
+    ]
+    for pipeline in pipelines:
+        pipeline.run_step(create_batch(0))
+    assert pipelines[0].results == pipelines[1].results
+
+
+@pytest.mark.usefixtures("use_small_update_blocks")
+@pytest.mark.parametrize("optimizer", ["adamw", "sgd"])
+@pytest.mark.parametrize("kind", ["plain", "tied", "written"])
+def test_step_has_the_same_bits_after_an_update_a_load_and_an_abort(kind, optimizer):
+    running, reloaded = create_pipeline(kind, optimizer), create_pipeline(kind, optimizer)
+    for step in range(5):
+        batch = create_batch(step)
+        if step == 2:
+            batch["features"][0, 0, 0] = math.nan
+        if step == 1:
+            compute_gradients(running)
+            for executor in running.executors:
+                executor.abort_step()
+        reloaded.run_step(create_batch(99))
+        others = load_version(reloaded, running), load_version(create_pipeline(kind, optimizer), running)
+        for pipeline in running, *others:
+            pipeline.run_step(batch)
+            assert pipeline.results == running.results
+
+
+@pytest.mark.parametrize("value", [math.nan, math.inf])
+def test_non_finite_input_skips_the_update(value):
+    pipeline, batch = create_pipeline(), create_batch(0)
+    parent_digests = pipeline.digests
+    batch["features"][3, 1, 2] = value
+    assert not math.isfinite(pipeline.run_step(batch).loss)
+    assert pipeline.digests == parent_digests
+
+
+@pytest.mark.parametrize("optimizer", ["adamw", "sgd"])
+def test_passes_after_an_update_quantize_no_weight(optimizer, monkeypatch):
+    pipeline, calls = create_pipeline(optimizer=optimizer), []
+    pipeline.run_step(create_batch(0))
+    monkeypatch.setattr(_native, "pack_int8_weight", lambda *arguments: calls.append(arguments))
+    compute_gradients(pipeline)
+    assert not calls

@@ -1,0 +1,144 @@
+"""The int8 products against their definition, in every kernel form and at several core counts."""
+
+import itertools
+import math
+
+import numpy as np
+import pytest
+import torch
+
+from livestage.compute.numerics import _native, activate_profile
+from livestage.compute.numerics.int8 import QuantizedWeight, compute_parameter_gradients
+
+BLOCK_DEPTH = 1024
+SHAPES = [(1, 1, 1), (8, 48, 64), (37, 75, 131), (64, 1100, 530), (19, 50, 2100), (2070, 33, 520)]
+"""Rows, outputs and inputs."""
+
+
+@pytest.fixture(params=itertools.product(_native.list_kernel_forms(), (1, 3)), ids=str, autouse=True)
+def select_kernels(request, use_default_profile) -> None:
+    form, core_count = request.param
+    _native.select_kernel_form(form)
+    activate_profile(core_count)
+
+
+def create_operands(row_count: int, output_count: int, input_count: int) -> list[torch.Tensor]:
+    """Return inputs, a weight and output gradients, whose rows differ in magnitude."""
+    torch.manual_seed(row_count)
+    shapes = (row_count, input_count), (output_count, input_count), (row_count, output_count)
+    return [torch.randn(shape) * torch.randn(shape[0], 1).exp() for shape in shapes]
+
+
+def compute_products(inputs, weight, gradients, bias=None) -> list[torch.Tensor]:
+    quantized, weight_gradient = QuantizedWeight(*weight.shape), torch.full_like(weight, math.nan)
+    quantized.quantize_stale_rows(weight)
+    compute_parameter_gradients(gradients.split(7), inputs.split(11), weight_gradient, accumulate=False)
+    return [
+        quantized.compute_output(inputs, bias),
+        quantized.compute_input_gradient(gradients),
+        weight_gradient,
+    ]
+
+
+def quantize_rows(values: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor]:
+    maxima = values.abs().amax(1, keepdim=True)
+    limits = torch.full_like(maxima, 127)
+    return (values * (limits / maxima)).round(), maxima / limits
+
+
+def multiply_blocks(a: torch.Tensor, b_blocks, addend: torch.Tensor) -> torch.Tensor:
+    """Return `a @ b.T + addend`, given the integers and scales of each block of `b`."""
+    for block, (b_integers, b_scales) in zip(a.split(BLOCK_DEPTH, 1), b_blocks, strict=True):
+        a_integers, a_scales = quantize_rows(block)
+        sums = (a_integers.long() @ b_integers.long().T).float()
+        addend = ((sums * b_scales.T).double() * a_scales + addend).float()
+    return addend
+
+
+@pytest.mark.parametrize("shape", SHAPES, ids=str)
+def test_products_have_the_bits_of_their_definition(shape) -> None:
+    inputs, weight, gradients = create_operands(*shape)
+    bias, zero, one = torch.randn(len(weight)), torch.zeros(1), torch.ones(1, 1)
+    integers, scales = quantize_rows(weight)
+    expected = [
+        multiply_blocks(inputs, [(block, scales) for block in integers.split(BLOCK_DEPTH, 1)], bias),
+        multiply_blocks(
+            gradients * scales.T, [(block.T, one) for block in integers.split(BLOCK_DEPTH)], zero
+        ),
+        multiply_blocks(gradients.T, map(quantize_rows, inputs.T.split(BLOCK_DEPTH, 1)), zero),
+    ]
+    unquantized = [inputs @ weight.T + bias, gradients @ weight, gradients.T @ inputs]
+    for index, actual in enumerate(compute_products(inputs, weight, gradients, bias)):
+        assert torch.equal(actual, expected[index])
+        assert (actual - unquantized[index]).norm() < 0.05 * unquantized[index].norm()
+
+
+def test_weight_gradient_accumulates_and_bias_gradient_is_unquantized() -> None:
+    inputs, initial, gradients = create_operands(1500, 35, 50)
+    actual = initial.clone()
+    bias_gradient = compute_parameter_gradients([gradients], [inputs], actual, accumulate=True)
+    blocks = map(quantize_rows, inputs.T.split(BLOCK_DEPTH, 1))
+    assert torch.equal(actual, multiply_blocks(gradients.T, blocks, initial))
+    sums = [block.numpy().cumsum(0)[-1] for block in gradients.split(BLOCK_DEPTH)]
+    assert np.array_equal(bias_gradient.numpy(), sum(sums))
+
+
+@pytest.mark.parametrize("signs", [(1, 1, 1), (-1, -1, -1), (1, -1, 1), (-1, 1, 1)], ids=str)
+def test_extreme_values_neither_saturate_nor_overflow(signs) -> None:
+    depth = 140_000  # depth * 127 * 127 exceeds 2**31.
+    for shape in (depth, 2, 2), (2, depth, 2), (2, 2, depth):
+        inputs, weight, gradients = map(torch.full_like, create_operands(*shape), signs)
+        expected = [inputs @ weight.T, gradients @ weight, gradients.T @ inputs]
+        torch.testing.assert_close(compute_products(inputs, weight, gradients), expected)
+
+
+@pytest.mark.parametrize("value", [math.nan, -math.nan, math.inf, -math.inf])
+def test_non_finite_value_makes_every_dependent_output_nan(value: float) -> None:
+    for index, factor in itertools.product(range(3), (0, 1)):
+        inputs, weight, gradients = operands = [item * factor for item in create_operands(21, 35, 1040)]
+        operands[index][17, 30] = value
+        expected = [inputs @ weight.T, gradients @ weight, gradients.T @ inputs]
+        if operands[index] is weight:  # The row's scale multiplies the output gradients.
+            expected[1].fill_(math.nan)
+        for actual, reference in zip(compute_products(*operands), expected, strict=True):
+            assert torch.equal(actual.isnan(), ~reference.isfinite())
+            assert (actual[actual.isnan()].view(torch.int32) == 0x7FC00000).all()
+
+
+@pytest.mark.parametrize("magnitude", [0, 1e-44, 1e-38, 1e-34])
+def test_tiny_operands_give_zeros(magnitude: float) -> None:
+    inputs, weight, gradients = create_operands(9, 20, 30)
+    for product in compute_products(inputs * magnitude, weight, gradients * magnitude):
+        assert not product.any()
+
+
+def test_denormal_mode_of_the_caller_changes_no_bit() -> None:
+    operands = [item * 1e-19 for item in create_operands(40, 300, 300)]
+    expected = compute_products(*operands)
+    torch.set_flush_denormal(True)
+    actual = compute_products(*operands)
+    torch.set_flush_denormal(False)
+    assert all(map(torch.equal, actual, expected))
+
+
+def test_ranges_quantize_only_rows_that_are_complete() -> None:
+    inputs, weight, gradients = create_operands(5, 100, 40)
+    quantized = QuantizedWeight(*weight.shape)
+    for start, stop in (1500, 4000), (0, 1500):
+        partial_weight = np.full(weight.numel(), np.nan, np.float32)
+        partial_weight[start:stop] = weight.numpy().ravel()[start:stop]
+        quantized.quantize_range(partial_weight, start, stop)
+    stale_rows = torch.full_like(weight, math.nan)
+    stale_rows[32:48], stale_rows[96:] = weight[32:48], weight[96:]
+    quantized.quantize_stale_rows(stale_rows)
+    output, input_gradient, _ = compute_products(inputs, weight, gradients)
+    assert torch.equal(quantized.compute_output(inputs, None), output)
+    assert torch.equal(quantized.compute_input_gradient(gradients), input_gradient)
+
+
+def test_mismatched_operands_are_refused() -> None:
+    inputs, weight, gradients = create_operands(5, 20, 40)
+    with pytest.raises(ValueError, match="inputs has 400 bytes, expected 800"):
+        QuantizedWeight(20, 40).compute_output(gradients, None)
+    with pytest.raises(ValueError, match="inputs has 4 rows and output_gradients has 5"):
+        compute_parameter_gradients([gradients], [inputs[:4]], weight, accumulate=False)
