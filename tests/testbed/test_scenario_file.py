@@ -118,3 +118,20 @@ def test_selectors(action, selector, expected):
 
 def test_count_is_an_upper_bound():
     assert [len(select("kill", "random", count=count)) for count in (None, 4, 100)] == [1, 4, 6]
+
+
+def test_job_table_sets_the_shards_and_precisions(tmp_path):
+    from livestage.testbed.scenarios.runner import create_scenario_job
+
+    keys = {
+        "data_parallel_size": 3,
+        "computations_per_shard": 1,
+        "gradient_bits": 4,
+        "matmul_precision": "int8",
+        "boundary_bits": 16,
+    }
+    lines = "".join(f"\n{key} = {value!r}" for key, value in keys.items())
+    (path := tmp_path / "scenario.toml").write_text(QUICK.read_text().replace("[job]", f"[job]{lines}"))
+    assert create_scenario_job(load_scenario(path)) == replace(
+        create_scenario_job(load_scenario(QUICK)), **keys
+    )

@@ -68,7 +68,7 @@ class RunOptions:
 
 def create_scenario_job(scenario: Scenario) -> JobConfig:
     job, scale = scenario.job, scenario.fleet.scale
-    return create_sized_job(
+    config = create_sized_job(
         job.stage_count,
         round(job.stage_state_mb * 1e6 / scale),
         round(job.activation_mb * 1e6 / scale),
@@ -76,6 +76,8 @@ def create_scenario_job(scenario: Scenario) -> JobConfig:
         job.holders_per_stage,
         scenario.seed,
     )
+    common_keys = set(job.__struct_fields__) & set(config.__struct_fields__)
+    return msgspec.structs.replace(config, **{key: getattr(job, key) for key in common_keys})
 
 
 class ScenarioRunner:

@@ -9,7 +9,14 @@ from msgspec import Meta, Struct
 
 from livestage.protocol.config_files import format_value, load_config
 from livestage.protocol.errors import InvalidInputError
-from livestage.protocol.job import MAX_HOLDER_COUNT, MAX_STAGE_COUNT
+from livestage.protocol.job import (
+    MAX_HOLDER_COUNT,
+    MAX_SHARD_COUNT,
+    MAX_STAGE_COUNT,
+    BoundaryBits,
+    GradientBits,
+    MatmulPrecision,
+)
 from livestage.provisioning.fleet_config import MAX_COORDINATOR_COUNT, MAX_WORKER_COUNT
 from livestage.testbed.disks import DiskMode
 from livestage.testbed.network import DropDirection
@@ -54,6 +61,11 @@ class ScenarioJob(_Table, frozen=True, kw_only=True):
     activation_mb: Positive = 16.0
     step_period_s: Annotated[float, Meta(ge=0, le=3600)]
     holders_per_stage: Annotated[int, Meta(ge=2, le=MAX_HOLDER_COUNT)] = 5
+    data_parallel_size: Annotated[int, Meta(ge=1, le=MAX_SHARD_COUNT)] = 1
+    computations_per_shard: Literal[1, 2] = 2
+    gradient_bits: GradientBits = 32
+    matmul_precision: MatmulPrecision = "float32"
+    boundary_bits: BoundaryBits = 32
 
 
 class ScenarioFleet(_Table, frozen=True, kw_only=True):
