@@ -69,6 +69,8 @@ class WorkerCounters(Struct, frozen=True, array_like=True):
     source_switch_count: int = 0
     rollback_count: int = 0
     corruption_count: int = 0
+    replay_s: float = 0.0
+    """The part of `compute_s` that a replay of the step records takes."""
 
 
 class Heartbeat(Message, frozen=True, kw_only=True):
@@ -207,6 +209,10 @@ class View(Message, frozen=True, kw_only=True):
     def is_holder(self) -> bool:
         return self.role is Role.HOLDER
 
+    def get_assignment(self, step: int) -> StepAssignment | None:
+        offset = step - self.head - 1
+        return self.assignments[offset] if 0 <= offset < len(self.assignments) else None
+
     def get_other_members(self) -> list[Peer]:
         return [peer for peer in self.members if peer.is_responsive and peer.name != self.recipient]
 
@@ -233,8 +239,13 @@ class BatchResponse(Message, frozen=True):
     payload: memoryview
 
 
-# Between workers of adjacent stages. A stream is one step's payloads in one direction: one per
-# microbatch, then a `Reduction` (backward the partial sum, forward the total).
+# Between workers of adjacent stages. A stream is one step's payloads in one direction.
+
+MAIN_STREAM = -1
+"""Has one payload per microbatch, then a `Reduction`: backward the partial sum, forward the total.
+
+In a sharded step it has only the `Reduction`, and a shard's microbatches are the stream with its index.
+"""
 
 
 class Direction(enum.IntEnum):
@@ -255,14 +266,19 @@ class Subscribe(Message, frozen=True):
     """Resend from `count`, whatever was sent before."""
     is_overdue: bool
     """The step takes longer than usual, so the source must not defer this subscriber."""
+    stream: int = MAIN_STREAM
 
 
 class Unsubscribe(Message, frozen=True):
     direction: Direction
+    stream: int = MAIN_STREAM
 
 
 class AnnounceRequest(Message, frozen=True):
     direction: Direction
+    stream: int = MAIN_STREAM
+    step: int = 0
+    """A worker has a shard's stream of only some steps, so it announces this step alone."""
 
 
 class Announce(Message, frozen=True):
@@ -276,6 +292,7 @@ class Announce(Message, frozen=True):
     count: int
     is_waiting_for_input: bool
     """The sender has computed all that it can, so a delay is not its own."""
+    stream: int = MAIN_STREAM
 
 
 class StreamPayload(Message, frozen=True):
@@ -287,6 +304,47 @@ class StreamPayload(Message, frozen=True):
     elapsed_s: float
     """From the start of the sender's step until it sent this. The receiver compares it with its own."""
     payload: memoryview
+    stream: int = MAIN_STREAM
+
+
+# Between members of one stage, in a sharded step.
+
+GradientPart = tuple[int, int]
+"""The shard and the slice of a piece, or `SUM_SHARD` and the slice of a sum."""
+SUM_SHARD = -1
+
+
+class GradientRequest(Message, frozen=True):
+    """Requests `parts` as soon as the recipient has them, and replaces the sender's earlier request."""
+
+    stage: int
+    generation: int
+    step: int
+    parts: tuple[GradientPart, ...]
+    is_restart: bool
+    """Send all of `parts`, whatever was sent before."""
+
+
+class GradientPayload(Message, frozen=True):
+    stage: int
+    generation: int
+    step: int
+    part: GradientPart
+    payload: memoryview
+
+
+class GradientPoll(Message, frozen=True):
+    stage: int
+    generation: int
+    step: int
+
+
+class GradientInventory(Message, frozen=True):
+    """The answer to a poll: the parts that a request would get at once."""
+
+    generation: int
+    step: int
+    parts: tuple[GradientPart, ...]
 
 
 # From a learner or an operator's client to a source.

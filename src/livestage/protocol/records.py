@@ -170,6 +170,11 @@ class StageCommit(Struct, frozen=True, array_like=True):
     reduction: Reduction
     result: StageResult
 
+    def get_voted_result(self) -> StageResult:
+        return (
+            msgspec.structs.replace(self.result, forward_output=b"") if self.spec.is_sharded else self.result
+        )
+
 
 class CommitRecord(Struct, frozen=True, array_like=True):
     previous_hash: bytes

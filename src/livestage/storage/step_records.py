@@ -1,6 +1,7 @@
 """Step records: a stage's inputs for one step. All holders write the same bytes for a committed step.
 
-Layout: a header (see `headers.py`), the batch, the forward payloads, the backward payloads.
+Layout: a header (see `headers.py`), the batch, the forward payloads, the backward payloads. Of a
+sharded step, only the update's inputs are recorded: the forward payloads are the sums and the total.
 """
 
 from dataclasses import dataclass
@@ -39,11 +40,12 @@ class StepRecord:
     """The output gradients, then the partial `Reduction` of the later stages."""
 
     def matches_commit(self, commit: StageCommit) -> bool:
-        count = self.spec.microbatch_count
+        is_sharded = self.spec.is_sharded
+        count = self.spec.slice_count if is_sharded else self.spec.microbatch_count
         return (
             self.spec == commit.spec
             and self.forward.compute_prefix_digest(count) == commit.result.forward_input
-            and self.backward.compute_prefix_digest(count + 1) == commit.result.backward_input
+            and (is_sharded or self.backward.compute_prefix_digest(count + 1) == commit.result.backward_input)
             and (self.spec.is_skipped or self.forward.payloads[count:] == [commit.reduction.encode()])
         )
 

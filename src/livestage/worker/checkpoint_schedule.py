@@ -22,14 +22,14 @@ class CheckpointSchedule:
     def __init__(self, context: StageContext, record_bytes: int) -> None:
         """`record_bytes` is the size of the step records after the newest checkpoint."""
         self._context = context
-        self._start_compute_s = context.report.counters.compute_s
+        self._start_compute_s = context.report.counters.replay_s
         self._start_record_bytes = context.report.counters.record_bytes - record_bytes
         self._interval_scale = context.outbox.random.uniform(0.4, 1.0)
         """A shorter first interval staggers the holders' writes."""
 
     def start_interval(self, is_staggered: bool) -> None:
         counters = self._context.report.counters
-        self._start_compute_s, self._start_record_bytes = counters.compute_s, counters.record_bytes
+        self._start_compute_s, self._start_record_bytes = counters.replay_s, counters.record_bytes
         if not is_staggered:
             self._interval_scale = 1.0
 
@@ -45,7 +45,7 @@ class CheckpointSchedule:
         byte_limit = min(
             max(MIN_RETAINED_BYTES, RECORD_BYTES_FACTOR * context.state_bytes), context.spare_disk_bytes / 2
         )
-        compute_s = counters.compute_s - self._start_compute_s
+        compute_s = counters.replay_s - self._start_compute_s
         # Only its last checkpoint before the promotion bounds a learner's restart. While commits wait for
         # the learner, the head stands still.
         is_time_bounded = view.is_holder or (

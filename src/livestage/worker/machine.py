@@ -247,6 +247,7 @@ class WorkerMachine:
             step_busy_s=session.stepper.last_busy_s if session else 0.0,
             progress=session.get_progress() if session else None,
             failure=session.stepper.failure if session else None,
+            unavailable_step=session.find_unavailable_step() if session else 0,
             disk_error=report.get_disk_error(),
             last_corruption=report.last_corruption,
             is_waiting_for_input=session is not None and session.is_cut_off(),

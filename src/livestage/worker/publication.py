@@ -1,8 +1,8 @@
-"""Sends a worker's outputs of one direction to its subscribers in the adjacent stage, and to no one else.
+"""Sends a worker's outputs of one stream to its subscribers in the adjacent stage, and to no one else.
 
 A commit waits for the first `QUORUM_SIZE` pipeline replicas, the *leading* ones. A leading holder that has
 further subscribers defers them until it has voted, so that they do not share its link with the streams and
-the vote that the commit waits for.
+the vote that the commit waits for. In a sharded step, that vote can depend on any subscriber, so none waits.
 """
 
 from collections.abc import Mapping
@@ -10,6 +10,7 @@ from dataclasses import dataclass
 
 from livestage.protocol.environment import Lane
 from livestage.protocol.messages import (
+    MAIN_STREAM,
     VERIFIED_GENERATION,
     Announce,
     AnnounceRequest,
@@ -22,7 +23,7 @@ from livestage.protocol.messages import (
 from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.worker.context import StageContext
 from livestage.worker.routing import get_replica_index, list_replicas
-from livestage.worker.step_run import StepOutputs, get_stream_length
+from livestage.worker.step_outputs import StepOutputs, get_stream_length
 
 Outputs = Mapping[int, StepOutputs]
 
@@ -36,9 +37,10 @@ class _Subscriber:
 
 
 class Publication:
-    def __init__(self, context: StageContext, direction: Direction) -> None:
+    def __init__(self, context: StageContext, direction: Direction, stream: int) -> None:
         self._context = context
         self._direction = direction
+        self._stream = stream
         self._subscribers: dict[str, _Subscriber] = {}
         """A request can precede the view that lists its sender."""
         self._peers: list[str] = []
@@ -63,7 +65,7 @@ class Publication:
     ) -> None:
         if isinstance(message, AnnounceRequest):
             if sender in self._peers:
-                self._context.outbox.send(sender, self._create_announcement(outputs))
+                self._context.outbox.send(sender, self._create_announcement(outputs, message.step))
             return
         if isinstance(message, Unsubscribe):
             self._subscribers.pop(sender, None)
@@ -78,7 +80,7 @@ class Publication:
         self._voted_step = max(self._voted_step, step)
 
     def send_payloads(self, outputs: Outputs) -> None:
-        for name in self._peers:
+        for name in self._peers if self._subscribers else ():
             if (subscriber := self._subscribers.get(name)) is not None:
                 self._serve_subscriber(name, subscriber, outputs)
 
@@ -86,21 +88,23 @@ class Publication:
         stage, send, request = self._context.stage, self._context.outbox.send, subscriber.request
         while subscriber.step <= request.step + 1 and (outputs := all_outputs.get(subscriber.step)):
             step, generation = subscriber.step, outputs.generation
-            payloads = outputs.streams[self._direction].payloads
+            payloads = outputs.get_payloads(self._stream, self._direction)
             if subscriber.index < len(payloads):
                 if generation not in (VERIFIED_GENERATION, request.generation):
                     return
-                if not request.is_overdue and self._is_deferred(name, step):
+                if not (request.is_overdue or outputs.spec.is_sharded) and self._is_deferred(name, step):
                     return
                 elapsed_s = self._context.outbox.now - outputs.start_time
                 for index in range(subscriber.index, len(payloads)):
                     payload = memoryview(payloads[index])
                     send(
                         name,
-                        StreamPayload(stage, self._direction, generation, step, index, elapsed_s, payload),
+                        StreamPayload(
+                            stage, self._direction, generation, step, index, elapsed_s, payload, self._stream
+                        ),
                     )
                 subscriber.index = len(payloads)
-            if subscriber.index < get_stream_length(outputs.spec):
+            if subscriber.index < get_stream_length(outputs.spec, self._stream):
                 return
             subscriber.step, subscriber.index = step + 1, 0
 
@@ -110,10 +114,21 @@ class Publication:
         leading = (self._subscribers[peer] for peer in self._leading_peers if peer in self._subscribers)
         return any(item.request.step + 1 >= step for item in leading)
 
-    def _create_announcement(self, outputs: Outputs) -> Announce:
+    def _create_announcement(self, outputs: Outputs, requested_step: int) -> Announce:
+        if self._stream != MAIN_STREAM:
+            outputs = {step: item for step, item in outputs.items() if step == requested_step}
         first_step, step = min(outputs, default=0), max(outputs, default=0)
         generation = outputs[step].generation if outputs else VERIFIED_GENERATION
-        count = len(outputs[step].streams[self._direction]) if outputs else 0
+        count = len(outputs[step].get_payloads(self._stream, self._direction)) if outputs else 0
         is_idle = self._context.outbox.get_running_task(Lane.COMPUTE) is None
-        is_waiting = is_idle and bool(outputs) and not outputs[step].is_complete
-        return Announce(self._context.stage, self._direction, generation, first_step, step, count, is_waiting)
+        is_waiting = is_idle and bool(outputs) and not outputs[step].is_complete(self._stream)
+        return Announce(
+            self._context.stage,
+            self._direction,
+            generation,
+            first_step,
+            step,
+            count,
+            is_waiting,
+            self._stream,
+        )

@@ -129,10 +129,11 @@ class RecordFetcher:
 
     def _check_record(self, fetch: _Fetch, record: StepRecord) -> bool:
         context, spec = self._context, fetch.commit.spec
+        has_batch = context.needs_batch(spec) and not spec.is_sharded
         is_valid = (
             record.stage == context.stage
             and record.matches_commit(fetch.commit)
-            and (not context.needs_batch(spec) or compute_secure_digest(record.batch) == spec.batch_digest)
+            and (not has_batch or compute_secure_digest(record.batch) == spec.batch_digest)
         )
         fetch.phase, fetch.record = (
             (_FetchPhase.READY, record) if is_valid else (_FetchPhase.DOWNLOADING, None)

@@ -1,12 +1,14 @@
 """Pipeline replicas: which holder of an adjacent stage a worker takes its tensors from by default.
 
 The leader orders each stage's holders, and marks those that it does not hear. The responsive holders with the
-same index form a replica, so one view repairs every replica that a crash has broken.
+same index form a replica, so one view repairs every replica that a crash has broken. With shards, the step's
+assignment orders each shard's holders instead.
 """
 
 from collections.abc import Sequence
 
-from livestage.protocol.messages import Peer, View
+from livestage.protocol.messages import MAIN_STREAM, Direction, Peer, View
+from livestage.protocol.shards import StageAssignment, StepAssignment
 
 
 def list_replicas(peers: Sequence[Peer]) -> list[str]:
@@ -20,10 +22,31 @@ def get_replica_index(view: View) -> int:
     return names.index(view.recipient) if view.recipient in names else len(names)
 
 
-def rank_sources(view: View, peers: Sequence[Peer]) -> list[str]:
-    """Return the worker's own replica, and then the others from the last, which commits need least."""
-    replicas, index = list_replicas(peers), get_replica_index(view)
+def rank_replicas(replicas: Sequence[str], index: int) -> list[str]:
+    """Return replica `index`, and then the others from the last, which commits need least."""
     if not replicas:
         return []
     own = replicas[index] if index < len(replicas) else replicas[-1 - (index - len(replicas)) % len(replicas)]
     return [own, *(name for name in reversed(replicas) if name != own)]
+
+
+def rank_sources(view: View, peers: Sequence[Peer]) -> list[str]:
+    return rank_replicas(list_replicas(peers), get_replica_index(view))
+
+
+def get_shard_replica_index(view: View, assignment: StageAssignment) -> int:
+    indices = (names.index(view.recipient) for names in assignment.sources if view.recipient in names)
+    return next(indices, max(map(len, assignment.sources), default=0))
+
+
+def rank_shard_sources(
+    view: View, assignment: StepAssignment | None, stream: int, direction: Direction
+) -> tuple[str, ...]:
+    """Return the assigned sources of a stream. The main stream follows the worker's first shard."""
+    if assignment is None:
+        return ()
+    sources = (assignment.upstream if direction is Direction.FORWARD else assignment.downstream).sources
+    shard = next(iter(assignment.own.list_shards(view.recipient)), 0) if stream == MAIN_STREAM else stream
+    return tuple(
+        rank_replicas(sources[shard] if sources else (), get_shard_replica_index(view, assignment.own))
+    )

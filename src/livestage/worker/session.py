@@ -1,13 +1,13 @@
 """A worker's membership of one stage. It passes each event to its part, then updates the others.
 
 A worker's key gives access only to what its role needs: state and step records go to the stage's members and
-to operators, and `publication.py` sends tensors to the adjacent stages only.
+to operators, gradients to the members only, and `publication.py` sends tensors to the adjacent stages only.
 """
 
 from livestage.protocol import messages
 from livestage.protocol.environment import is_operator
 from livestage.protocol.errors import CorruptDataError, check_invariant
-from livestage.protocol.messages import NO_VERSION, CopyProgress, Direction, Message, View, Vote
+from livestage.protocol.messages import MAIN_STREAM, NO_VERSION, CopyProgress, Direction, Message, View, Vote
 from livestage.protocol.state import StateImage
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.storage.worker_disk import StageFiles
@@ -18,6 +18,7 @@ from livestage.worker.catch_up import CatchUp, OwnState
 from livestage.worker.checkpointer import ReadCheckpoint, WriteCheckpoint
 from livestage.worker.commit_cache import CommitCache
 from livestage.worker.context import StageContext
+from livestage.worker.gradient_server import GradientServer
 from livestage.worker.partial_copy import CopyTask
 from livestage.worker.pin_source import SpillTask
 from livestage.worker.publication import Publication
@@ -26,7 +27,8 @@ from livestage.worker.stage_builder import BuildTask, StageBuilder
 from livestage.worker.state_copy import CopyPhase
 from livestage.worker.state_keeper import StateKeeper
 from livestage.worker.step_inputs import StepInputs
-from livestage.worker.step_run import RunPhase, StepRun, StepTask
+from livestage.worker.step_run import RunPhase, StepRun
+from livestage.worker.step_tasks import StepTask
 from livestage.worker.stepper import Stepper
 
 
@@ -42,7 +44,14 @@ class StageSession:
         self._catch_up = CatchUp(context, self._reader)
         self._inputs = StepInputs(context, self._keeper.records, self._reader)
         has_neighbor = (not context.is_last_stage, not context.is_first_stage)
-        self._publications = {key: Publication(context, key) for key in Direction if has_neighbor[key]}
+        shard_count = context.manifest.config.data_parallel_size
+        self._publications = {
+            (stream, direction): Publication(context, direction, stream)
+            for stream in range(MAIN_STREAM, shard_count if shard_count > 1 else 0)
+            for direction in Direction
+            if has_neighbor[direction]
+        }
+        self._gradient_server = GradientServer(context)
         self._last_vote: tuple[Vote | None, int, float] = (None, 0, 0.0)
         """With its term, and the time at which to repeat it."""
         self.handle_view(view)
@@ -54,7 +63,8 @@ class StageSession:
         if view.generation != old.generation:
             self.stepper.handle_new_generation(view.generation, view.head)
         self._catch_up.handle_view(view, (view.role, view.epoch) != (old.role, old.epoch))
-        self._inputs.handle_view(view)
+        self._inputs.streams.handle_view(view)
+        self._gradient_server.handle_view(view)
         for publication in self._publications.values():
             publication.handle_view(view)
         self._update_parts()
@@ -62,11 +72,16 @@ class StageSession:
     def handle_message(self, sender: str, message: Message) -> None:
         match message:
             case messages.StreamPayload() | messages.Announce():
-                self._inputs.handle_stream_message(sender, message, self.view, self.stepper)
+                self._inputs.streams.handle_message(sender, message, self.view, self.stepper)
                 self._update_after_progress()
             case messages.Subscribe() | messages.Unsubscribe() | messages.AnnounceRequest():
-                if (publication := self._publications.get(message.direction)) is not None:
+                if (publication := self._publications.get((message.stream, message.direction))) is not None:
                     publication.handle_message(sender, message, self.stepper.outputs)
+            case messages.GradientPayload() | messages.GradientInventory():
+                self._inputs.handle_gradient_message(sender, message, self.stepper)
+                self._update_after_progress()
+            case messages.GradientRequest() | messages.GradientPoll():
+                self._gradient_server.handle_message(sender, message, self.view, self.stepper.outputs)
             case messages.ReadRequest():
                 self._serve_range(sender, message)
             case messages.PinRequest() | messages.PinRelease():
@@ -118,7 +133,7 @@ class StageSession:
     def handle_tick(self) -> None:
         view, stepper, keeper = self.view, self.stepper, self._keeper
         stepper.handle_tick()
-        self._inputs.handle_tick(view)
+        self._inputs.handle_tick(view, stepper)
         keeper.pins.handle_tick()
         keeper.prune_files(view)
         if not view.is_holder:
@@ -154,11 +169,14 @@ class StageSession:
         return self._reader.meter.peak_bytes_per_s * 8e-6 or None
 
     def is_cut_off(self) -> bool:
-        return self._inputs.is_cut_off
+        return self._inputs.streams.is_cut_off
+
+    def find_unavailable_step(self) -> int:
+        return self._inputs.find_unavailable_step(self.stepper)
 
     def check_invariants(self) -> None:
         checkpointer, version = self._keeper.checkpointer, self.get_durable_version()
-        for part in (self.stepper, self._inputs, self._catch_up, checkpointer):
+        for part in (self.stepper, self._inputs.streams, self._catch_up, checkpointer):
             part.check_invariants()
         check_invariant(
             version < 0 or checkpointer.base_version <= version, "a checkpoint precedes the state"
@@ -191,11 +209,15 @@ class StageSession:
         view, stepper, keeper = self.view, self.stepper, self._keeper
         if stepper.applied is not None:
             self._settle_step(stepper.applied)
+        can_rerun = max(view.retention_floor, keeper.checkpointer.base_version) < view.rerun_step
+        if can_rerun and keeper.checkpointer.versions and not stepper.has_shard_outputs(view.rerun_step):
+            self._context.outbox.log_event("state_rewound", version=stepper.version, step=view.rerun_step)
+            stepper.discard_state()
         if view.is_holder and stepper.version >= 0 and self._catch_up.copy is None:
             self._catch_up.finish_catch_up()
         else:
             self._obtain_state()
-        keeper.set_settled_state(stepper.version, stepper.image, stepper.last_compute_s)
+        keeper.set_settled_state(stepper.version, stepper.image, stepper.last_replay_s)
         if self.get_durable_version() == NO_VERSION or self._catch_up.is_copy_active:
             self._inputs.stop(view)
         else:
@@ -212,6 +234,7 @@ class StageSession:
     def _send_outputs(self) -> None:
         for publication in self._publications.values():
             publication.send_payloads(self.stepper.outputs)
+        self._gradient_server.send_parts(self.view, self.stepper.outputs)
 
     def _settle_step(self, run: StepRun) -> None:
         is_durable = self._keeper.records.store_record(run.record)
@@ -232,6 +255,8 @@ class StageSession:
                 self.stepper.digest,
                 run.result,
                 run.total,
+                tuple(run.shards.shard_results.values()) if run.shards else (),
+                tuple(run.shards.sum_results.values()) if run.shards else (),
             )
             if (vote, view.term) != self._last_vote[:2] or outbox.now >= self._last_vote[2]:
                 self._last_vote = (vote, view.term, outbox.now + TIMEOUTS.retry_s)
@@ -291,6 +316,6 @@ class StageSession:
             bool(self._keeper.checkpointer.versions),
             records.last_step,
             records.record_bytes,
-            stepper.last_compute_s,
+            stepper.last_replay_s,
             self._inputs.can_replay(stepper, self._commits),
         )

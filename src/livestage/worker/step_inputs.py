@@ -3,23 +3,38 @@
     streams <-> records, for each step; either -> both, if a committed step's inputs stop arriving
 
 A holder takes the streams of the adjacent stages, and a learner takes step records from its own stage.
+
+In a sharded step, a holder also exchanges gradients with its stage, and needs only the sums once the step is
+committed. A member that gets neither those nor the step record computes all shards and sums itself.
 """
 
 import enum
 
 from livestage.protocol.digests import Buffer, compute_secure_digest
-from livestage.protocol.messages import Announce, BatchResponse, Direction, ReadResponse, StreamPayload, View
+from livestage.protocol.environment import Lane
+from livestage.protocol.messages import (
+    MAIN_STREAM,
+    VERIFIED_GENERATION,
+    BatchResponse,
+    Direction,
+    GradientInventory,
+    GradientPayload,
+    ReadResponse,
+    View,
+)
 from livestage.protocol.records import StageCommit, StepSpec
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.transfer.batch_fetcher import BatchFetcher
 from livestage.transfer.reader import RangeReader
 from livestage.worker.commit_cache import CommitCache
 from livestage.worker.context import StageContext
+from livestage.worker.gradient_fetcher import GradientFetcher
 from livestage.worker.record_fetcher import MAX_ATTEMPT_COUNT, RecordFetcher
 from livestage.worker.record_store import RecordStore
-from livestage.worker.step_run import get_stream_length
+from livestage.worker.shard_work import Work
+from livestage.worker.step_run import StepRun
 from livestage.worker.stepper import Stepper
-from livestage.worker.subscription import StreamPosition, Subscription
+from livestage.worker.stream_inputs import StreamInputs
 
 _MAX_BATCH_STEPS = 8
 
@@ -35,10 +50,10 @@ class StepInputs:
     def __init__(self, context: StageContext, records: RecordStore, reader: RangeReader) -> None:
         self.source = InputSource.NONE
         self.record_fetcher = RecordFetcher(context, records, reader)
+        self.streams = StreamInputs(context)
         self._context = context
         self._reader = reader
-        has_neighbor = (not context.is_first_stage, not context.is_last_stage)
-        self._subscriptions = {key: Subscription(context, key) for key in Direction if has_neighbor[key]}
+        self._gradients = GradientFetcher(context)
         self._batch_fetcher = BatchFetcher(
             context.outbox, [item.name for item in context.config.coordinators]
         )
@@ -47,10 +62,15 @@ class StepInputs:
         self._progress: object = None
         self._progress_time = 0.0
         self._fallback_step = 0
+        self._busy_time = 0.0
+        """When the executor last had a call to run."""
 
-    @property
-    def is_cut_off(self) -> bool:
-        return any(subscription.is_cut_off for subscription in self._subscriptions.values())
+    def find_unavailable_step(self, stepper: Stepper) -> int:
+        """Return the committed sharded step of which neither the record nor the streams arrive, or 0."""
+        run, idle_s = stepper.run, self._context.outbox.now - max(self._progress_time, self._busy_time)
+        lacks_sums = run is not None and run.shards is not None and not run.shards.has_all_sums
+        is_stuck = lacks_sums and self.source is InputSource.BOTH and idle_s >= TIMEOUTS.silence_s
+        return stepper.next_step if is_stuck else 0
 
     def can_replay(self, stepper: Stepper, commits: CommitCache) -> bool:
         return (
@@ -59,21 +79,18 @@ class StepInputs:
             and not self.record_fetcher.is_unavailable(stepper.next_step)
         )
 
-    def handle_view(self, view: View) -> None:
-        for subscription in self._subscriptions.values():
-            subscription.handle_view(view)
-
-    def handle_stream_message(
-        self, sender: str, message: StreamPayload | Announce, view: View, stepper: Stepper
+    def handle_gradient_message(
+        self, sender: str, message: GradientPayload | GradientInventory, stepper: Stepper
     ) -> None:
-        subscription = self._subscriptions.get(message.direction)
-        if subscription is None or not subscription.accepts_message(sender, message):
-            return
-        if isinstance(message, Announce):
-            subscription.handle_announcement(sender, message)
-        elif InputSource.STREAMS in self.source:
-            stepper.add_payload(message)
-            self._update_subscriptions(view, stepper)
+        if isinstance(message, GradientInventory):
+            self._gradients.handle_inventory(sender, message)
+        elif (
+            (run := stepper.active_run) is not None
+            and (message.stage, message.step) == (self._context.stage, run.step)
+            and message.generation in (run.generation, VERIFIED_GENERATION)
+            and self._gradients.accept_part(sender, message.step, message.part)
+        ):
+            stepper.add_gradient_part(message.part, message.payload)
 
     def handle_batch_message(
         self, sender: str, message: BatchResponse | ReadResponse, next_step: int
@@ -84,24 +101,32 @@ class StepInputs:
         elif 0 <= message.step - next_step < _MAX_BATCH_STEPS:
             self._batches[message.step] = (compute_secure_digest(message.payload), message.payload)
 
-    def handle_tick(self, view: View) -> None:
-        for subscription in self._subscriptions.values():
-            subscription.handle_tick(view)
+    def handle_tick(self, view: View, stepper: Stepper) -> None:
+        self.streams.handle_tick(view)
+        run, outbox = stepper.active_run, self._context.outbox
+        if run is not None and run.shards is not None:
+            self._gradients.handle_tick(all(map(run.outputs.is_complete, run.shards.work.shards[:1])))
+        if outbox.get_running_task(Lane.COMPUTE) is not None:
+            self._busy_time = outbox.now
 
     def stop(self, view: View) -> None:
         self.source, self._progress = InputSource.NONE, None
         self.record_fetcher.fetch_records(view, [], can_download=False)
         self._batch_fetcher.set_missing_batches([])
-        for subscription in self._subscriptions.values():
-            subscription.stop()
+        self.streams.stop()
+        self._gradients.stop()
 
     def supply_inputs(self, view: View, stepper: Stepper, commits: CommitCache) -> None:
+        self._update_work(view, stepper, stepper.applied)
         step, run = stepper.next_step, stepper.run
-        self.source = self._choose_source(view, stepper)
+        spec = commits.fetch_runnable_spec(view, step)
+        self.source = self._choose_source(view, stepper, spec is not None and spec.is_sharded)
+        if run is not None and run.spec.is_sharded and run.spec == spec and step <= view.head:
+            run.commit = commits.fetch_commit(view, step)
         first_step = step + 1 if run is not None and run.has_all_inputs else step
         needed_commits = self._list_commits(view, commits, first_step)
         self.record_fetcher.fetch_records(view, needed_commits, InputSource.RECORDS in self.source)
-        record, spec = self.record_fetcher.get_record(step), commits.fetch_runnable_spec(view, step)
+        record = self.record_fetcher.get_record(step)
         if run is not None and record is not None:
             stepper.complete_inputs(run, record)
         elif spec is not None and stepper.can_start():
@@ -109,25 +134,57 @@ class StepInputs:
                 stepper.replay_step(record)
             elif InputSource.STREAMS in self.source and (batch := self._get_batch(spec)) is not None:
                 stepper.start_step(spec, batch)
-        self._update_subscriptions(view, stepper)
-        self._fetch_batches(view, spec, stepper.version)
+            if stepper.run is not None and spec.is_sharded and step <= view.head:
+                stepper.run.commit = commits.fetch_commit(view, step)
+        self._update_work(view, stepper, stepper.run)
+        self._request_inputs(view, stepper, spec)
 
-    def check_invariants(self) -> None:
-        for subscription in self._subscriptions.values():
-            subscription.check_invariants()
+    def _update_work(self, view: View, stepper: Stepper, run: StepRun | None) -> None:
+        if run is None or run.shards is None:
+            return
+        work, name = Work(), view.recipient
+        shards, slices = tuple(range(run.spec.shard_count)), tuple(range(run.spec.slice_count))
+        if (assignment := view.get_assignment(run.step)) is not None and run.generation == view.generation:
+            own_slices = tuple(index for index in slices if name in assignment.own.get_reducers(index))
+            work = Work(tuple(assignment.own.list_shards(name)), own_slices)
+        elif run is stepper.run and run.commit is not None:
+            if self.source is InputSource.BOTH and not run.shards.has_all_sums:
+                work = Work(shards, slices)
+            elif 0 < view.rerun_step <= run.step:
+                work = Work(shards, needs_pieces=False)
+        stepper.set_work(run, work, self._get_batch(run.spec))
 
-    def _choose_source(self, view: View, stepper: Stepper) -> InputSource:
+    def _request_inputs(self, view: View, stepper: Stepper, spec: StepSpec | None) -> None:
+        """A later shard's streams are not requested early, since they would delay the current one's."""
+        run, streams = stepper.active_run, []
+        has_total = spec is not None and spec.is_sharded and spec.step <= view.head
+        if InputSource.STREAMS in self.source and not has_total:
+            streams.append(MAIN_STREAM)
+        if run is None or run.shards is None:
+            self._gradients.stop()
+        else:
+            (shards, slices, _), shard = run.shards.work, run.shards.find_current_shard()
+            streams += shards if shard is None else shards[: shards.index(shard) + 1]
+            self._gradients.fetch_parts(view, run.outputs, slices, stepper.discard_count)
+        self.streams.set_streams(view, stepper, streams)
+        needs_batch = InputSource.STREAMS in self.source or bool(streams)
+        self._fetch_batches(view, spec if needs_batch else None, stepper.version)
+
+    def _choose_source(self, view: View, stepper: Stepper, is_sharded: bool) -> InputSource:
         step, run, now = stepper.next_step, stepper.run, self._context.outbox.now
-        usual_source = InputSource.STREAMS if view.is_holder else InputSource.RECORDS
+        uses_streams = view.is_holder and not (is_sharded and run is None and step <= view.head)
+        usual_source = InputSource.STREAMS if uses_streams else InputSource.RECORDS
         if step > view.head or (run is not None and run.has_all_inputs):
             self._progress = None
             return usual_source
         if self.record_fetcher.has_record(step):
             return InputSource.RECORDS
-        progress = (step, *map(stepper.count_inputs, Direction), self._reader.received_bytes)
+        streams = range(MAIN_STREAM, run.spec.shard_count if run else 0)
+        payload_count = sum(stepper.count_inputs(stream, key) for stream in streams for key in Direction)
+        progress = (step, payload_count + len(run.outputs.parts if run else ()), self._reader.received_bytes)
         if progress != self._progress:
             self._progress, self._progress_time = progress, now
-        has_usual_source = view.is_holder or bool(view.get_other_holders())
+        has_usual_source = uses_streams or bool(view.get_other_holders())
         if (
             now - self._progress_time >= TIMEOUTS.silence_s
             or stepper.failed_attempt_count
@@ -144,16 +201,6 @@ class StepInputs:
             known.append(commit)
         return known
 
-    def _update_subscriptions(self, view: View, stepper: Stepper) -> None:
-        length = 0 if stepper.run is None else get_stream_length(stepper.run.spec)
-        for direction, subscription in self._subscriptions.items():
-            if InputSource.STREAMS in self.source:
-                count = stepper.count_inputs(direction)
-                position = StreamPosition(stepper.next_step, stepper.discard_count, count, count < length)
-                subscription.set_position(view, position)
-            else:
-                subscription.stop()
-
     def _get_batch(self, spec: StepSpec) -> Buffer | None:
         if not self._context.needs_batch(spec):
             return b""
@@ -166,7 +213,7 @@ class StepInputs:
             return
         self._batches = {step: batch for step, batch in self._batches.items() if step > settled_version}
         specs = []
-        if spec is not None and InputSource.STREAMS in self.source:
+        if spec is not None:
             specs = [
                 spec,
                 *(other for other in view.pending if view.is_holder and other.step == spec.step + 1),

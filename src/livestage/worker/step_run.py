@@ -1,83 +1,25 @@
 """One execution of one step. It turns inputs into executor calls, and their results into outputs.
 
-computing -> complete (it has all outputs) -> applying -> applied
+computing <-> complete (it has all outputs, until it gets a further shard) -> applying -> applied
 """
 
 import enum
-from dataclasses import dataclass, field
+from collections import defaultdict
+
+from msgspec.structs import replace
 
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import CorruptDataError
-from livestage.protocol.messages import VERIFIED_GENERATION, Direction, StreamPayload
-from livestage.protocol.records import REDUCTION_SIZE, Reduction, StageCommit, StageResult, StepSpec
-from livestage.protocol.schedule import iterate_passes
-from livestage.protocol.state import StageExecutor, StateImage
-from livestage.protocol.streams import PayloadStream
+from livestage.protocol.messages import MAIN_STREAM, VERIFIED_GENERATION, Direction, StreamPayload
+from livestage.protocol.records import REDUCTION_SIZE, Reduction, StageCommit, StageResult
+from livestage.protocol.state import StateImage
 from livestage.storage.step_records import StepRecord
-from livestage.worker.actions import ComputeTask, TaskFinished
+from livestage.worker.actions import TaskFinished
 from livestage.worker.context import StageContext
-
-StreamPair = tuple[PayloadStream, PayloadStream]
-"""Indexed by `Direction`."""
-
-
-def create_streams() -> StreamPair:
-    return PayloadStream(), PayloadStream()
-
-
-def get_stream_length(spec: StepSpec) -> int:
-    return 0 if spec.is_skipped else spec.microbatch_count + 1
-
-
-@dataclass(eq=False)
-class StepOutputs:
-    spec: StepSpec
-    generation: int
-    """`VERIFIED_GENERATION` once they match the commit record."""
-    start_time: float
-    streams: StreamPair = field(default_factory=create_streams)
-
-    @property
-    def is_complete(self) -> bool:
-        return min(map(len, self.streams)) == get_stream_length(self.spec)
-
-
-class StepTask(ComputeTask):
-    """A call that changes the executor's state."""
-
-
-@dataclass(eq=False)
-class _BeginStep(StepTask):
-    spec: StepSpec
-    batch: Buffer
-
-    def run(self, executor: StageExecutor) -> None:
-        executor.begin_step(self.spec, self.batch)
-
-
-@dataclass(eq=False)
-class _RunPass(StepTask):
-    direction: Direction
-    index: int
-    payload: Buffer
-
-    def run(self, executor: StageExecutor) -> Buffer:
-        run_pass = executor.forward if self.direction is Direction.FORWARD else executor.backward
-        return run_pass(self.index, self.payload)
-
-
-class _FinishBackward(StepTask):
-    def run(self, executor: StageExecutor) -> Reduction:
-        return executor.finish_backward()
-
-
-@dataclass(eq=False)
-class _ApplyUpdate(StepTask):
-    total: Reduction
-
-    def run(self, executor: StageExecutor) -> StateImage:
-        executor.apply(self.total)
-        return executor.capture()
+from livestage.worker.pass_run import PassRun
+from livestage.worker.shard_work import ShardWork
+from livestage.worker.step_outputs import StepOutputs, StreamPair, create_streams, get_stream_length
+from livestage.worker.step_tasks import ApplyUpdate, BeginStep, FinishBackward, LoadSum, RunPass
 
 
 class RunPhase(enum.IntEnum):
@@ -88,101 +30,133 @@ class RunPhase(enum.IntEnum):
 
 
 class StepRun:
-    def __init__(self, context: StageContext, record: StepRecord, generation: int) -> None:
-        """`record` has the inputs that have arrived, and receives the others."""
+    def __init__(
+        self, context: StageContext, record: StepRecord, generation: int, inputs: dict[int, StreamPair]
+    ) -> None:
+        """`record` has what has arrived of its content, and receives the rest. `inputs` is by stream."""
         self.phase = RunPhase.COMPUTING
         self.spec = record.spec
         self.step = record.spec.step
         self.generation = generation
         self.record = record
-        self.inputs = (record.forward, record.backward)
+        self.inputs = defaultdict(create_streams, inputs)
         self.outputs = StepOutputs(self.spec, generation, context.outbox.now)
+        self.shards: ShardWork | None = None
+        if self.spec.is_sharded:
+            self.shards = ShardWork(context, self.outputs, self.inputs, record.forward)
+        else:
+            self.inputs[MAIN_STREAM] = (record.forward, record.backward)
+        self.commit: StageCommit | None = None
+        """Of a sharded step. It replaces the main stream, which only the step's first execution has."""
         self.total = Reduction()
         self.result: StageResult | None = None
         self.image: StateImage | None = None
         self.compute_s = 0.0
-        self.transfer_s = [0.0, 0.0]
+        self.replay_s = 0.0
+        """The part of `compute_s` that an execution from the step record takes."""
+        self._transfer_s = [0.0, 0.0]
         """For each direction, the longest that a payload took to arrive."""
         self._context = context
-        self._passes = list(iterate_passes(self.spec))
-        self._started_pass_count = 0
+        self._main = PassRun(context, self.outputs, MAIN_STREAM, self.inputs[MAIN_STREAM])
         self._own_reduction: Reduction | None = None
-        if not self.spec.is_skipped:
-            self._add_pipeline_end_inputs()
-        context.outbox.start_task(_BeginStep(self.spec, record.batch))
+        if context.is_last_stage:
+            self._add_input(
+                MAIN_STREAM, Direction.BACKWARD, len(self._main.microbatches), Reduction().encode()
+            )
+        context.outbox.start_task(BeginStep(self.spec, record.batch))
 
     @property
     def has_all_inputs(self) -> bool:
-        """Whether nothing more must arrive. The first stage computes the total itself."""
-        forward_count, backward_count = map(len, self.inputs)
+        """Whether nothing more must arrive for the update. The first stage computes the total itself."""
+        if self.shards is not None and not self.shards.has_all_sums:
+            return False
+        forward_count, backward_count = map(len, self._main.inputs)
         count = min(forward_count + self._context.is_first_stage, backward_count)
-        return count >= get_stream_length(self.spec)
+        return self.commit is not None or count >= get_stream_length(self.spec, MAIN_STREAM)
 
-    def add_input(self, direction: Direction, index: int, payload: Buffer) -> None:
-        if index < get_stream_length(self.spec):
-            self.inputs[direction].insert(index, payload)
+    def estimate_busy_s(self) -> float | None:
+        """Return a time that is comparable between holders, whatever their shards."""
+        if self.shards is None:
+            return self.compute_s + sum(self._transfer_s)
+        shard_s = self.shards.estimate_shard_s()
+        return None if shard_s is None else shard_s + self.replay_s
 
     def add_payload(self, message: StreamPayload) -> None:
         transfer_s = self._context.outbox.now - self.outputs.start_time - message.elapsed_s
-        self.transfer_s[message.direction] = max(self.transfer_s[message.direction], transfer_s)
-        self.add_input(message.direction, message.index, message.payload)
+        self._transfer_s[message.direction] = max(self._transfer_s[message.direction], transfer_s)
+        self._add_input(message.stream, message.direction, message.index, message.payload)
+
+    def add_record(self, record: StepRecord) -> None:
+        if self.shards is not None:
+            self.shards.add_sums(record.forward)
+            return
+        for direction, stream in zip(Direction, (record.forward, record.backward), strict=True):
+            for index, payload in enumerate(stream.payloads):
+                self._add_input(MAIN_STREAM, direction, index, payload)
 
     def handle_task(self, event: TaskFinished) -> None:
         self.compute_s += event.duration_s
+        if self.shards is None or isinstance(event.task, BeginStep | LoadSum | ApplyUpdate):
+            self.replay_s += event.duration_s
         match event.task:
-            case _RunPass(direction):
-                self.outputs.streams[direction].append(event.result)
-            case _FinishBackward():
-                self._own_reduction = event.result
-            case _ApplyUpdate():
+            case BeginStep():
+                pass
+            case ApplyUpdate():
                 self._set_result(event.result)
+            case _ if self.shards is not None:
+                self.shards.handle_task(event)
+                self._own_reduction = self.shards.reduction
+            case RunPass() as task:
+                self._main.finish_pass(task, event.result)
+            case FinishBackward():
+                self._own_reduction = event.result
 
     def use_inputs(self) -> None:
-        """Start the passes whose inputs have arrived. Raises `CorruptDataError` for a malformed input."""
-        if self.phase is not RunPhase.COMPUTING:
+        """Start the calls whose inputs have arrived. Raises `CorruptDataError` for a malformed input.
+
+        For an applied step, the executor must have begun the step again, from its parent.
+        """
+        if self.shards is not None and self.phase is not RunPhase.APPLYING:
+            self.shards.start_calls()
+        if self.phase > RunPhase.COMPLETE:
             return
-        outbox = self._context.outbox
-        while self._started_pass_count < len(self._passes):
-            is_forward, index = self._passes[self._started_pass_count]
-            direction = Direction.FORWARD if is_forward else Direction.BACKWARD
-            payloads = self.inputs[direction].payloads
-            if index >= len(payloads):
-                return
-            outbox.start_task(_RunPass(direction, index, payloads[index]))
-            self._started_pass_count += 1
-            if self._started_pass_count == len(self._passes):
-                outbox.start_task(_FinishBackward())
+        while (task := self._main.take_pass()) is not None:
+            self._context.outbox.start_task(task)
+            if self._main.has_started_all:
+                self._context.outbox.start_task(FinishBackward())
         if self._own_reduction is not None:
             self._pass_reductions(self._own_reduction)
-        if self.outputs.is_complete:
-            self.phase = RunPhase.COMPLETE
+        elif not self.spec.is_skipped:
+            return
+        has_total = self.commit is not None or self.outputs.is_complete(MAIN_STREAM)
+        is_complete = has_total and (self.shards is None or self.shards.is_finished)
+        self.phase = RunPhase.COMPLETE if is_complete else RunPhase.COMPUTING
 
     def apply_update(self) -> None:
         self.phase = RunPhase.APPLYING
-        self._context.outbox.start_task(_ApplyUpdate(self.total))
+        if self.shards is not None:
+            self.total = self.total if self.commit is None else self.commit.reduction
+            self.record.forward.append(self.total.encode())
+        self._context.outbox.start_task(ApplyUpdate(self.total))
 
     def verify_result(self, commit: StageCommit) -> bool:
         """Return whether the applied step equals `commit`. Its outputs then hold in every generation."""
-        expected = (commit.spec, commit.result, commit.reduction.encode())
+        expected = (commit.spec, commit.get_voted_result(), commit.reduction.encode())
         if (self.spec, self.result, self.total.encode()) != expected:
             return False
+        if self.shards is not None:
+            self.shards.discard_unverified_outputs(commit.result.forward_output)
         self.outputs.generation = VERIFIED_GENERATION
         return True
 
-    def _add_pipeline_end_inputs(self) -> None:
-        count = self.spec.microbatch_count
-        for index in range(count):
-            if self._context.is_first_stage:
-                self.add_input(Direction.FORWARD, index, b"")
-            if self._context.is_last_stage:
-                self.add_input(Direction.BACKWARD, index, b"")
-        if self._context.is_last_stage:
-            self.add_input(Direction.BACKWARD, count, Reduction().encode())
+    def _add_input(self, stream: int, direction: Direction, index: int, payload: Buffer) -> None:
+        if index < get_stream_length(self.spec, stream):
+            self.inputs[stream][direction].insert(index, payload)
 
     def _pass_reductions(self, own_reduction: Reduction) -> None:
-        count = self.spec.microbatch_count
-        forward_input, backward_input = self.inputs
-        forward_output, backward_output = self.outputs.streams
+        count = len(self._main.microbatches)
+        forward_input, backward_input = self._main.inputs
+        forward_output, backward_output = self._main.outputs
         if len(backward_output) == count < len(backward_input):
             partial_sum = _decode_reduction(backward_input.payloads[count]).add(own_reduction).encode()
             backward_output.append(partial_sum)
@@ -193,17 +167,17 @@ class StepRun:
             forward_output.append(self.total.encode())
 
     def _set_result(self, image: StateImage) -> None:
-        count, length = self.spec.microbatch_count, get_stream_length(self.spec)
-        forward_input, backward_input = self.inputs
-        forward_output, backward_output = self.outputs.streams
         self.phase, self.image = RunPhase.APPLIED, image
-        self.result = StageResult(
-            forward_input.compute_prefix_digest(count),
-            forward_output.compute_prefix_digest(count),
-            backward_input.compute_prefix_digest(length),
-            backward_output.compute_prefix_digest(length),
-            image.descriptor.compute_state_digest(),
-        )
+        state_digest = image.descriptor.compute_state_digest()
+        self.result = StageResult(*self._main.compute_digests(has_reduction=True), state_digest)
+        if self.shards is not None:
+            if self.commit is not None and not self.outputs.is_complete(MAIN_STREAM):
+                self.result = self.commit.result
+                del self.outputs.streams[MAIN_STREAM]
+            sums_digest = self.record.forward.compute_prefix_digest(self.spec.slice_count)
+            self.result = replace(
+                self.result, forward_input=sums_digest, forward_output=b"", state_digest=state_digest
+            )
 
 
 def _decode_reduction(payload: Buffer) -> Reduction:

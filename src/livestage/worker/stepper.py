@@ -5,6 +5,9 @@
 A step is *settled* once its result equals the commit record's and its step record is durable. The next step
 can run, but not apply, before that. Every failure has one remedy: discard the steps that it affects, and load
 the newest remaining image into the executor again.
+
+A holder that gets further work of a sharded step that it has applied *resumes* it: the executor returns
+to the parent version until the work is done or the step commits. The applied image and its vote stay valid.
 """
 
 import enum
@@ -15,10 +18,12 @@ from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import CorruptDataError, check_invariant
 from livestage.protocol.job import MAX_MICROBATCH_COUNT
 from livestage.protocol.messages import (
+    MAIN_STREAM,
     MAX_TRACEBACK_LENGTH,
     NO_VERSION,
     VERIFIED_GENERATION,
     Direction,
+    GradientPart,
     StepFailure,
     StreamPayload,
 )
@@ -28,7 +33,10 @@ from livestage.protocol.timeouts import TIMEOUTS, compute_backoff
 from livestage.storage.step_records import StepRecord
 from livestage.worker.actions import TaskFinished
 from livestage.worker.context import StageContext
-from livestage.worker.step_run import RunPhase, StepOutputs, StepRun, StepTask, StreamPair, create_streams
+from livestage.worker.shard_work import Work
+from livestage.worker.step_outputs import StepOutputs, StreamPair, create_streams
+from livestage.worker.step_run import RunPhase, StepRun
+from livestage.worker.step_tasks import BeginStep, StepTask
 from livestage.worker.watchdog import Watchdog
 
 
@@ -67,12 +75,13 @@ class Stepper:
         """Errors and mismatches since the last step that settled."""
         self.discard_count = 0
         """Increases whenever received inputs are discarded, so that they are requested again."""
-        self.last_compute_s = self.last_busy_s = 0.0
+        self.last_compute_s = self.last_replay_s = self.last_busy_s = 0.0
         self._context = context
         self._generation = generation
         self._watchdog = Watchdog(context.outbox)
-        self._early_inputs: dict[int, StreamPair] = {}
-        """Of steps that have not started."""
+        self._early_inputs: dict[int, dict[int, StreamPair]] = {}
+        """By step and stream, for steps that have not started."""
+        self._is_resumed = False
         self._failed_step = 0
         self._retry_time = -math.inf
         self._is_load_due = False
@@ -81,19 +90,37 @@ class Stepper:
     def next_step(self) -> int:
         return self.version + (1 if self.applied is None else 2)
 
+    @property
+    def active_run(self) -> StepRun | None:
+        """The step that the executor is in."""
+        return self.applied if self._is_resumed else self.run
+
+    @property
+    def active_step(self) -> int:
+        return self.next_step - self._is_resumed
+
     def can_start(self) -> bool:
         """An applied step of an earlier generation may be wrong, so nothing builds on it."""
         return (
-            self.run is None
+            self.active_run is None
             and self.phase is StepperPhase.READY
             and (self.applied is None or self.applied.generation == self._generation)
             and self._context.outbox.now >= self._retry_time
         )
 
-    def count_inputs(self, direction: Direction) -> int:
-        """Return how many payloads of `next_step` have arrived."""
-        streams = self._early_inputs.get(self.next_step) if self.run is None else self.run.inputs
-        return 0 if streams is None else len(streams[direction].payloads)
+    def count_inputs(self, stream: int, direction: Direction) -> int:
+        """Return how many payloads of `active_step` have arrived."""
+        run = self.active_run
+        inputs = self._early_inputs.get(self.next_step, {}) if run is None else run.inputs
+        return len(inputs[stream][direction]) if stream in inputs else 0
+
+    def has_shard_outputs(self, first_step: int) -> bool:
+        """Return whether the settled steps from `first_step` on have the streams of all their shards."""
+        return all(
+            (outputs := self.outputs.get(step)) is not None
+            and all(map(outputs.is_complete, range(outputs.spec.shard_count)))
+            for step in range(first_step, self.version + 1)
+        )
 
     def load_state(self, version: int, image: StateImage) -> None:
         """Replace the state with a version whose chunks were just checked."""
@@ -109,31 +136,53 @@ class Stepper:
 
     def start_step(self, spec: StepSpec, batch: Buffer) -> None:
         """Run `next_step` on payloads from the adjacent stages."""
-        streams = self._early_inputs.get(spec.step) or create_streams()
+        streams = self._early_inputs.get(spec.step, {}).get(MAIN_STREAM) or create_streams()
+        if spec.is_sharded:
+            batch, streams = b"", create_streams()
         self.replay_step(StepRecord(self._context.stage, spec, batch, *streams))
 
     def replay_step(self, record: StepRecord) -> None:
         check_invariant(record.spec.step == self.next_step, "a state accepts only the next step")
-        self._early_inputs.pop(self.next_step, None)
-        self.run = StepRun(self._context, record, self._generation)
+        inputs = self._early_inputs.pop(self.next_step, {})
+        self.run = StepRun(self._context, record, self._generation, inputs)
         self.outputs[self.run.step] = self.run.outputs
         self._use_inputs(self.run)
 
     def add_payload(self, message: StreamPayload) -> None:
         if message.generation not in (self._generation, VERIFIED_GENERATION):
             return
-        if self.run is not None and message.step == self.run.step:
-            self.run.add_payload(message)
-            self._use_inputs(self.run)
+        if (run := self.active_run) is not None and message.step == run.step:
+            run.add_payload(message)
+            self._use_inputs(run)
         elif message.step - self.next_step in (0, 1) and message.index <= MAX_MICROBATCH_COUNT:
-            streams = self._early_inputs.setdefault(message.step, create_streams())
+            inputs = self._early_inputs.setdefault(message.step, {})
+            streams = inputs.setdefault(message.stream, create_streams())
             streams[message.direction].insert(message.index, message.payload)
 
+    def add_gradient_part(self, part: GradientPart, payload: Buffer) -> None:
+        if (run := self.active_run) is not None and run.shards is not None:
+            run.shards.add_part(part, payload)
+            self._use_inputs(run)
+
     def complete_inputs(self, run: StepRun, record: StepRecord) -> None:
-        for direction, stream in zip(Direction, (record.forward, record.backward), strict=True):
-            for index, payload in enumerate(stream.payloads):
-                run.add_input(direction, index, payload)
+        run.add_record(record)
         self._use_inputs(run)
+
+    def set_work(self, run: StepRun, work: Work, batch: Buffer | None) -> None:
+        """Replace the worker's share of the running or the applied sharded step."""
+        if (shards := run.shards) is None:
+            return
+        shards.work, shards.batch = work, batch
+        is_resumable = run is not self.active_run and self.phase is StepperPhase.READY
+        if is_resumable and not shards.is_finished and self.image is not None:
+            self._context.outbox.log_event("step_resumed", step=run.step, shards=list(work.shards))
+            self._discard_steps(self.next_step)
+            self._is_resumed = True
+            shards.forget_started_calls()
+            self._context.outbox.start_task(_LoadImage(self.image, is_checked=True))
+            self._context.outbox.start_task(BeginStep(run.spec, b""))
+        if run is self.active_run:
+            self._use_inputs(run)
 
     def apply_step(self) -> None:
         """Start the update, if the running step is ready for it. The caller has memory for its image."""
@@ -142,20 +191,26 @@ class Stepper:
 
     def settle_step(self, run: StepRun, commit: StageCommit, is_durable: bool) -> None:
         report = self._context.report
+        if self._is_resumed:
+            self._reload_state(self.next_step)
         if not run.verify_result(commit):
             self._context.outbox.log_event("commit_mismatch", step=run.step)
             # The reload also finds damage, but a quarantine can end this session first.
-            is_stream_wrong = run.result is not None and run.result.has_wrong_stream(commit.result)
+            is_stream_wrong = run.result is not None and run.result.has_wrong_stream(
+                commit.get_voted_result()
+            )
             if run.spec == commit.spec and (is_stream_wrong or run.record.matches_commit(commit)):
                 report.record_corruption(f"the committed inputs of step {run.step} gave another result")
             self._retry_step(run.step)
         elif is_durable:
             self.version, self.digest, self.image = run.step, commit.result.state_digest, run.image
             self.applied, self.last_compute_s = None, run.compute_s
-            self.last_busy_s = run.compute_s + sum(run.transfer_s)
+            self.last_replay_s, self.last_busy_s = run.replay_s, run.estimate_busy_s() or self.last_busy_s
+            if (previous := self.outputs.get(run.step - 1)) is not None:
+                previous.parts.clear()
             if self.version >= self._failed_step:
                 self.failed_attempt_count = 0
-            report.add_counts(step_count=1, compute_s=run.compute_s)
+            report.add_counts(step_count=1, compute_s=run.compute_s, replay_s=run.replay_s)
 
     def discard_outputs(self, retention_floor: int) -> None:
         while self.outputs and (step := next(iter(self.outputs))) <= min(retention_floor, self.version):
@@ -175,13 +230,14 @@ class Stepper:
             self.discard_state()
         elif isinstance(event.result, Exception):
             self._handle_error(event.result)
-        elif self.run is None:
+        elif isinstance(event.task, _LoadImage):
             self.phase, self.has_loaded = StepperPhase.READY, True
-        else:
-            self.run.handle_task(event)
-            self._use_inputs(self.run)
-            if self.run is not None and self.run.phase is RunPhase.APPLIED:
-                self.applied, self.run, self.failure = self.run, None, None
+        elif (run := self.active_run) is not None:
+            run.handle_task(event)
+            if run is self.run and run.phase is RunPhase.APPLIED:
+                self.applied, self.run, self.failure = run, None, None
+            else:
+                self._use_inputs(run)
 
     def handle_tick(self) -> None:
         self._watchdog.handle_tick(None if self.run is None else self.run.step, self.last_compute_s)
@@ -195,6 +251,7 @@ class Stepper:
         check_invariant(not run or run.step == self.next_step, "steps run in order")
         check_invariant(not applied or applied.step == self.version + 1, "one step at most is unsettled")
         check_invariant(not (run and applied and run.phase > RunPhase.COMPLETE), "one update at a time")
+        check_invariant(not self._is_resumed or bool(applied and not run), "a resumed step runs alone")
         if self.outputs:
             first_step, last_step = next(iter(self.outputs)), next(reversed(self.outputs))
             check_invariant(last_step == self.next_step - (not run), "the newest step has outputs")
@@ -206,10 +263,12 @@ class Stepper:
         except CorruptDataError as error:
             self._context.report.record_corruption(f"step {run.step}: {error}")
             self._retry_step(run.step)
+        if self._is_resumed and run.shards is not None and run.shards.is_finished:
+            self._reload_state(self.next_step)
 
     def _handle_error(self, error: Exception) -> None:
         """One error can be the server's, so only a repeat or a hang is reported."""
-        step, text = self.next_step, str(error)
+        step, text = self.active_step, str(error)
         if hang_s := self._watchdog.get_hang_duration(step):
             text += f"\nOne call of model code in step {step} did not return within {hang_s:.0f} s."
         text = text[-MAX_TRACEBACK_LENGTH:]
@@ -227,6 +286,9 @@ class Stepper:
 
     def _roll_back(self, first_step: int) -> None:
         self._context.report.add_counts(rollback_count=1)
+        self._reload_state(first_step)
+
+    def _reload_state(self, first_step: int) -> None:
         self._discard_steps(first_step)
         self.phase, self._is_load_due = StepperPhase.LOADING, True
         self._start_due_load()
@@ -239,7 +301,7 @@ class Stepper:
 
     def _discard_steps(self, first_step: int) -> None:
         self._context.outbox.cancel_tasks(StepTask)
-        self.run = None
+        self.run, self._is_resumed = None, False
         if self.applied is not None and self.applied.step >= first_step:
             self.applied = None
         for step in [step for step in self.outputs if step >= first_step]:

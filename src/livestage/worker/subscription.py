@@ -13,6 +13,7 @@ from typing import NamedTuple
 
 from livestage.protocol.errors import check_invariant
 from livestage.protocol.messages import (
+    MAIN_STREAM,
     VERIFIED_GENERATION,
     Announce,
     AnnounceRequest,
@@ -41,16 +42,19 @@ class StreamPosition(NamedTuple):
     payload_count: int = 0
     is_awaited: bool = False
     """The step is running, and lacks a payload of this stream."""
+    assigned_sources: tuple[str, ...] = ()
+    """In a sharded step, the holders that compute this stream, the best first."""
 
 
 class Subscription:
-    def __init__(self, context: StageContext, direction: Direction) -> None:
+    def __init__(self, context: StageContext, direction: Direction, stream: int = MAIN_STREAM) -> None:
         self.phase = SubscriptionPhase.STOPPED
         self.source: str | None = None
         self._source_stage = context.stage + (-1 if direction is Direction.FORWARD else 1)
         self._context = context
         self._outbox = context.outbox
         self._direction = direction
+        self._stream = stream
         self._position = StreamPosition()
         self._members: list[str] = []
         self._ranked_sources: list[str] = []
@@ -72,9 +76,8 @@ class Subscription:
         return message.source_stage == self._source_stage and sender in self._members
 
     def handle_view(self, view: View) -> None:
-        peers = view.upstream if self._direction is Direction.FORWARD else view.downstream
         old_sources, was_usable = self._ranked_sources, self.source in self._ranked_sources
-        self._members, self._ranked_sources = [peer.name for peer in peers], rank_sources(view, peers)
+        self._rank_sources(view)
         self._avoided_sources = {n: time for n, time in self._avoided_sources.items() if n in self._members}
         if not set(self._ranked_sources) <= set(old_sources):
             self._keepalive_time = -math.inf
@@ -99,13 +102,17 @@ class Subscription:
         is_restart = self.phase is SubscriptionPhase.STOPPED or position.discard_count != old.discard_count
         if is_restart or position.step != old.step:
             self.phase, self._poll_count, self._retry_count = SubscriptionPhase.STREAMING, 0, 0
+            self._rank_sources(view)
             self._subscribe(view, self._choose_source(), is_restart)
-        elif position.is_awaited != old.is_awaited:
+            return
+        if position.assigned_sources != old.assigned_sources:
+            self.handle_view(view)
+        if position.is_awaited != old.is_awaited:
             self._await_stream(view)
 
     def stop(self) -> None:
         if self.source is not None:
-            self._outbox.send(self.source, Unsubscribe(self._direction))
+            self._outbox.send(self.source, Unsubscribe(self._direction, self._stream))
         self.phase, self.source = SubscriptionPhase.STOPPED, None
         self._position, self._deadline = StreamPosition(), math.inf
 
@@ -125,17 +132,24 @@ class Subscription:
         check_invariant(self.source is None or self.source in self._members, "a source is a member")
         check_invariant(self._position.is_awaited == (self._deadline < math.inf), "every wait has a deadline")
 
+    def _rank_sources(self, view: View) -> None:
+        peers = view.upstream if self._direction is Direction.FORWARD else view.downstream
+        self._members, replicas = [peer.name for peer in peers], rank_sources(view, peers)
+        self._ranked_sources = [
+            name for name in self._position.assigned_sources if name in replicas
+        ] or replicas
+
     def _choose_source(self) -> str | None:
         return min(self._ranked_sources, key=self._avoided_sources.__contains__, default=None)
 
     def _send_poll(self, names: list[str]) -> None:
         self._announcements, self._keepalive_time = {}, self._outbox.now + TIMEOUTS.trend_s
         for name in names:
-            self._outbox.send(name, AnnounceRequest(self._direction))
+            self._outbox.send(name, AnnounceRequest(self._direction, self._stream, self._position.step))
 
     def _find_suppliers(self, view: View) -> list[str]:
         """Return the members that announced the missing payload, the best first."""
-        step, _, count, _ = self._position
+        step, count = self._position.step, self._position.payload_count
         return [
             name
             for name in dict.fromkeys(self._ranked_sources + self._members)
@@ -163,7 +177,7 @@ class Subscription:
 
     def _subscribe(self, view: View, source: str | None, is_restart: bool = True) -> None:
         if self.source not in (None, source):
-            self._outbox.send(str(self.source), Unsubscribe(self._direction))
+            self._outbox.send(str(self.source), Unsubscribe(self._direction, self._stream))
         if source is not None:
             message = Subscribe(
                 self._source_stage,
@@ -173,6 +187,7 @@ class Subscription:
                 self._position.payload_count,
                 is_restart=is_restart or source != self.source,
                 is_overdue=self._retry_count > 0,
+                stream=self._stream,
             )
             self._outbox.send(source, message)
         self.source = source

@@ -1,0 +1,88 @@
+"""The executor calls of a step. A call that yields a piece or a sum hashes it, off the protocol thread."""
+
+from dataclasses import dataclass
+
+from livestage.protocol.digests import Buffer, compute_digest, compute_stream_digest
+from livestage.protocol.messages import Direction
+from livestage.protocol.records import Reduction, StepSpec
+from livestage.protocol.shards import SumResult
+from livestage.protocol.state import StageExecutor, StateImage
+from livestage.worker.actions import ComputeTask
+
+
+class StepTask(ComputeTask):
+    """A call that changes the executor's state."""
+
+
+@dataclass(eq=False)
+class BeginStep(StepTask):
+    spec: StepSpec
+    batch: Buffer
+
+    def run(self, executor: StageExecutor) -> None:
+        executor.begin_step(self.spec, self.batch)
+
+
+@dataclass(eq=False)
+class BeginShard(StepTask):
+    shard: int
+    batch: Buffer
+
+    def run(self, executor: StageExecutor) -> None:
+        executor.begin_shard(self.shard, self.batch)
+
+
+@dataclass(eq=False)
+class RunPass(StepTask):
+    stream: int
+    direction: Direction
+    microbatch: int
+    payload: Buffer
+
+    def run(self, executor: StageExecutor) -> Buffer:
+        run_pass = executor.forward if self.direction is Direction.FORWARD else executor.backward
+        return run_pass(self.microbatch, self.payload)
+
+
+class FinishBackward(StepTask):
+    def run(self, executor: StageExecutor) -> Reduction:
+        return executor.finish_backward()
+
+
+@dataclass(eq=False)
+class ComputePiece(StepTask):
+    shard: int
+    slice_index: int
+
+    def run(self, executor: StageExecutor) -> tuple[Buffer, bytes]:
+        piece = executor.compute_piece(self.slice_index)
+        return piece, compute_digest(piece)
+
+
+@dataclass(eq=False)
+class SumPieces(StepTask):
+    slice_index: int
+    pieces: list[Buffer]
+
+    def run(self, executor: StageExecutor) -> tuple[Buffer, SumResult]:
+        input_digest = compute_stream_digest(self.pieces)
+        payload = executor.sum_pieces(self.slice_index, self.pieces)
+        return payload, SumResult(self.slice_index, input_digest, compute_digest(payload))
+
+
+@dataclass(eq=False)
+class LoadSum(StepTask):
+    slice_index: int
+    payload: Buffer
+
+    def run(self, executor: StageExecutor) -> Reduction:
+        return executor.load_sum(self.slice_index, self.payload)
+
+
+@dataclass(eq=False)
+class ApplyUpdate(StepTask):
+    total: Reduction
+
+    def run(self, executor: StageExecutor) -> StateImage:
+        executor.apply(self.total)
+        return executor.capture()
