@@ -14,7 +14,7 @@ from tests.simulation.operations import Operations
 from tests.simulation.recovery import offer_recovered_state
 from tests.simulation.resources import check_resources
 from tests.simulation.scheduler import Violation
-from tests.simulation.settings import draw_settings
+from tests.simulation.settings import add_shards, draw_settings
 from tests.simulation.simulation import (
     CONVERGENCE_LIMIT_S,
     RESUME_LIMIT_S,
@@ -26,6 +26,8 @@ from tests.simulation.simulation import (
 RESOURCE_CHECK_PROBABILITY = 0.1
 EXPORT_CHECK_PROBABILITY = 0.1
 DRAIN_NOTICE_S = 60.0
+FIRST_SHARDED_SEED = 1_000_000
+"""From this seed on, the job has several shards."""
 
 
 @dataclass(frozen=True)
@@ -304,6 +306,8 @@ def run_seed(
     start_s, generator = time.process_time(), random.Random(seed)
     drawn_profile = generator.choices(list(PROFILES), [weight for weight, _ in PROFILES.values()])[0]
     profile, settings, violation = profile or drawn_profile, draw_settings(generator, server_count), None
+    if seed >= FIRST_SHARDED_SEED:
+        settings = add_shards(settings, generator)
     if trace is not None:
         trace(f"seed {seed}, {profile}, {settings}")
     with create_simulation(seed, settings, trace) as simulation:

@@ -87,6 +87,19 @@ def _use_fleet_ratios(settings: Settings, generator: random.Random) -> Settings:
     )
 
 
+def add_shards(settings: Settings, generator: random.Random) -> Settings:
+    """Give a fleet from fewer holders than shards to three holders a shard."""
+    shard_count, stage_count = generator.choice((2, 2, 3, 4)), settings.shape.stage_count
+    settings = replace(settings, data_parallel_size=shard_count, microbatch_count=generator.choice((1, 4, 6)))
+    if settings.server_count >= 50:
+        return replace(settings, data_parallel_size=4, holders_per_stage=10)
+    if stage_count > 3 or generator.random() < 0.4:
+        return settings
+    holder_count = min(9, 2 * shard_count + generator.choice((0, 0, 1, shard_count)))
+    server_count = stage_count * holder_count + generator.randrange(3)
+    return replace(settings, holders_per_stage=holder_count, server_count=server_count)
+
+
 def draw_settings(generator: random.Random, server_count: int | None = None) -> Settings:
     choose = generator.choice
     if server_count is None:

@@ -136,7 +136,7 @@ class StepRun:
         self.phase = RunPhase.APPLYING
         if self.shards is not None:
             self.total = self.total if self.commit is None else self.commit.reduction
-            self.record.forward.append(self.total.encode())
+            self.record.forward.insert(self.spec.slice_count, self.total.encode())
         self._context.outbox.start_task(ApplyUpdate(self.total))
 
     def verify_result(self, commit: StageCommit) -> bool:
