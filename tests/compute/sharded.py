@@ -91,8 +91,14 @@ class Stateful(Composed):
         return super().create_optimizer(module)
 
 
-def create_job(model=Composed, shard_count=3, gradient_bits=32, boundary_bits=32, **options):
+def create_job(
+    model=Composed, shard_count=3, gradient_bits=32, boundary_bits=32, precision="float32", **options
+):
     job = composed.create_job(model, **options)
     return replace(
-        job, data_parallel_size=shard_count, gradient_bits=gradient_bits, boundary_bits=boundary_bits
+        job,
+        data_parallel_size=shard_count,
+        gradient_bits=gradient_bits,
+        boundary_bits=boundary_bits,
+        matmul_precision=precision,
     )

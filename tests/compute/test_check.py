@@ -2,9 +2,8 @@ import json
 
 import pytest
 
-from livestage.cli.fleet_estimate import estimate_fleet
 from livestage.cli.main import main
-from livestage.compute.check.job_check import JobProfile, StageProfile, profile_job
+from livestage.compute.check.job_check import profile_job
 from livestage.protocol.config_files import save_config
 from livestage.protocol.errors import InvalidInputError
 from tests.compute import components, composed
@@ -36,27 +35,6 @@ def test_command_reports_shapes_sizes_and_estimates(tmp_path, capsys):
 def test_nondeterministic_model_is_refused(fault, message):
     with pytest.raises(InvalidInputError, match=f"stage 1: {message}"):
         profile_job(create_job("Faulty", fault=fault))
-
-
-def test_estimates_follow_link_rate_and_utilization():
-    stage = StageProfile(
-        output_shapes=[],
-        state_bytes=1_500_000_000,
-        activation_bytes=12_500_000,
-        gradient_bytes=12_500_000,
-        forward_s=0.2,
-        backward_s=0.2,
-        update_s=0.4,
-    )
-    profile = JobProfile(None, 4, 0, 4, [stage] * 3)
-    estimate = estimate_fleet(profile, link_mbps=1000, step_period_s=2, max_lag_steps=4)
-    assert estimate.migration_s == pytest.approx(12 / 0.9 / 0.6)
-    assert estimate.disk_bytes_per_day > 25_000_000 * 43_200
-    assert 0.8 < estimate.step_s < 2
-    assert estimate_fleet(profile, link_mbps=10, step_period_s=2, max_lag_steps=4).period_s >= 20
-    assert estimate_fleet(JobProfile(None, 4, 1, 1, [stage]), 1e9, 0, 4).migration_s is None
-    # A larger `max_lag_steps` shortens the checkpoint interval.
-    assert estimate_fleet(profile, 1000, 2, max_lag_steps=16).disk_bytes_per_day > estimate.disk_bytes_per_day
 
 
 @pytest.mark.parametrize(

@@ -108,7 +108,9 @@ def assert_bits_independent_of_holder(job, batches):
 
 @pytest.mark.parametrize("gradient_bits", [32, 8, 4, 2])
 @pytest.mark.parametrize(
-    "options", [{"structure": "Stochastic"}, {"width": 613, "boundary_bits": 16}], ids=str
+    "options",
+    [{"structure": "Stochastic"}, {"width": 613, "boundary_bits": 16, "precision": "int8"}],
+    ids=str,
 )
 def test_bits_are_independent_of_the_shards_that_a_holder_computed(gradient_bits, options):
     job = create_job(Regressor, gradient_bits=gradient_bits, **options)

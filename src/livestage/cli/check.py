@@ -1,16 +1,21 @@
 """`livestage check`."""
 
+import json
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
+from msgspec.structs import asdict, replace
 
-from livestage.cli.fleet_estimate import FleetEstimate, estimate_fleet
+from livestage.cli.fleet_estimate import FleetEstimate, Link, Workload, estimate_fleet
 from livestage.cli.options import JsonOption
 from livestage.cli.output import create_progress_bar, print_json
+from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.quorum import QUORUM_SIZE
 
 if TYPE_CHECKING:
-    from livestage.compute.check.job_check import JobProfile
+    from livestage.cli.recommendation import Advice
+    from livestage.compute.check.profiles import JobProfile
 
 
 app = typer.Typer()
@@ -20,24 +25,36 @@ app = typer.Typer()
 def check_job(
     job_file: Annotated[Path, typer.Argument(metavar="JOB.toml")],
     link_mbps: Annotated[float, typer.Option(min=0.001, help="The link rate for the estimates.")] = 1000,
+    round_trip_ms: Annotated[float, typer.Option(min=0, help="The round-trip time between servers.")] = 10,
     step_period_s: Annotated[float, typer.Option(min=0, help="Time between batches; 0 is saturated.")] = 0,
     cores: Annotated[int, typer.Option(min=1, help="Cores per worker.")] = 1,
+    servers: Annotated[int | None, typer.Option(help="Recommend settings for this many workers.")] = None,
+    min_servers: Annotated[
+        int | None, typer.Option(help="Workers left after a reclaim. Default: one fewer for each stage.")
+    ] = None,
     is_json: JsonOption = False,
 ) -> None:
-    """Try the model on its example batch, and estimate step time, migration time and disk writes."""
+    """Try the model on its example batch, estimate its costs, and recommend settings for a fleet."""
     from livestage.protocol.config_files import load_config
     from livestage.protocol.job import JobConfig
 
     config = load_config(job_file, JobConfig)
+    server_range = _resolve_server_range(servers, min_servers, config.stage_count)
 
+    from livestage.cli.recommendation import Advice, create_advice
     from livestage.compute.check.job_check import profile_job
     from livestage.compute.numerics import activate_profile
 
     activate_profile(cores)
+    link, needs_advice = Link(link_mbps, round_trip_ms / 1000), bool(step_period_s or server_range)
     with create_progress_bar() as progress:
-        task = progress.add_task("Trying the stages", total=2 * config.stage_count)
-        profile = profile_job(config, lambda: progress.advance(task))
-    estimate = estimate_fleet(profile, link_mbps, step_period_s, config.max_lag_steps)
+        task = progress.add_task("Trying the stages", total=(2 + needs_advice) * config.stage_count)
+        profile, advice = profile_job(config, lambda: progress.advance(task)), Advice()
+        if needs_advice:
+            advice = create_advice(profile, link, step_period_s, server_range, lambda: progress.advance(task))
+    config = replace(config, microbatch_count=profile.microbatch_count)
+    workload = Workload(config, profile.row_count, profile.batch_bytes, profile.stages)
+    estimate = estimate_fleet(workload, link, step_period_s)
     if is_json:
         reason = profile.manifest.single_microbatch_reason
         print_json(
@@ -49,17 +66,43 @@ def check_job(
                 "stage_layers": profile.manifest.config.stage_layers or None,
                 "stages": profile.stages,
                 "estimate": estimate,
+                **asdict(advice),
             }
         )
     else:
-        _print_report(profile, estimate, link_mbps)
+        _print_report(profile, estimate, link)
+        if step_period_s:
+            _print_largest_batch(advice, step_period_s)
+        if server_range is not None:
+            _print_recommendations(advice, *server_range)
+        _print_notes(profile)
 
 
-def _print_report(profile: "JobProfile", estimate: FleetEstimate, link_mbps: float) -> None:
+def _resolve_server_range(
+    servers: int | None, min_servers: int | None, stage_count: int
+) -> tuple[int, int] | None:
+    """Return the smallest and the usual number of workers."""
+    if servers is None:
+        if min_servers is not None:
+            raise InvalidInputError("--min-servers needs --servers")
+        return None
+    required_count = QUORUM_SIZE * stage_count
+    if servers < required_count:
+        raise InvalidInputError(f"--servers is {servers}, but {stage_count} stages need {required_count}")
+    if min_servers is None:
+        min_servers = max(required_count, servers - stage_count)
+    if not required_count <= min_servers <= servers:
+        raise InvalidInputError(f"--min-servers is {min_servers}; expected {required_count} to {servers}")
+    return min_servers, servers
+
+
+def _print_report(profile: "JobProfile", estimate: FleetEstimate, link: Link) -> None:
     from rich.filesize import decimal
 
     print(f"{profile.manifest.config.name}: the model runs, is deterministic and uses portable operators.\n")
-    print(f"Example batch: {profile.row_count} rows in {profile.microbatch_count} microbatches")
+    shard_count = profile.manifest.config.data_parallel_size
+    shards = f" and {shard_count} shards. Activations and compute are one shard's." if shard_count > 1 else ""
+    print(f"Example batch: {profile.row_count} rows in {profile.microbatch_count} microbatches{shards}")
     for name, schema in profile.manifest.batch_schema.items():
         sizes = ["rows", *("any" if size is None else str(size) for size in schema.row_shape)]
         print(f"  {name}: {schema.dtype}[{', '.join(sizes)}]")
@@ -74,17 +117,50 @@ def _print_report(profile: "JobProfile", estimate: FleetEstimate, link_mbps: flo
         for index, layers in enumerate(stage_layers):
             print(f"{index:>5}  {', '.join(layers)}")
     migration = "needs delayed steps" if estimate.migration_s is None else f"{estimate.migration_s:.3g} s"
-    print(f"\nEstimates at {link_mbps:g} Mbit/s and one step per {estimate.period_s:.3g} s:")
-    print(f"  shortest step  {estimate.step_s:.3g} s, without link latency and fsync time")
+    print(
+        f"\nEstimates at {link.mbps:g} Mbit/s, round trips of {link.round_trip_s * 1000:g} ms "
+        f"and one step per {estimate.period_s:.3g} s:"
+    )
+    print(f"  shortest step  {estimate.step_s:.3g} s")
     print(f"  migration      {migration}")
     print(f"  disk writes    {decimal(estimate.disk_bytes_per_day)} per holder and day")
     if estimate.period_s == estimate.step_s:
         print("These assume that steps run back to back. For a slower feed, pass --step-period-s.")
-    _print_notes(profile)
+
+
+def _print_largest_batch(advice: "Advice", period_s: float) -> None:
+    if (batch := advice.largest_batch) is None:
+        print(f"\nWith the job's settings, no batch fits a period of {period_s:g} s.")
+    else:
+        print(
+            f"\nWith the job's settings and microbatch_count = {batch.settings['microbatch_count']}, "
+            f"{batch.row_count} rows fit a period of {period_s:g} s."
+        )
+
+
+def _print_recommendations(advice: "Advice", min_server_count: int, server_count: int) -> None:
+    from rich.filesize import decimal
+
+    print(f"\nRecommended for {server_count} servers, of which at least {min_server_count} stay:")
+    for title, item in (("In float32", advice.exact), ("With quantization", advice.quantized)):
+        if item is None:
+            print(f"\n  {title}: no batch fits the period.")
+        elif item is advice.quantized and item == advice.exact:
+            print("\n  Quantization gains too little.")
+        else:
+            print(
+                f"\n  {title}: {item.row_count} rows a batch, a step of {item.estimate.step_s:.3g} s, "
+                f"{decimal(item.estimate.disk_bytes_per_day)} of disk writes per holder and day"
+            )
+            for key, value in item.settings.items():
+                print(f"    {key} = {json.dumps(value)}")
+    if advice.shard_refusal is not None:
+        print(f"\nMore servers add no throughput to this model. The cause: {advice.shard_refusal}.")
 
 
 def _print_notes(profile: "JobProfile") -> None:
-    configured_count = profile.manifest.config.microbatch_count
+    config = profile.manifest.config
+    configured_count = max(config.microbatch_count, config.data_parallel_size)
     for index, stage in enumerate(profile.stages):
         if stage.attributes:
             print(f"\nThe state of stage {index} includes the attributes {', '.join(stage.attributes)}.")
@@ -109,3 +185,7 @@ def _print_notes(profile: "JobProfile") -> None:
             f"{profile.microbatch_effect} differs from the unsplit model's. Layers such as batch "
             "normalization see one microbatch at a time. Set microbatch_count = 1 to equal the unsplit model."
         )
+        if config.data_parallel_size > 1:
+            print(
+                "That also needs data_parallel_size = 1. With shards, only shard 0's rows update the buffers."
+            )

@@ -1,62 +1,129 @@
-"""The cost model of `livestage check`: step time, migration time and disk writes from a job's profile."""
+"""The cost model of `livestage check`: step time, migration time and disk writes from the stages' costs.
 
+`journal/step-time-prediction.md` has the measurements behind it.
+"""
+
+from collections.abc import Sequence
 from typing import TYPE_CHECKING
 
 from msgspec import Struct
 
+from livestage.protocol.job import JobConfig
+
 if TYPE_CHECKING:
-    from livestage.compute.check.job_check import JobProfile
+    from livestage.compute.check.profiles import StageCosts
 
 SECONDS_PER_DAY = 86_400
+LINK_EFFICIENCY = 0.9
+"""The payload's share of a saturated link."""
+HOP_OVERHEAD_S = 0.001
+"""The event loops and the executor call of one pass."""
+TRANSPORT_BYTES_PER_S = 600e6
+"""The copies, digests and encryption of a payload that do not overlap the wire."""
+
+
+class Link(Struct, frozen=True):
+    mbps: float
+    round_trip_s: float
+
+    def estimate_transfer_s(self, size: float) -> float:
+        return size * 8 / (self.mbps * 1e6 * LINK_EFFICIENCY)
+
+
+class Workload(Struct, frozen=True):
+    """The steps of a job. `config.microbatch_count` is the count that they have."""
+
+    config: JobConfig
+    row_count: int
+    batch_bytes: int
+    stages: Sequence["StageCosts"]
 
 
 class FleetEstimate(Struct, frozen=True):
-    """The worst stage's figures, on servers like this host, without link latency and fsync time."""
+    """The worst stage's figures, on servers like this host."""
 
     step_s: float
-    """The shortest step."""
+    """The time between commits when batches are queued."""
     period_s: float
     migration_s: float | None
     """`None` if training leaves no link or compute time, so that the leader must delay steps."""
     disk_bytes_per_day: int
 
 
-def estimate_fleet(
-    profile: "JobProfile", link_mbps: float, step_period_s: float, max_lag_steps: int
-) -> FleetEstimate:
+def estimate_step_s(workload: Workload, link: Link) -> float:
+    """The vote, the commit and the total's way to the last stage overlap the next step."""
+    config, stages = workload.config, workload.stages
+    count = -(-config.microbatch_count // config.data_parallel_size)
+    step_s = (len(stages) - 1) * link.round_trip_s
+    for passes in (
+        [(stage.forward_s / count, stage.activation_bytes / count) for stage in stages],
+        [(stage.backward_s / count, stage.gradient_bytes / count) for stage in stages],
+    ):
+        # One microbatch crosses every stage and link. The others follow at the slowest one's rate.
+        durations_s = [
+            compute_s + HOP_OVERHEAD_S + size / TRANSPORT_BYTES_PER_S for compute_s, size in passes
+        ]
+        durations_s += [link.estimate_transfer_s(size) for _, size in passes]
+        step_s += sum(durations_s) + (count - 1) * max(durations_s)
+    # A stage finishes its passes earlier than stage 0, and starts the next step later.
+    slack_s = delay_s = 0.0
+    for stage in stages:
+        delay_s = max(delay_s, _estimate_exchange_s(config, stage, link) + stage.update_s - slack_s)
+        transfer_s = link.estimate_transfer_s(2 * stage.activation_bytes)
+        slack_s += link.round_trip_s + (stage.forward_s + stage.backward_s + transfer_s) / count
+    return max(step_s + delay_s, link.estimate_transfer_s(max(_list_received_bytes(workload))))
+
+
+def _compute_exchanged_bytes(config: JobConfig, stage: "StageCosts") -> float:
+    """A holder sends and receives the pieces and the sums of all slices but its own."""
+    return 2 * stage.sum_bytes * (1 - 1 / config.data_parallel_size)
+
+
+def _estimate_exchange_s(config: JobConfig, stage: "StageCosts", link: Link) -> float:
+    if config.data_parallel_size == 1:
+        return 0.0
+    # The reducers also send their sums to the holders that reduce nothing.
+    spare_ratio = config.target_holder_count / config.leading_holder_count - 1
+    size = _compute_exchanged_bytes(config, stage) + spare_ratio * stage.sum_bytes
+    compute_s = stage.pieces_s + stage.sums_s + size / TRANSPORT_BYTES_PER_S
+    first_piece_s = stage.pieces_s / config.data_parallel_size
+    return max(compute_s, first_piece_s + link.estimate_transfer_s(size)) + link.round_trip_s
+
+
+def _list_received_bytes(workload: Workload) -> list[float]:
+    stages = workload.stages
+    return [
+        (stages[index - 1].activation_bytes if index else 0)
+        + (stages[index + 1].gradient_bytes if index + 1 < len(stages) else 0)
+        + (workload.batch_bytes if index in (0, len(stages) - 1) else 0)
+        + _compute_exchanged_bytes(workload.config, stage)
+        for index, stage in enumerate(stages)
+    ]
+
+
+def estimate_fleet(workload: Workload, link: Link, step_period_s: float) -> FleetEstimate:
     from livestage.worker.checkpoint_schedule import MAX_REPLAY_STEPS, RECORD_BYTES_FACTOR, compute_interval_s
     from livestage.worker.record_store import MIN_RETAINED_BYTES
 
-    stages, count = profile.stages, profile.microbatch_count
-    bytes_per_s = link_mbps * 1e6 / 8
-    received_bytes = [
-        (stages[index - 1].activation_bytes if index else 0)
-        + (stages[index + 1].gradient_bytes if index + 1 < len(stages) else 0)
-        + (profile.batch_bytes if index in (0, len(stages) - 1) else 0)
-        for index in range(len(stages))
-    ]
-    # One microbatch crosses every stage and link twice. The others follow at the slowest one's pace.
-    passes_s = [stage.forward_s + stage.backward_s for stage in stages]
-    wires_s = [size / bytes_per_s for size in (max(s.activation_bytes, s.gradient_bytes) for s in stages)]
-    round_trip_s = sum(passes_s) + sum(s.activation_bytes + s.gradient_bytes for s in stages) / bytes_per_s
-    step_s = max(
-        (round_trip_s + (count - 1) * max(*passes_s, *wires_s)) / count + max(s.update_s for s in stages),
-        max(received_bytes) / bytes_per_s,
-    )
+    step_s, is_sharded = estimate_step_s(workload, link), workload.config.data_parallel_size > 1
     period_s = max(step_s, step_period_s)
     migrations_s, disk_bytes = [], []
-    for stage, received in zip(stages, received_bytes, strict=True):
-        # The copy gets the link time that training leaves. Replay then gains on training in its idle time.
-        link_share, utilization = received / bytes_per_s / period_s, stage.compute_s / period_s
+    for stage, received_bytes in zip(workload.stages, _list_received_bytes(workload), strict=True):
+        # The record of a sharded step has the sums, and its replay is only the update.
+        record_bytes = max(1, stage.sum_bytes if is_sharded else received_bytes)
+        replay_s = stage.update_s if is_sharded else stage.compute_s
+        # The copy gets the link time that the records leave. Replay then gains on training in its idle time.
+        link_share, utilization = link.estimate_transfer_s(record_bytes) / period_s, replay_s / period_s
         if max(link_share, utilization) < 0.999:
-            migrations_s.append(stage.state_bytes / bytes_per_s / (1 - link_share) / (1 - utilization))
+            copy_s = link.estimate_transfer_s(stage.state_bytes)
+            migrations_s.append(copy_s / (1 - link_share) / (1 - utilization))
         checkpoint_steps = min(
-            compute_interval_s(stage.compute_s, max_lag_steps) / stage.compute_s,
-            max(MIN_RETAINED_BYTES, RECORD_BYTES_FACTOR * stage.state_bytes) / received,
+            compute_interval_s(replay_s, workload.config.max_lag_steps) / replay_s,
+            max(MIN_RETAINED_BYTES, RECORD_BYTES_FACTOR * stage.state_bytes) / record_bytes,
             MAX_REPLAY_STEPS,
         )
         disk_bytes.append(
-            (received + stage.state_bytes / max(1, checkpoint_steps)) * SECONDS_PER_DAY / period_s
+            (record_bytes + stage.state_bytes / max(1, checkpoint_steps)) * SECONDS_PER_DAY / period_s
         )
-    migration_s = max(migrations_s) if len(migrations_s) == len(stages) else None
+    migration_s = max(migrations_s) if len(migrations_s) == len(workload.stages) else None
     return FleetEstimate(step_s, period_s, migration_s, round(max(disk_bytes)))

@@ -5,11 +5,16 @@ import math
 import time
 from collections.abc import Callable
 
-from msgspec import Struct
 from msgspec.structs import replace
 
+from livestage.compute.check.profiles import JobProfile, StageProfile
 from livestage.compute.check.splitting import find_microbatch_effect
-from livestage.compute.check.trial import ExampleStep, report_model_errors, run_stage_passes
+from livestage.compute.check.trial import (
+    ExampleStep,
+    complete_gradients,
+    report_model_errors,
+    run_stage_passes,
+)
 from livestage.compute.executor import TorchStageExecutor, construct_model
 from livestage.compute.manifest import build_manifest
 from livestage.compute.tensors import decode_payload, get_dtype_name
@@ -17,50 +22,18 @@ from livestage.compute.training_mode import iterate_evaluation_modules
 from livestage.protocol.digests import Buffer, compute_stream_digest
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig, JobManifest
-from livestage.protocol.schedule import get_max_microbatch_count
+from livestage.protocol.schedule import get_max_microbatch_count, get_shard_microbatches
 from livestage.storage.memory import release_freed_memory
-
-
-class StageProfile(Struct, frozen=True, kw_only=True):
-    """One stage on the example batch. Times are per step, on this host."""
-
-    output_shapes: list[str]
-    """For the first microbatch."""
-    state_bytes: int
-    activation_bytes: int
-    gradient_bytes: int
-    """Sent to the previous stage."""
-    forward_s: float
-    backward_s: float
-    update_s: float
-    """Weight gradients, the optimizer and the digest."""
-    attributes: list[str] = []
-    """The plain attributes that are part of the state."""
-    host_reads: list[str] = []
-    """The reads of a clock or the like for which the stage computes each step twice."""
-    evaluation_modules: list[str] = []
-    """The submodules that stay in evaluation mode."""
-
-    @property
-    def compute_s(self) -> float:
-        return self.forward_s + self.backward_s + self.update_s
-
-
-class JobProfile(Struct, frozen=True):
-    manifest: JobManifest
-    row_count: int
-    batch_bytes: int
-    microbatch_count: int
-    stages: list[StageProfile]
-    microbatch_effect: str | None = None
-    """A result that depends on the microbatch count, as batch normalization's does."""
 
 
 def profile_job(config: JobConfig, on_progress: Callable[[], None] = lambda: None) -> JobProfile:
     """Raise `InvalidInputError` unless the model runs and is deterministic. Two progress calls per stage."""
     manifest = build_manifest(config, lambda stage: on_progress())
     model = construct_model(config)
-    example = ExampleStep.create(model.create_example_batch(), get_max_microbatch_count(manifest))
+    microbatch_count = max(get_max_microbatch_count(manifest), config.data_parallel_size)
+    example = ExampleStep.create(model.create_example_batch(), microbatch_count).apply_config(
+        config, max(stage.state_bytes for stage in manifest.stages)
+    )
     payloads: list[Buffer] = [b""] * example.spec.microbatch_count
     stages = []
     for stage in range(config.stage_count):
@@ -71,7 +44,7 @@ def profile_job(config: JobConfig, on_progress: Callable[[], None] = lambda: Non
         release_freed_memory()
         on_progress()
     with report_model_errors("the whole example batch as one microbatch"):
-        rows = example.resize(max(2, example.spec.row_count), get_max_microbatch_count(manifest))
+        rows = example.resize(max(2, example.spec.row_count), microbatch_count)
         effect = find_microbatch_effect(manifest.config, rows)
     return JobProfile(manifest, example.spec.row_count, len(example.batch), len(payloads), stages, effect)
 
@@ -86,20 +59,22 @@ def _profile_stage(
         raise InvalidInputError(
             "two builds gave different initial weights; the model may read a file or a library's state"
         )
-    _run_step(executor, example, inputs)
+    first = _run_step(executor, example, inputs)[0]
     image = executor.capture()
     example = ExampleStep(replace(example.spec, step=2), example.batch)
     profile, outputs, digests = _run_step(executor, example, inputs)
     executor = TorchStageExecutor(manifest.config, stage, expects_pins=False)
     gc.collect()
     executor.load(image)
-    repeated_digests = _run_step(executor, example, inputs)[2]
+    repeated, _, repeated_digests = _run_step(executor, example, inputs)
     if differences := [name for name in digests if digests[name] != repeated_digests.get(name)]:
         raise InvalidInputError(
             f"the model is not deterministic: a repeated step gave different {differences[0]}. It may "
             "read a file, or keep state inside an object of another library"
         )
-    return profile, outputs
+    names = [name for name in profile.__struct_fields__ if name.endswith("_s")]
+    durations_s = {name: min(getattr(item, name) for item in (first, profile, repeated)) for name in names}
+    return replace(profile, **durations_s), outputs
 
 
 def _run_step(
@@ -107,12 +82,14 @@ def _run_step(
 ) -> tuple[StageProfile, list[Buffer], dict[str, bytes]]:
     run = run_stage_passes(executor, example, inputs)
     started = time.perf_counter()
-    reduction = executor.finish_backward()
+    reduction = complete_gradients(executor, run)
+    sums_s = time.perf_counter() - started if run.pieces else 0.0
     if not math.isfinite(reduction.loss + reduction.squared_norm):
         raise InvalidInputError(f"the example batch gives {reduction}; expected finite values")
     host_reads = executor.list_host_reads()
     state_digest = executor.apply(reduction)
-    update_s = time.perf_counter() - started
+    update_s = time.perf_counter() - started - sums_s
+    shard = slice(len(get_shard_microbatches(example.spec, 0)))
     tensors = decode_payload(run.outputs[0]) if run.outputs[0] else []
     attributes = executor.built.state.capture_attributes(example.spec).get_carried_values()
     profile = StageProfile(
@@ -120,11 +97,14 @@ def _run_step(
             f"{get_dtype_name(item, 'output')}{list(item.shape)}" for item in tensors if item is not None
         ],
         state_bytes=executor.capture().descriptor.size,
-        activation_bytes=sum(map(len, run.outputs)),
-        gradient_bytes=sum(map(len, run.gradients)),
-        forward_s=run.forward_s,
-        backward_s=run.backward_s,
+        activation_bytes=sum(map(len, run.outputs[shard])),
+        gradient_bytes=sum(map(len, run.gradients[shard])),
+        forward_s=sum(run.forward_durations_s[shard]),
+        backward_s=sum(run.backward_durations_s[shard]),
         update_s=update_s,
+        pieces_s=run.pieces_s,
+        sums_s=sums_s / example.spec.shard_count,
+        sum_bytes=run.sum_bytes,
         attributes=list(attributes),
         host_reads=host_reads,
         evaluation_modules=[name for name, _ in iterate_evaluation_modules(executor.module)],

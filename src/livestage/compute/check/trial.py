@@ -1,7 +1,6 @@
 """A trial of a job's model on its example batch, with one stage in memory at a time."""
 
 import contextlib
-import functools
 import gc
 import time
 import traceback
@@ -55,15 +54,18 @@ class ExampleStep:
 
 @dataclass
 class StageRun:
-    """The durations are sums over all shards."""
+    """The first four lists are by microbatch."""
 
     outputs: list[Buffer]
     gradients: list[Buffer]
+    forward_durations_s: list[float]
+    backward_durations_s: list[float]
     pieces: list[list[Buffer]] = field(default_factory=list)
     """In a sharded step, by shard and slice."""
-    forward_s: float = 0.0
-    backward_s: float = 0.0
     pieces_s: float = 0.0
+    """Of shard 0."""
+    sum_bytes: int = 0
+    """Set by `complete_gradients`."""
 
 
 def create_batch_schema(model: PipelineModel, batch: bytes) -> dict[str, TensorSchema]:
@@ -100,13 +102,14 @@ def run_stage_passes(
 ) -> StageRun:
     """Begin a step and run its passes. By default, the stage's outputs stand in for their gradients."""
     spec = example.spec
-    run = StageRun([b""] * spec.microbatch_count, [b""] * spec.microbatch_count)
+    count = spec.microbatch_count
+    run = StageRun([b""] * count, [b""] * count, [0.0] * count, [0.0] * count)
     for shard in _iterate_shards(executor, example):
         for is_forward, index in iterate_passes(spec, shard):
             if is_forward:
                 start_time = time.perf_counter()
                 run.outputs[index] = executor.forward(index, inputs[index])
-                run.forward_s += time.perf_counter() - start_time
+                run.forward_durations_s[index] = time.perf_counter() - start_time
             else:
                 received = (
                     output_gradients[index]
@@ -115,11 +118,11 @@ def run_stage_passes(
                 )
                 start_time = time.perf_counter()
                 run.gradients[index] = executor.backward(index, received)
-                run.backward_s += time.perf_counter() - start_time
+                run.backward_durations_s[index] = time.perf_counter() - start_time
         if spec.is_sharded:
             start_time = time.perf_counter()
             run.pieces.insert(0, list(map(executor.compute_piece, range(spec.slice_count))))
-            run.pieces_s += time.perf_counter() - start_time
+            run.pieces_s = time.perf_counter() - start_time
     return run
 
 
@@ -127,11 +130,12 @@ def complete_gradients(executor: TorchStageExecutor, run: StageRun) -> Reduction
     """Do what remains between `run_stage_passes` and `apply`. Return the stage's own `Reduction`."""
     if not run.pieces:
         return executor.finish_backward()
-    parts = (
-        executor.load_sum(index, executor.sum_pieces(index, pieces))
-        for index, pieces in enumerate(zip(*run.pieces, strict=True))
-    )
-    return functools.reduce(Reduction.add, parts, Reduction())
+    reduction = Reduction()
+    for index, pieces in enumerate(zip(*run.pieces, strict=True)):
+        payload = executor.sum_pieces(index, pieces)
+        run.sum_bytes += len(payload)
+        reduction = reduction.add(executor.load_sum(index, payload))
+    return reduction
 
 
 def run_forward_passes(

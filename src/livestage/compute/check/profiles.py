@@ -1,0 +1,93 @@
+"""What `livestage check` measures. Times are on this host."""
+
+from msgspec import Struct
+
+from livestage.protocol.job import GradientBits, JobManifest, MatmulPrecision
+
+
+class StageCosts(Struct, frozen=True, kw_only=True):
+    """One step of a holder that computes one shard, the largest."""
+
+    state_bytes: int
+    activation_bytes: int
+    gradient_bytes: int
+    """Sent to the previous stage."""
+    forward_s: float
+    backward_s: float
+    update_s: float
+    """The optimizer and the digest. With one shard, also the weight gradients."""
+    pieces_s: float = 0.0
+    """With several shards, the weight gradients and their encoding."""
+    sums_s: float = 0.0
+    """Adding the pieces of the slices that this holder reduces."""
+    sum_bytes: int = 0
+    """The whole encoded gradient."""
+
+    @property
+    def compute_s(self) -> float:
+        return self.forward_s + self.backward_s + self.update_s + self.pieces_s + self.sums_s
+
+
+class StageProfile(StageCosts, frozen=True, kw_only=True):
+    """One stage on the example batch."""
+
+    output_shapes: list[str]
+    """For the first microbatch."""
+    attributes: list[str] = []
+    """The plain attributes that are part of the state."""
+    host_reads: list[str] = []
+    """The reads of a clock or the like for which the stage computes each step twice."""
+    evaluation_modules: list[str] = []
+    """The submodules that stay in evaluation mode."""
+
+
+class MicrobatchSample(Struct, frozen=True, kw_only=True):
+    """One microbatch in one stage, with float32 boundary tensors."""
+
+    row_count: int
+    activation_bytes: int
+    gradient_bytes: int
+    forward_s: float
+    backward_s: float
+    weight_gradient_s: float
+    """For `SAMPLE_MICROBATCH_COUNT` such microbatches."""
+
+
+SAMPLE_MICROBATCH_COUNT = 2
+
+
+class StageScaling(Struct, frozen=True, kw_only=True):
+    state_bytes: int
+    parameter_count: int
+    """The elements of the trainable parameters."""
+    apply_s: float
+    samples: dict[MatmulPrecision, list[MicrobatchSample]]
+    """By increasing `row_count`. They lack the sizes that the model rejects."""
+
+
+class CodecProfile(Struct, frozen=True, kw_only=True):
+    """Per element of the gradient."""
+
+    size: float
+    encode_s: float
+    add_s: float
+    """Per piece."""
+
+
+class JobScaling(Struct, frozen=True):
+    """The measurements from which the costs of other batch sizes and settings are predicted."""
+
+    stages: list[StageScaling]
+    codecs: dict[GradientBits, CodecProfile]
+    is_microbatch_count_fixed: bool
+    """Whether another count would change the model's result."""
+
+
+class JobProfile(Struct, frozen=True):
+    manifest: JobManifest
+    row_count: int
+    batch_bytes: int
+    microbatch_count: int
+    stages: list[StageProfile]
+    microbatch_effect: str | None = None
+    """A result that depends on the microbatch count, as batch normalization's does."""
