@@ -7,7 +7,15 @@ from collections.abc import Callable
 
 import msgspec
 
-from livestage.protocol.messages import BulkMessage, Message, ReadResponse, StreamPayload, View, Vote
+from livestage.protocol.messages import (
+    BulkMessage,
+    GradientPayload,
+    Message,
+    ReadResponse,
+    StreamPayload,
+    View,
+    Vote,
+)
 from livestage.protocol.state import StateImage
 from tests.simulation.cluster import Cluster
 from tests.simulation.disk import VirtualDisk
@@ -234,7 +242,8 @@ class FaultInjector:
         self._add_link_faults("bulk_outage", fault)
 
     def inject_payload_bit_flip(self) -> None:
-        kind = self._random.choice((ReadResponse, ReadResponse, StreamPayload))
+        gradient_types = (GradientPayload,) * 2 if self._cluster.settings.data_parallel_size > 1 else ()
+        kind = self._random.choice((ReadResponse, ReadResponse, StreamPayload, *gradient_types))
 
         def flip_once(message: Message) -> Message:
             fault.matches = lambda message: False
@@ -309,7 +318,10 @@ class FaultInjector:
         node = self._choose_worker()
         if executor := self._cluster.executors.get(node.name):
             self._log("wrong_output", node=node.name)
-            executor.output_fault = self._random.randbytes(8)
+            fault, kind = self._random.randbytes(8), "output_fault"
+            if self._cluster.settings.data_parallel_size > 1:
+                kind = self._random.choice((kind, "piece_fault", "sum_fault"))
+            setattr(executor, kind, fault)
 
     def inject_image_bit_flip(self) -> None:
         target = self._choose_worker()

@@ -2,13 +2,15 @@
 
 import pytest
 
-from tests.simulation.profiles import run_seed
+from tests.simulation.profiles import FIRST_SHARDED_SEED, run_seed
 
 SEED_COUNT = 400
+SHARDED_SEED_COUNT = 200
 SEEDS_PER_TEST = 10
+SEEDS = [*range(SEED_COUNT), *range(FIRST_SHARDED_SEED, FIRST_SHARDED_SEED + SHARDED_SEED_COUNT)]
 
 
-@pytest.mark.parametrize("first_seed", range(0, SEED_COUNT, SEEDS_PER_TEST))
+@pytest.mark.parametrize("first_seed", SEEDS[::SEEDS_PER_TEST])
 def test_small_fleets_keep_every_promise(first_seed: int) -> None:
     results = [run_seed(seed) for seed in range(first_seed, first_seed + SEEDS_PER_TEST)]
     assert {result.seed: result.violation for result in results if result.violation} == {}

@@ -1,0 +1,199 @@
+"""Faults in a job with data-parallel shards. The checkers compare every commit with the reference."""
+
+from dataclasses import replace
+
+import pytest
+
+from livestage.coordinator import shard_votes
+from livestage.protocol import messages
+from livestage.protocol.messages import SUM_SHARD, Direction, GradientPayload, Message, StreamPayload, Vote
+from livestage.worker.session import StageSession
+from livestage.worker.stepper import Stepper
+from tests.simulation.executor import ModelShape
+from tests.simulation.faults import flip_payload_bit
+from tests.simulation.mutation import Substitution, mutate
+from tests.simulation.network import LinkFault
+from tests.simulation.node import Node
+from tests.simulation.profiles import destroy_all_but, heal_and_require_progress
+from tests.simulation.scenarios import resume_feed, stop_feed, wait_for_setup
+from tests.simulation.scheduler import Violation
+from tests.simulation.settings import Settings
+from tests.simulation.simulation import STALL_LIMIT_S, create_simulation
+
+SHARDED = Settings(
+    shape=ModelShape(3, 3, False, 64, 0.05, 0),
+    server_count=12,
+    holders_per_stage=4,
+    data_parallel_size=2,
+    microbatch_count=4,
+    row_counts=(8,),
+)
+PHASES = {
+    "forward": (
+        StreamPayload,
+        lambda message: message.stream >= 0 and message.direction is Direction.FORWARD,
+    ),
+    "backward": (
+        StreamPayload,
+        lambda message: message.stream >= 0 and message.direction is Direction.BACKWARD,
+    ),
+    "piece": (GradientPayload, lambda message: message.part[0] != SUM_SHARD),
+    "sum": (GradientPayload, lambda message: message.part[0] == SUM_SHARD),
+    "reduction": (StreamPayload, lambda message: message.stream == messages.MAIN_STREAM),
+    "vote": (Vote, lambda message: True),
+}
+
+
+@pytest.mark.parametrize("holder_count", [4, 6])
+@pytest.mark.parametrize("phase", PHASES)
+def test_crash_in_each_phase_loses_nothing(phase: str, holder_count: int) -> None:
+    settings = replace(SHARDED, holders_per_stage=holder_count, server_count=3 * holder_count)
+    with create_simulation(settings=settings) as simulation:
+        cluster, (message_type, is_in_phase) = simulation.cluster, PHASES[phase]
+        simulation.warm_up()
+        node = cluster.get_holders(1)[0]
+
+        def crash_sender(sender: Node, peer: str, message: Message) -> None:
+            if sender is node and is_in_phase(message):
+                del cluster.network.observers[message_type]
+                cluster.network.add_fault(LinkFault(frozenset([node.name]), loss_probability=1.0))
+                simulation.scheduler.call_later(0, cluster.kill_node, node)
+
+        cluster.network.observers[message_type] = crash_sender
+        wait_for_setup(simulation, lambda: node.process is None, "the crash")
+        simulation.require_progress("crash")
+        assert simulation.durations["resume_after_crash_s"] < STALL_LIMIT_S
+        cluster.network.remove_all_faults()
+        heal_and_require_progress(simulation, "restart")
+
+
+@pytest.mark.parametrize("holder_index", range(4))
+@pytest.mark.parametrize("fault", ["output_fault", "piece_fault", "sum_fault"])
+def test_wrong_computation_never_commits_and_no_other_holder_is_blamed(fault: str, holder_index: int) -> None:
+    with create_simulation(settings=replace(SHARDED, server_count=13)) as simulation:
+        cluster, coverage = simulation.cluster, simulation.scheduler.coverage
+        simulation.warm_up()
+        holders = cluster.get_holders(1)
+        faulty = holders.pop(holder_index)
+        setattr(cluster.executors[faulty.name], fault, b"fault")
+        simulation.require_progress("wrong_computation")
+        assert coverage["votes_disagree"] or coverage["quarantine"]
+        assert set(holders) <= set(cluster.get_holders(1))
+
+
+@pytest.mark.parametrize("phase", ["piece", "sum"])
+def test_bit_that_flips_in_transit_never_commits_and_blames_nobody(phase: str) -> None:
+    with create_simulation(settings=SHARDED) as simulation:
+        simulation.warm_up()
+        message_type, is_in_phase = PHASES[phase]
+
+        def flip_once(message: Message) -> Message:
+            fault.matches = lambda message: False
+            return flip_payload_bit(message, simulation.random)
+
+        fault = LinkFault(
+            matches=lambda item: isinstance(item, message_type) and is_in_phase(item), transform=flip_once
+        )
+        simulation.cluster.network.add_fault(fault)
+        simulation.require_progress("flipped_bit")
+        coverage = simulation.scheduler.coverage
+        assert coverage["votes_disagree"] or coverage["commit_mismatch"]
+        assert not coverage["quarantine"]
+
+
+@pytest.mark.parametrize("has_power_loss", [False, True])
+@pytest.mark.parametrize("holder_index", range(4))
+@pytest.mark.parametrize("stage", range(3))
+def test_lagging_survivor_reaches_the_head(stage: int, holder_index: int, has_power_loss: bool) -> None:
+    with create_simulation(settings=SHARDED) as simulation:
+        cluster, history = simulation.cluster, simulation.history
+        simulation.warm_up()
+        stop_feed(simulation)
+        survivors, head = [cluster.get_holders(index)[holder_index] for index in range(3)], history.head
+        cluster.network.add_fault(LinkFault(None, frozenset([survivors[stage].name]), loss_probability=1.0))
+        cluster.network.add_fault(LinkFault(frozenset([survivors[stage].name]), None, loss_probability=1.0))
+        resume_feed(simulation)
+        wait_for_setup(simulation, lambda: history.head >= head + 2, "two commits without the survivor")
+        assert survivors[stage] in cluster.get_holders(stage)
+        destroy_all_but(simulation, survivors, has_power_loss)
+        cluster.network.remove_all_faults()
+        heal_and_require_progress(simulation, "one_survivor")
+
+
+def test_fewer_holders_than_shards_compute_all_of_them() -> None:
+    settings = replace(
+        SHARDED, data_parallel_size=4, holders_per_stage=2, server_count=6, row_counts=(1, 3, 8)
+    )
+    with create_simulation(settings=settings) as simulation:
+        simulation.warm_up()
+        simulation.scheduler.run_for(10)
+        simulation.finish()
+        assert simulation.history.head > 15
+
+
+def test_cut_link_inside_a_stage_delays_only_the_first_step() -> None:
+    with create_simulation(settings=SHARDED) as simulation:
+        network, pairs = simulation.cluster.network, []
+        simulation.warm_up()
+        network.observers[GradientPayload] = lambda sender, peer, _: pairs.append(
+            frozenset([sender.name, peer])
+        )
+        wait_for_setup(simulation, lambda: pairs, "an exchange")
+        network.add_fault(LinkFault(pairs[0], pairs[0], loss_probability=1.0))
+        simulation.require_progress("cut_link")
+        replacement_count = simulation.scheduler.coverage["gradient_sources_replaced"]
+        simulation.require_progress("cut_link")
+        assert simulation.scheduler.coverage["gradient_sources_replaced"] == replacement_count > 0
+
+
+@pytest.mark.parametrize(
+    ("reader_stage", "expected"), [(1, {"GradientInventory", "GradientPayload"}), (0, set())]
+)
+def test_gradients_go_only_to_the_members_of_the_stage(reader_stage: int, expected: set[str]) -> None:
+    with create_simulation(settings=SHARDED) as simulation:
+        cluster, answers = simulation.cluster, set()
+        simulation.warm_up()
+        stop_feed(simulation)
+        holder, reader = cluster.get_holders(1)[0], cluster.get_holders(reader_stage)[1].name
+        for kind in (messages.GradientInventory, GradientPayload):
+            cluster.network.observers[kind] = lambda sender, peer, item: answers.add(type(item).__name__)
+        step = simulation.history.head
+        holder.receive(reader, messages.GradientPoll(1, 0, step))
+        holder.receive(reader, messages.GradientRequest(1, 0, step, ((SUM_SHARD, 0),), is_restart=True))
+        simulation.scheduler.run_for(1)
+        assert answers == expected
+
+
+MUTATIONS = {
+    "agreed_sums": (
+        [
+            Substitution(
+                shard_votes._Computations.list_agreed_results,
+                "len(names) >= computation_count and (len(names) > 1 or not self._list_conflicts(result))",
+                "True",
+            ),
+        ],
+        lambda: [
+            test_wrong_computation_never_commits_and_no_other_holder_is_blamed("sum_fault", index)
+            for index in range(4)
+        ],
+        "P1|P2",
+    ),
+    "rewind_for_a_rerun": (
+        [Substitution(StageSession._update_parts, "if can_rerun and ", "if False and ")],
+        lambda: test_lagging_survivor_reaches_the_head(1, 0, has_power_loss=True),
+        "P4: a commit after one_survivor",
+    ),
+    "resumed_step": (
+        [Substitution(Stepper.set_work, "if is_resumable and ", "if False and ")],
+        lambda: test_crash_in_each_phase_loses_nothing("vote", 4),
+        "P4: .* commit after crash",
+    ),
+}
+
+
+@pytest.mark.parametrize("name", MUTATIONS)
+def test_scenario_fails_without_the_rule(name: str) -> None:
+    substitutions, run_scenario, expected_violation = MUTATIONS[name]
+    with mutate(*substitutions), pytest.raises(Violation, match=expected_violation):
+        run_scenario()
