@@ -15,7 +15,7 @@ from livestage.coordinator.leader.step_clock import StepClock
 from livestage.coordinator.members import DrainKind
 from livestage.coordinator.placement import shard_layout
 from livestage.coordinator.schema import StoredState
-from livestage.protocol.messages import NO_VERSION
+from livestage.protocol.messages import NO_VERSION, Role
 from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.protocol.records import CommitRecord
 from livestage.protocol.shards import StageAssignment, StepAssignment
@@ -106,9 +106,13 @@ class Assignments:
         """Follow the holders and their liveness. Return the stages in which a listed step has changed."""
         if self._context.job.data_parallel_size == 1:
             return set()
-        now = self._context.get_time()
+        now, workers = self._context.get_time(), self._fleet.workers
         self._departure_times = {
-            name: time for name, time in self._departure_times.items() if now - time < TIMEOUTS.silence_s
+            name: time
+            for name, time in self._departure_times.items()
+            if now - time < TIMEOUTS.silence_s
+            and name in workers
+            and workers[name].member.role is Role.HOLDER
         }
         is_stuck = (self._clock.get_running_s(now) or 0.0) > self._health.get_stuck_timeout()
         self._is_blocked = is_stuck or bool(self._fleet.get_short_stages())
