@@ -35,6 +35,9 @@ class SimulatedExecutor(HashExecutor):
             raise CallHangs(lambda end_call: setattr(self, "_end_call", end_call))
         return super().forward(index, activation)
 
+    def take_ipc_s(self) -> float:
+        return 0.0
+
     def interrupt(self) -> None:
         self._has_exited = True
         if self._end_call is not None:

@@ -40,8 +40,9 @@ def start_cluster(
         int | None, typer.Option(min=1, max=7, help="Default: 1 with SQLite, 3 with etcd.")
     ] = None,
     core_count: Annotated[
-        int, typer.Option(min=1, max=256, help="Threads for each worker's tensor math.")
-    ] = 1,
+        int | None,
+        typer.Option(min=1, max=256, help="Threads for each worker's tensor math. Default: cores / workers."),
+    ] = None,
 ) -> None:
     """Run a cluster on loopback until Ctrl-C. Its data stays, so the same command continues the job."""
     import msgspec

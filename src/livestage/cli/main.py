@@ -35,6 +35,7 @@ COMMAND_GROUPS: dict[str, dict[str, str]] = {
         "feed": "Submit batches from CSV files or standard input.",
         "status": "Show whether training is healthy and, if not, what to do.",
         "events": "List what happened: drains, crashes, halts, elections and stalls.",
+        "trace": "Show where the time of a step goes, across all servers.",
         "dashboard": "Open the live dashboard on a loopback port.",
         "pause": "Stop training after the steps in progress.",
         "resume": "Continue after a pause.",

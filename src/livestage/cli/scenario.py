@@ -29,8 +29,9 @@ def run_scenario(
         bool, typer.Option("--loopback", help="Use the workers' bandwidth cap instead of network namespaces.")
     ] = False,
     core_count: Annotated[
-        int, typer.Option(min=1, max=256, help="Threads for each worker's tensor math.")
-    ] = 1,
+        int | None,
+        typer.Option(min=1, max=256, help="Threads for each worker's tensor math. Default: cores / workers."),
+    ] = None,
 ) -> None:
     """Run a scenario. Exits 0 only if every promise held and the outcome is the expected one."""
     import msgspec

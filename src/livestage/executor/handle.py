@@ -3,6 +3,7 @@
 import os
 import select
 import signal
+import time
 import weakref
 from collections.abc import Sequence
 from typing import Any
@@ -39,6 +40,12 @@ class ProcessExecutor:
         self._stage = stage
         self._process: _ExecutorProcess | None = None
         self._is_closed = False
+
+    def take_ipc_s(self) -> float:
+        if (process := self._process) is None:
+            return 0.0
+        ipc_s, process.ipc_s = process.ipc_s, 0.0
+        return ipc_s
 
     def prepare(self) -> None:
         self._get_process().call_method("prepare")
@@ -116,6 +123,7 @@ class _ExecutorProcess:
     """One start of the process, and the images that it shares with the worker."""
 
     def __init__(self, template: ExecutorTemplate, stage: int) -> None:
+        self.ipc_s = 0.0
         self._decoder = msgspec.msgpack.Decoder(Reply)
         self._request_id = 0
         self._image: StateImage | None = None
@@ -165,6 +173,7 @@ class _ExecutorProcess:
     ) -> tuple[Reply, bytes]:
         if self._exit_message is not None:
             raise ExecutorExitError(self._exit_message)
+        start_time = time.monotonic()
         released_ids = [image_id for image_id, memory in self._shared_images.items() if memory() is None]
         for image_id in released_ids:
             del self._shared_images[image_id]
@@ -177,6 +186,7 @@ class _ExecutorProcess:
         except ChannelClosedError as error:
             raise ExecutorExitError(self._record_exit(error.exit_code)) from None
         reply = self._decoder.decode(envelope.message)
+        self.ipc_s += time.monotonic() - start_time - reply.duration_s
         if reply.failure is not None:
             raise PRESERVED_ERRORS.get(reply.failure.type_name, ModelError)(reply.failure.traceback)
         if reply.image is not None:

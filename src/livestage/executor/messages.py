@@ -64,3 +64,5 @@ class Reply(Struct, frozen=True, array_like=True):
     image: ImageReference | None = None
     """The executor's current image, if the call created one."""
     failure: Failure | None = None
+    duration_s: float = 0.0
+    """Of the call, inside the executor."""

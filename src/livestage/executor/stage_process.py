@@ -9,6 +9,7 @@ import functools
 import itertools
 import os
 import resource
+import time
 import traceback
 from pathlib import Path
 
@@ -46,7 +47,9 @@ def run_executor(
     server = _StageServer(config, refusal, stage)
     with contextlib.suppress(ChannelClosedError):
         while True:
-            reply, payload, descriptors = server.handle_request(channel.receive())
+            envelope, start_time = channel.receive(), time.monotonic()
+            reply, payload, descriptors = server.handle_request(envelope)
+            reply = msgspec.structs.replace(reply, duration_s=time.monotonic() - start_time)
             channel.send(msgspec.msgpack.encode(reply), payload, descriptors)
 
 

@@ -20,8 +20,11 @@ class SupervisedExecutor(StageExecutor, Protocol):
     other exception as `ModelError`. After an exit, every call raises `ExecutorExitError` until `load` or
     `initialize`, which start a new process.
 
-    The protocol thread may call the two methods below at any time. They do not block.
+    The protocol thread may call `interrupt` and `close` at any time. They do not block.
     """
+
+    def take_ipc_s(self) -> float:
+        """Return the time that the calls since the last `take_ipc_s` spent between the two processes."""
 
     def interrupt(self) -> None:
         """Kill the process, so that the running call raises `ExecutorExitError` with the process's stack."""

@@ -76,7 +76,9 @@ class WorkerConfig(NodeConfig, frozen=True, kw_only=True):
     """The server is never reclaimed."""
     drain_timeout_s: Annotated[float, Meta(ge=0)] = 60.0
     """The deadline of the drain that SIGTERM starts."""
-    core_count: Annotated[int, Meta(ge=1)] = 1
-    """Threads for tensor math."""
+    core_count: Annotated[int, Meta(ge=1)] | None = None
+    """Threads for tensor math. By default, the cores that the process may use over `host_worker_count`."""
+    host_worker_count: Annotated[int, Meta(ge=1)] = 1
+    """The workers that share this host."""
     max_bandwidth_mbps: Annotated[float, Meta(gt=0)] | None = None
     max_disk_mb: Annotated[float, Meta(gt=0)] | None = None

@@ -204,6 +204,9 @@ class _NodeWriter:
             for field in WorkerSettings.__struct_fields__
             if (value := getattr(source, field)) is not None
         }
+        settings.setdefault(
+            "host_worker_count", sum(other.host == worker.host for other in self._fleet.workers)
+        )
         config = WorkerConfig(
             name=worker.name,
             address=join_address(worker.host, worker.port),

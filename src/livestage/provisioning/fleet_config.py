@@ -51,6 +51,8 @@ class WorkerSettings(_Table, frozen=True, kw_only=True):
     is_permanent: bool | None = None
     drain_timeout_s: Annotated[float, Meta(ge=0, le=86400)] | None = None
     core_count: Annotated[int, Meta(ge=1)] | None = None
+    host_worker_count: Annotated[int, Meta(ge=1)] | None = None
+    """By default, the number of the fleet's workers that have this worker's `host`."""
     max_bandwidth_mbps: Annotated[float, Meta(gt=0)] | None = None
     max_disk_mb: Annotated[float, Meta(gt=0)] | None = None
 

@@ -18,6 +18,7 @@ from pathlib import Path
 from typing import Any, Literal, Self, TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from livestage.client import Client, UnavailableError
 from livestage.protocol.config_files import load_config, load_manifest, save_config
@@ -97,7 +98,9 @@ class LocalCluster:
         self._job = job
         self._link_mbps = [link_mbps] * worker_count if isinstance(link_mbps, int | float) else link_mbps
         self._is_loopback = is_loopback or link_mbps is None
-        self._worker_settings = worker_settings or WorkerSettings()
+        self._worker_settings = replace(
+            worker_settings or WorkerSettings(), host_worker_count=max(1, worker_count)
+        )
         self._stopped_nodes = set(stopped_nodes)
         self._new_etcd_members: set[str] = set()
         self._network: ShapedNetwork | None = None

@@ -3,18 +3,23 @@
 from collections.abc import Callable
 from functools import partial
 
-from livestage.protocol.environment import Environment, FileSystem
+from livestage.protocol.environment import Environment, FileSystem, is_operator
 from livestage.protocol.errors import InvariantError
 from livestage.protocol.executors import SupervisedExecutor
 from livestage.protocol.job import JobManifest
 from livestage.protocol.messages import Message
 from livestage.protocol.nodes import WorkerConfig
 from livestage.protocol.timeouts import TIMEOUTS
+from livestage.protocol.trace import TraceEvent, TraceRequest, TraceResponse
 from livestage.storage.witness_file import read_witness
 from livestage.storage.worker_disk import open_worker_disk
 from livestage.worker import actions
 from livestage.worker.actions import Action, ComputeTask, DiskTask, Event, StopExecutor, Task, TaskFinished
 from livestage.worker.machine import WorkerMachine
+from livestage.worker.trace_recorder import TraceRecorder
+
+_TaskFunction = Callable[[], tuple[object, float]]
+"""Returns the result of a task, and its `TraceEvent.ipc_s`."""
 
 
 class Worker:
@@ -37,6 +42,7 @@ class Worker:
         self._job_id = manifest.job_id
         self._create_executor = create_executor
         self._executor: SupervisedExecutor | None = None
+        self._trace = TraceRecorder()
 
     @property
     def is_released(self) -> bool:
@@ -58,10 +64,17 @@ class Worker:
         self.handle_event(actions.DrainRequested(timeout_s))
 
     def handle_message(self, sender: str, message: Message) -> None:
-        self.handle_event(actions.MessageReceived(sender, message))
+        now = self._environment.get_time()
+        if type(message) is not TraceRequest:
+            self._trace.record_receive(sender, message, now)
+            self.handle_event(actions.MessageReceived(sender, message))
+        elif is_operator(sender):
+            payload = memoryview(self._trace.encode_events(message.first_step, message.last_step))
+            self._environment.send(sender, TraceResponse(message.request_id, now, payload))
 
     def handle_event(self, event: Event) -> None:
         self._perform_actions(self.machine.handle_event(event, self._environment.get_time()))
+        self._trace.clear_cause()
 
     def _handle_tick(self) -> None:
         self._environment.call_later(TIMEOUTS.tick_s, self._handle_tick)
@@ -72,11 +85,12 @@ class Worker:
         for action in requested:
             match action:
                 case actions.Send():
+                    self._trace.record_send(action.peer, action.message, environment.get_time())
                     environment.send(action.peer, action.message)
                 case ComputeTask() if self._executor is not None:
-                    self._submit_task(action, partial(action.run, self._executor))
+                    self._submit_task(action, partial(_run_compute_task, action, self._executor))
                 case DiskTask():
-                    self._submit_task(action, partial(action.run, self._file_system))
+                    self._submit_task(action, partial(_run_disk_task, action, self._file_system))
                 case actions.SetTimer(delay_s, callback):
                     environment.call_later(delay_s, partial(self.handle_event, actions.TimerFired(callback)))
                 case actions.Log(event, fields):
@@ -95,9 +109,16 @@ class Worker:
                 case _:
                     raise InvariantError(f"{action!r} is not possible with the executor {self._executor!r}")
 
-    def _submit_task(self, task: Task, function: Callable[[], object]) -> None:
-        run_task = partial(_run_task, task, function, self._environment.get_time)
-        self._environment.submit(task.lane, run_task, self.handle_event, partial(self._handle_error, task))
+    def _submit_task(self, task: Task, function: _TaskFunction) -> None:
+        environment = self._environment
+        trace_event = self._trace.create_task_event(task, environment.get_time())
+        run_task = partial(_run_task, task, function, trace_event, environment.get_time)
+        handle_result = partial(self._handle_result, trace_event)
+        environment.submit(task.lane, run_task, handle_result, partial(self._handle_error, task))
+
+    def _handle_result(self, trace_event: TraceEvent, event: TaskFinished) -> None:
+        self._trace.record_task(trace_event)
+        self.handle_event(event)
 
     def _handle_error(self, task: Task, error: Exception) -> None:
         # The calls that were queued behind a failed one are out of order, and have been cancelled by now.
@@ -108,7 +129,19 @@ class Worker:
         error.__traceback__ = error.__context__ = None
 
 
-def _run_task(task: Task, function: Callable[[], object], get_time: Callable[[], float]) -> TaskFinished:
-    start_time = get_time()
-    result = None if task.is_cancelled else function()
-    return TaskFinished(task, result, get_time() - start_time)
+def _run_task(
+    task: Task, function: _TaskFunction, trace_event: TraceEvent, get_time: Callable[[], float]
+) -> TaskFinished:
+    trace_event.start_time = get_time()
+    result, trace_event.ipc_s = (None, 0.0) if task.is_cancelled else function()
+    trace_event.end_time = get_time()
+    return TaskFinished(task, result, trace_event.end_time - trace_event.start_time)
+
+
+def _run_compute_task(task: ComputeTask, executor: SupervisedExecutor) -> tuple[object, float]:
+    executor.take_ipc_s()  # That of a task that failed.
+    return task.run(executor), executor.take_ipc_s()
+
+
+def _run_disk_task(task: DiskTask, file_system: FileSystem) -> tuple[object, float]:
+    return task.run(file_system), 0.0

@@ -8,6 +8,7 @@ import sys
 from functools import partial
 from pathlib import Path
 
+from livestage.executor.cores import count_usable_cores
 from livestage.executor.handle import ProcessExecutor
 from livestage.executor.template import ExecutorTemplate
 from livestage.protocol.config_files import load_manifest
@@ -39,7 +40,8 @@ def run_worker(config: WorkerConfig) -> int:
     sys.setswitchinterval(_GIL_SWITCH_INTERVAL_S)
     data_directory = Path(config.data_directory)
     file_system = LocalFileSystem(data_directory)
-    template = ExecutorTemplate(manifest, config.core_count, should_fork=True)
+    core_count = config.core_count or max(1, count_usable_cores() // config.host_worker_count)
+    template = ExecutorTemplate(manifest, core_count, should_fork=True)
     with contextlib.closing(template), lock_directory(data_directory):
         refusal = template.wait_for_refusal() or _check_disk_limit(config, manifest)
         gc.freeze()  # Keeps the imported modules out of every full collection.

@@ -62,7 +62,7 @@ class RunOptions:
 
     Off because it allows no network faults. Turn it on where `unshare -Urn` fails.
     """
-    core_count: int = 1
+    core_count: int | None = None
     stopped_nodes: tuple[str, ...] = ()
 
 

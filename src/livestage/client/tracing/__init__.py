@@ -1,0 +1,1 @@
+"""Collects the traces of all workers, and explains the duration of a step."""
