@@ -121,3 +121,20 @@ def test_retention_then_recovery_then_a_successor_job(tmp_path, monkeypatch):
 def test_export_imports_no_pytorch():
     program = "import sys, livestage.cli.export, livestage.client.export; sys.exit('torch' in sys.modules)"
     assert subprocess.run([sys.executable, "-c", program], check=False).returncode == 0
+
+
+def test_lost_stage_of_a_sharded_job_is_recovered_from_the_log(tmp_path):
+    job = msgspec.structs.replace(JOB, data_parallel_size=3, gradient_bits=4, matmul_precision="int8")
+    with LocalCluster(tmp_path / "cluster", job, 4) as cluster:
+        train_until(cluster, 3)
+        holders = cluster.client.wait_for_commit(3, 60).voters[1]
+        cluster.kill_nodes(holders)
+        cluster.wait_for_status(lambda status: status.state is JobState.HALTED)
+        for name in holders:
+            cluster.start_node(name, "empty")
+        assert read_json("recover", cluster=cluster) == {"step": 3, "stages": [1]}
+        train_until(cluster, 5)
+        assert cluster.client.export_snapshot(tmp_path / "weights") == 5
+        cluster.client.copy_log(tmp_path / "log")
+    run_command("replay", tmp_path / "log", "--output", tmp_path / "replayed")
+    assert (tmp_path / "replayed").read_bytes() == (tmp_path / "weights").read_bytes()

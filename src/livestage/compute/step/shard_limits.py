@@ -24,7 +24,8 @@ def create_shard_error(reason: str, remedy: str) -> InvalidInputError:
 
 def create_shard_dependence_error(name: str) -> InvalidInputError:
     return create_shard_error(
-        f"{name} depends on the rows or microbatches of all shards", "put that value in the batch"
+        f"{name} depends on the rows or microbatches of all shards",
+        "put that value in the batch, or draw it from a default generator",
     )
 
 
