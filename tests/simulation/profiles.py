@@ -143,7 +143,7 @@ def run_single_fault(simulation: Simulation) -> None:
 
 
 def run_two_faults(simulation: Simulation) -> None:
-    """Two holders become useless or drain, close together and for good. Each may cost P4's 30 s."""
+    """Two holders become useless or drain, close together and permanently. P4 allows 30 s."""
     cluster, generator, history = simulation.cluster, simulation.random, simulation.history
     simulation.warm_up()
     stages = range(simulation.settings.shape.stage_count)
@@ -159,9 +159,7 @@ def run_two_faults(simulation: Simulation) -> None:
             simulation.faults.start_permanent_fault(node)
         simulation.scheduler.run_for(generator.choice((0, 0.3, 1, 2.5)))
     head = history.head
-    simulation.wait_until(
-        lambda: history.head > head + 2, 2 * RESUME_LIMIT_S, "P4", "commits after two faults"
-    )
+    simulation.wait_until(lambda: history.head > head + 2, RESUME_LIMIT_S, "P4", "commits after two faults")
     heal_and_require_progress(simulation, "faults")
 
 

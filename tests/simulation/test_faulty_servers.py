@@ -9,6 +9,7 @@ from livestage.protocol.records import ControlKind
 from livestage.protocol.status import HaltReason
 from tests.simulation.executor import ModelShape
 from tests.simulation.network import LinkFault
+from tests.simulation.operations import Operations
 from tests.simulation.scenarios import resume_feed, stop_feed, wait_for_setup
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import RESUME_LIMIT_S, create_simulation
@@ -35,7 +36,7 @@ def test_slow_holder_of_two_is_replaced(cause: str, stage: int) -> None:
 
 
 @pytest.mark.parametrize("phase", range(10))
-@pytest.mark.parametrize(("fault", "max_stall_s"), [("crash", 0.4), ("link", 1.0)])
+@pytest.mark.parametrize(("fault", "max_stall_s"), [("crash", 0.4), ("link", 0.2)])
 def test_subscribers_leave_silent_sources(fault: str, max_stall_s: float, phase: int) -> None:
     """Two of the three pipeline replicas lose a source, so the commit needs a source switch."""
     settings = Settings(ModelShape(3, 3, False, 64, 0.05, 0), server_count=9)
@@ -79,6 +80,33 @@ def test_batch_that_hangs_the_model_halts_the_job_and_yields_to_a_skip() -> None
         simulation.require_progress("skip")
         assert simulation.durations["resume_after_skip_s"] < 2
         assert [set(cluster.get_holders(stage)) for stage in range(2)] == holders
+
+
+@pytest.mark.parametrize("spare_count", [1, 2])
+@pytest.mark.parametrize(("adjacent_stage", "is_inbound"), [(0, False), (2, True)])
+def test_spare_that_cannot_reach_an_adjacent_stage_replaces_no_holder(
+    adjacent_stage: int, is_inbound: bool, spare_count: int
+) -> None:
+    with create_simulation(settings=replace(TWO_HOLDERS, server_count=7)) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        spare = next(worker.name for worker in cluster.get_status().workers if worker.stage is None)
+        ends = [frozenset([spare]), frozenset(node.name for node in cluster.get_holders(adjacent_stage))]
+        senders, receivers = reversed(ends) if is_inbound else ends
+        fault = cluster.network.add_fault(LinkFault(senders, receivers, loss_probability=1.0))
+        leaver = cluster.get_holders(1)[0]
+        Operations(simulation).drain_worker(leaver, 60, is_signal=False)
+        simulation.scheduler.run_for(2)
+        if spare_count == 2:
+            cluster.start_node(cluster.add_worker())
+        simulation.scheduler.run_for(15)
+        holders = cluster.get_status().stages[1].holders
+        assert spare not in holders
+        assert (leaver.name in holders) == (spare_count == 1)
+        assert len(simulation.batches.payloads) - simulation.history.head <= 2
+        cluster.network.remove_fault(fault)
+        simulation.scheduler.run_for(5)
+        assert leaver.name not in cluster.get_status().stages[1].holders
 
 
 def test_executor_that_is_killed_once_causes_no_halt() -> None:

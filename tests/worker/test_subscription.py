@@ -1,6 +1,8 @@
 """Which source a subscriber takes after its source is marked, leaves, falls silent or is slow."""
 
 import random
+from collections.abc import Callable
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
@@ -8,7 +10,7 @@ from msgspec.structs import replace
 
 from livestage.protocol.messages import Announce, AnnounceRequest, Direction, Peer
 from livestage.protocol.timeouts import TIMEOUTS
-from livestage.worker.actions import Outbox, Send
+from livestage.worker.actions import Outbox, Send, SetTimer
 from livestage.worker.report import Report
 from livestage.worker.subscription import StreamPosition, Subscription
 
@@ -25,6 +27,7 @@ class Subscriber:
 
     def __init__(self, replica_index: int, holder_count: int, source_count: int) -> None:
         self._outbox = Outbox(random.Random(0))
+        self._timers: list[tuple[float, Callable[[], None]]] = [(TIMEOUTS.tick_s, self._handle_tick)]
         self.view = SimpleNamespace(
             recipient=f"holder{replica_index}",
             upstream=create_holders("source", source_count),
@@ -46,16 +49,29 @@ class Subscriber:
         self.view.upstream = peers
         self.subscription.handle_view(self.view)
 
-    def measure_switch_time(self, answers: dict[str, Announce], timeout_s: float = 5.0) -> float:
+    def measure_switch_time(
+        self, answers: dict[str, Announce], timeout_s: float = 5.0, round_trip_s: float = 0.0
+    ) -> float:
         source, start_time = self.subscription.source, self._outbox.now
         while self.subscription.source == source and self._outbox.now - start_time < timeout_s:
-            self._outbox.start_event(self._outbox.now + TIMEOUTS.tick_s)
-            self.subscription.handle_tick(self.view)
             for action in self._outbox.take_actions():
-                is_poll = isinstance(action, Send) and isinstance(action.message, AnnounceRequest)
-                if is_poll and action.peer in answers:
-                    self.subscription.handle_announcement(action.peer, answers[action.peer])
+                match action:
+                    case SetTimer(delay_s, callback):
+                        self._timers.append((self._outbox.now + delay_s, callback))
+                    case Send(peer, AnnounceRequest()) if peer in answers:
+                        callback = partial(
+                            self.subscription.handle_announcement, self.view, peer, answers[peer]
+                        )
+                        self._timers.append((self._outbox.now + round_trip_s, callback))
+            self._timers.sort(key=lambda timer: timer[0])
+            time, callback = self._timers.pop(0)
+            self._outbox.start_event(time)
+            callback()
         return self._outbox.now - start_time
+
+    def _handle_tick(self) -> None:
+        self._timers.append((self._outbox.now + TIMEOUTS.tick_s, self._handle_tick))
+        self.subscription.handle_tick(self.view)
 
 
 def announce(count: int, is_waiting_for_input: bool = False) -> Announce:
@@ -90,11 +106,38 @@ def test_released_source_is_replaced_by_its_successor() -> None:
     assert subscriber.subscription.source == successor.name
 
 
-def test_source_behind_a_broken_link_is_replaced_by_the_last_replica_once_the_step_is_overdue() -> None:
-    subscriber = Subscriber(0, 3, 3)
-    switch_s = subscriber.measure_switch_time({"source1": announce(1), "source2": announce(1)})
-    assert switch_s == pytest.approx(STEP_TIME_S + 2 * TIMEOUTS.lag_s, abs=2 * TIMEOUTS.tick_s)
+@pytest.mark.parametrize("replica_index", [0, 1])
+def test_leading_holder_replaces_a_source_behind_a_broken_link_within_160_ms(replica_index: int) -> None:
+    subscriber = Subscriber(replica_index, 3, 3)
+    answers = {f"source{index}": announce(1) for index in range(3) if index != replica_index}
+    assert subscriber.measure_switch_time(answers) <= 0.16
     assert subscriber.subscription.source == "source2"
+    subscriber.start_step(STEP + 1)
+    assert subscriber.subscription.source == "source2"
+
+
+def test_trailing_holder_replaces_a_source_behind_a_broken_link_within_400_ms() -> None:
+    subscriber = Subscriber(2, 3, 3)
+    switch_s = subscriber.measure_switch_time({"source0": announce(1), "source1": announce(1)})
+    assert switch_s <= 0.4
+    assert subscriber.subscription.source == "source1"
+
+
+def test_source_with_a_long_round_trip_stays_until_the_step_is_overdue() -> None:
+    subscriber = Subscriber(0, 3, 3)
+    subscriber.measure_switch_time({"source0": announce(0)}, 1.0, round_trip_s=0.2)
+    subscriber.start_step(STEP + 1)
+    answers = {"source0": announce(0), "source2": replace(announce(1), step=STEP + 1)}
+    assert subscriber.measure_switch_time(answers, round_trip_s=0.2) > STEP_TIME_S
+
+
+def test_learner_without_streams_has_reached_a_stage_only_while_a_holder_answers() -> None:
+    subscriber = Subscriber(2, 3, 3)
+    subscriber.view.is_holder = False
+    subscriber.subscription.stop()
+    for answers in ({}, {"source1": announce(0)}, {}):
+        subscriber.measure_switch_time(answers, 3 * TIMEOUTS.silence_s)
+        assert subscriber.subscription.has_reached_stage == bool(answers)
 
 
 def test_source_stays_while_no_member_has_the_payload() -> None:

@@ -117,6 +117,8 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     counters: WorkerCounters
     witness: Witness = Witness()
     """The highest one on this worker's disk."""
+    has_reached_neighbors: bool = True
+    """A holder of each adjacent stage answers this worker's `AnnounceRequest`."""
 
 
 class Vote(Message, frozen=True):

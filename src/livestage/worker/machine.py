@@ -251,6 +251,7 @@ class WorkerMachine:
             disk_error=report.get_disk_error(),
             last_corruption=report.last_corruption,
             is_waiting_for_input=session is not None and session.is_cut_off(),
+            has_reached_neighbors=session is not None and session.has_reached_neighbors(),
             is_computing=self._outbox.get_running_task(Lane.COMPUTE) is not None,
             link_mbps=session.get_link_mbps() if session else None,
             counters=report.counters,

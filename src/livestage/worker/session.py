@@ -174,6 +174,9 @@ class StageSession:
     def find_unavailable_step(self) -> int:
         return self._inputs.find_unavailable_step(self.stepper)
 
+    def has_reached_neighbors(self) -> bool:
+        return self._inputs.streams.has_reached_neighbors
+
     def check_invariants(self) -> None:
         checkpointer, version = self._keeper.checkpointer, self.get_durable_version()
         for part in (self.stepper, self._inputs.streams, self._catch_up, checkpointer):

@@ -23,6 +23,10 @@ class StreamInputs:
     def is_cut_off(self) -> bool:
         return any(subscription.is_cut_off for subscription in self._subscriptions.values())
 
+    @property
+    def has_reached_neighbors(self) -> bool:
+        return all(self._subscriptions[MAIN_STREAM, key].has_reached_stage for key in self._directions)
+
     def handle_view(self, view: View) -> None:
         for subscription in self._subscriptions.values():
             subscription.handle_view(view)
@@ -40,8 +44,10 @@ class StreamInputs:
         if subscription is None or not subscription.accepts_message(sender, message):
             return
         if isinstance(message, Announce):
-            subscription.handle_announcement(sender, message)
-        elif key in self._sources:
+            subscription.handle_announcement(view, sender, message)
+            return
+        subscription.record_payload(sender)
+        if key in self._sources:
             stepper.add_payload(message)
             self._update_positions(view, stepper)
 

@@ -2,9 +2,12 @@
 
     stopped <-> streaming -> polling (the step is overdue) -> streaming, from the same or another source
 
-The source follows the leader's view, so this is no failure detector. Polling covers what the leader cannot
-see, a broken link between two workers or a slow source: the worker asks all members for their position, and
-changes its source if it has not reached an announced position one `TIMEOUTS.lag_s` later.
+The source follows the leader's view. Two rules cover what the leader cannot see:
+
+- A broken link. A holder probes a source that sends nothing while a payload is awaited. If the answer
+  is overdue, it asks the other members for their position, and changes to one that has the payload.
+- A slow source or a lost message. In an overdue step, the worker polls all members, and changes its source
+  if it has not reached an announced position one `TIMEOUTS.lag_s` later.
 """
 
 import enum
@@ -23,9 +26,11 @@ from livestage.protocol.messages import (
     Unsubscribe,
     View,
 )
+from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.protocol.timeouts import TIMEOUTS, compute_backoff
 from livestage.worker.context import StageContext
-from livestage.worker.routing import rank_sources
+from livestage.worker.link_probes import PROBE_INTERVAL_S, TRAILING_PROBE_INTERVAL_S, LinkProbes
+from livestage.worker.routing import get_replica_index, rank_sources
 
 
 class SubscriptionPhase(enum.Enum):
@@ -57,15 +62,25 @@ class Subscription:
         self._stream = stream
         self._position = StreamPosition()
         self._members: list[str] = []
+        self._replicas: list[str] = []
         self._ranked_sources: list[str] = []
         self._announcements: dict[str, Announce] = {}
         """The answers to the last poll."""
         self._avoided_sources: dict[str, float] = {}
         """Members that delayed a step, each with the time from which a current announcement clears it."""
         self._deadline = math.inf
-        self._keepalive_time = -math.inf
+        self._poll_time = -math.inf
         self._poll_count = self._retry_count = 0
         """Polls that nobody answered, and changes of source, in this step."""
+        self._probes = LinkProbes()
+        self._is_holder = self._is_probe_scheduled = self._is_link_broken = False
+        self._probe_time, self._probe_interval_s = math.inf, PROBE_INTERVAL_S
+
+    @property
+    def has_reached_stage(self) -> bool:
+        """Whether a holder of the adjacent stage answers. True while that stage has no usable member."""
+        sources = self._replicas
+        return not sources or any(self._probes.is_reachable(name, self._outbox.now) for name in sources)
 
     @property
     def is_cut_off(self) -> bool:
@@ -79,8 +94,15 @@ class Subscription:
         old_sources, was_usable = self._ranked_sources, self.source in self._ranked_sources
         self._rank_sources(view)
         self._avoided_sources = {n: time for n, time in self._avoided_sources.items() if n in self._members}
+        self._probes.retain_members(self._members)
+        self._is_holder = view.is_holder
+        is_leading = self._stream != MAIN_STREAM or (
+            get_replica_index(view) < QUORUM_SIZE and not self._position.assigned_sources
+        )
+        self._probe_interval_s = PROBE_INTERVAL_S if is_leading else TRAILING_PROBE_INTERVAL_S
+        self._schedule_probe()
         if not set(self._ranked_sources) <= set(old_sources):
-            self._keepalive_time = -math.inf
+            self._poll_time = -math.inf
         if self.phase is SubscriptionPhase.STOPPED:
             return
         is_lost = self.source not in (self._ranked_sources if was_usable else self._members)
@@ -91,11 +113,23 @@ class Subscription:
                     self._record_switch(source)
                 self._subscribe(view, source)
 
-    def handle_announcement(self, sender: str, message: Announce) -> None:
+    def record_payload(self, sender: str) -> None:
+        self._probes.record_payload(sender, self._outbox.now)
+        if sender == self.source:
+            self._postpone_probe()
+
+    def handle_announcement(self, view: View, sender: str, message: Announce) -> None:
+        self._probes.record_answer(sender, self._outbox.now, view.step_time_s)
+        self._is_link_broken &= sender != self.source
         self._announcements[sender] = message
         is_current = message.step >= self._position.step - 1
         if is_current and self._outbox.now >= self._avoided_sources.get(sender, math.inf):
             del self._avoided_sources[sender]
+        if self._is_link_broken and self.source is not None and sender in self._find_suppliers(view):
+            self._avoided_sources.setdefault(self.source, self._outbox.now)
+            self._record_switch(sender)
+            self._retry_count += 1
+            self._subscribe(view, sender)
 
     def set_position(self, view: View, position: StreamPosition) -> None:
         old, self._position = self._position, position
@@ -103,6 +137,7 @@ class Subscription:
         if is_restart or position.step != old.step:
             self.phase, self._poll_count, self._retry_count = SubscriptionPhase.STREAMING, 0, 0
             self._rank_sources(view)
+            self._probes.decay_timeout()
             self._subscribe(view, self._choose_source(), is_restart)
             return
         if position.assigned_sources != old.assigned_sources:
@@ -115,11 +150,16 @@ class Subscription:
             self._outbox.send(self.source, Unsubscribe(self._direction, self._stream))
         self.phase, self.source = SubscriptionPhase.STOPPED, None
         self._position, self._deadline = StreamPosition(), math.inf
+        self._is_link_broken = False
 
     def handle_tick(self, view: View) -> None:
         if self._outbox.now < self._deadline:
-            if view.is_holder and self._outbox.now >= self._keepalive_time:
-                self._send_poll(self._ranked_sources)  # Their connections are open when a step needs them.
+            interval_s = TIMEOUTS.trend_s if view.is_holder else TIMEOUTS.silence_s
+            if self._outbox.now - self._poll_time >= (
+                interval_s if self.has_reached_stage else TIMEOUTS.lag_s
+            ):
+                # Their connections are then open when a step needs them.
+                self._send_poll(self._replicas if self._stream == MAIN_STREAM else self._ranked_sources)
         elif self.phase is SubscriptionPhase.POLLING and (suppliers := self._find_suppliers(view)):
             self._replace_source(view, suppliers)
         else:
@@ -134,18 +174,47 @@ class Subscription:
 
     def _rank_sources(self, view: View) -> None:
         peers = view.upstream if self._direction is Direction.FORWARD else view.downstream
-        self._members, replicas = [peer.name for peer in peers], rank_sources(view, peers)
+        self._members, self._replicas = [peer.name for peer in peers], rank_sources(view, peers)
         self._ranked_sources = [
-            name for name in self._position.assigned_sources if name in replicas
-        ] or replicas
+            name for name in self._position.assigned_sources if name in self._replicas
+        ] or self._replicas
 
     def _choose_source(self) -> str | None:
         return min(self._ranked_sources, key=self._avoided_sources.__contains__, default=None)
 
     def _send_poll(self, names: list[str]) -> None:
-        self._announcements, self._keepalive_time = {}, self._outbox.now + TIMEOUTS.trend_s
+        self._announcements, self._poll_time = {}, self._outbox.now
+        self._request_announcements(names)
+
+    def _request_announcements(self, names: list[str]) -> None:
         for name in names:
             self._outbox.send(name, AnnounceRequest(self._direction, self._stream, self._position.step))
+            self._probes.record_request(name, self._outbox.now)
+
+    def _should_probe(self) -> bool:
+        """Probes cause at most one switch for each other source in a step, since each duplicates payloads."""
+        has_other_source = self._retry_count < len(self._ranked_sources) - 1
+        return self._is_holder and self._position.is_awaited and has_other_source
+
+    def _schedule_probe(self) -> None:
+        if self._should_probe() and not self._is_probe_scheduled:
+            self._is_probe_scheduled, probe_time = True, self._probe_time
+            self._outbox.call_later(
+                max(0.0, probe_time - self._outbox.now), lambda: self._probe_source(probe_time)
+            )
+
+    def _probe_source(self, probe_time: float) -> None:
+        """Do nothing but reschedule if a payload has postponed the probe beyond `probe_time`."""
+        self._is_probe_scheduled = False
+        if probe_time == self._probe_time:
+            self._probe_time = self._outbox.now + self._probe_interval_s
+            if self._should_probe() and self.source is not None:
+                self._is_link_broken = self._probes.is_answer_overdue(self.source, self._outbox.now)
+                self._request_announcements(self._ranked_sources if self._is_link_broken else [self.source])
+        self._schedule_probe()
+
+    def _postpone_probe(self) -> None:
+        self._probe_time, self._is_link_broken = self._outbox.now + self._probe_interval_s, False
 
     def _find_suppliers(self, view: View) -> list[str]:
         """Return the members that announced the missing payload, the best first."""
@@ -199,3 +268,5 @@ class Subscription:
         )
         self.phase = SubscriptionPhase.STREAMING
         self._deadline = self._outbox.now + timeout_s if self._position.is_awaited else math.inf
+        self._postpone_probe()
+        self._schedule_probe()

@@ -47,6 +47,8 @@ class Migration:
     is_deferred: bool = False
     activity: object = None
     lowest_remaining_bytes: float = math.inf
+    unreachable_time: float = math.inf
+    """Since when the learner has had a state, but no answer from an adjacent stage."""
 
     @property
     def is_reported(self) -> bool:
@@ -54,6 +56,8 @@ class Migration:
         return self.progress.received_bytes > 0 if self.is_initial else self.progress is not _NO_PROGRESS
 
     def describe_failure(self) -> str:
+        if self.unreachable_time < math.inf:
+            return f"it reaches no holder of a stage adjacent to stage {self.stage}: check its network"
         cause = ", because its copies took longer than the holders keep step records: check its link rate"
         problem = f"the migration of stage {self.stage} made no progress toward the head"
         return problem + cause if self.progress.is_abandoned else problem
@@ -134,7 +138,10 @@ class Migrations:
         for stage in {migration.stage for migration in self.running.values()}:
             self._defer_copies(stage)
         for name, migration in self.running.items():
-            migration.phase = self._find_phase(migration, self._fleet.workers[name])
+            worker = self._fleet.workers[name]
+            migration.phase = max(
+                self._find_phase(migration, worker), self._find_link_phase(migration, worker)
+            )
 
     def check_invariants(self) -> None:
         learners = {worker.member.name for stage in self._fleet.stages for worker in stage.learners}
@@ -156,6 +163,23 @@ class Migrations:
         if unproductive_s > TIMEOUTS.absence_s or migration.progress.is_abandoned:
             return MigrationPhase.FAILED
         return MigrationPhase.STALLED if unproductive_s > TIMEOUTS.trend_s else MigrationPhase.CONVERGING
+
+    def _find_link_phase(self, migration: Migration, worker: WorkerState) -> MigrationPhase:
+        """A learner that cannot reach an adjacent stage is no replacement, even at the head."""
+        now, report = self._context.get_time(), worker.report
+        if (
+            not worker.is_live
+            or report is None
+            or worker.version == NO_VERSION
+            or report.has_reached_neighbors
+        ):
+            migration.unreachable_time = math.inf
+            return MigrationPhase.CONVERGING
+        migration.unreachable_time = min(migration.unreachable_time, now)
+        unreachable_s = now - migration.unreachable_time
+        if unreachable_s > TIMEOUTS.absence_s:
+            return MigrationPhase.FAILED
+        return MigrationPhase.STALLED if unreachable_s > TIMEOUTS.demotion_s else MigrationPhase.CONVERGING
 
     def _defer_copies(self, index: int) -> None:
         """A stage's only holder serves one learner first, since commits wait for the first copy to end."""

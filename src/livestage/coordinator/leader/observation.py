@@ -24,6 +24,7 @@ def observe_worker(worker: WorkerState, migrations: Migrations, stage_count: int
         server.has_lost_state = worker.has_lost_state
         server.is_stalled = migrations.get_phase(member.name) is not MigrationPhase.CONVERGING
         server.membership_version = 0 if report is None else report.membership_version
+        server.has_reached_neighbors = report is not None and report.has_reached_neighbors
     return server
 
 

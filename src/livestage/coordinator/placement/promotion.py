@@ -35,7 +35,8 @@ def is_ready(learner: Server, stage: StageServers, roster: Roster, limits: Versi
     # Without a live holder, only the head itself shows that the stage is not lost.
     if learner.version < (limits.recent_version if stage.get_live_holders() else roster.head):
         return False
-    return learner.is_live and (learner.member.drain is None or stage.is_short_of_holders())
+    is_replacement = learner.member.drain is None and learner.has_reached_neighbors
+    return learner.is_live and (is_replacement or stage.is_short_of_holders())
 
 
 def promote_learners(roster: Roster, limits: VersionLimits) -> None:

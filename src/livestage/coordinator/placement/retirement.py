@@ -180,6 +180,7 @@ def _trim_holders(roster: Roster, stage: StageServers, target: int) -> None:
             max(
                 staying,
                 key=lambda s: (
+                    not s.has_reached_neighbors,
                     s.is_departing,
                     s.version < roster.head - 1,
                     needs_both_voters and not s.is_head_voter,

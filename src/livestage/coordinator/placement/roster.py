@@ -39,6 +39,8 @@ class Server:
     """The holder has a shard in a step that views list."""
     is_departing: bool = False
     """The holder is about to retire, and gets no shard of a further step."""
+    has_reached_neighbors: bool = True
+    """The worker reports that a holder of each adjacent stage answers it."""
     membership_version: int = 0
     """The newest that the worker has reported. It was running, with `version`, after that was stored."""
     copy_sources: tuple[str, ...] = ()
@@ -154,9 +156,10 @@ class Roster:
         return self.head > 0 and not all(stage.get_live_holders() for stage in self.stages)
 
     def can_retire(self, holder: Server) -> bool:
-        """Return whether two other live holders that are not draining have voted for the head."""
+        """Return whether two other staying holders have the head and reach their neighbors."""
         others = [] if holder.member.stage is None else self.stages[holder.member.stage].get_staying_holders()
-        return sum(other is not holder and other.version >= self.head for other in others) >= QUORUM_SIZE
+        current = (other for other in others if other is not holder and other.version >= self.head)
+        return sum(other.has_reached_neighbors for other in current) >= QUORUM_SIZE
 
     def request_departure(self, server: Server) -> bool:
         """Return whether `server` can retire without restarting a shard. If not, it gets no further shard."""
