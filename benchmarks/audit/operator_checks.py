@@ -115,17 +115,20 @@ def check_revocations(history: History, evidence: Evidence) -> Violations:
 
 
 def check_faulty_batches(history: History, evidence: Evidence) -> Violations:
-    """Exactly the faulty batches halt the job and are skipped. The halted job can be exported."""
+    """Exactly the faulty batches are reported and skipped. The job can be exported meanwhile."""
     commit_times = get_commit_times(history)
-    halts = [status for status in history.list_successes("status") if status.result["halt"]]
     faulty_steps = {batch.step for batch in history.faulty_batches}
     for batch in history.faulty_batches:
         reports = [
             status
-            for status in halts
+            for status in history.list_successes("status")
             if status.result["head"] == batch.step - 1
-            and (status.result["halt"]["reason"], status.result["halt"]["stages"])
-            == ("model_error", [batch.stage])
+            and (
+                status.result["slow_stages"] == [batch.stage]
+                if batch.kind == "hang"
+                else (halt := status.result["halt"])
+                and (halt["reason"], halt["stages"]) == ("model_error", [batch.stage])
+            )
         ]
         due_time = max(
             [commit_times.get(batch.step - 1, 0.0)]
@@ -133,7 +136,7 @@ def check_faulty_batches(history: History, evidence: Evidence) -> Violations:
         )
         delay_s = min((status.end_time for status in reports), default=math.inf) - due_time
         if delay_s > MAX_HALT_DELAY_S:
-            yield f"{batch} was reported as a model error of its stage after {delay_s:.1f} s"
+            yield f"{batch} was reported for its stage after {delay_s:.1f} s"
         if not any(export.result == batch.step - 1 for export in history.list_successes("export")):
             yield f"no export succeeded during the halt at {batch}"
     for entry in evidence.log[min(commit_times, default=1) - 1 :]:

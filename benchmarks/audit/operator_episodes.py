@@ -204,11 +204,13 @@ class OperatorEpisodes(FaultInjector):
         step = self._recorder.submit_extra_batch(partial(mark_batch, kind=kind, is_first_stage=stage == 0))
         self._history.faulty_batches.append(FaultyBatch(kind, stage, step))
 
-        def is_halted() -> bool:
+        def is_reported() -> bool:
             status = self._recorder.status
-            return status.head >= step or (status.halt is not None and status.head == step - 1)
+            return status.head >= step or (
+                bool(status.halt or status.slow_stages) and status.head == step - 1
+            )
 
-        self._wait_until(is_halted, f"a halt at step {step}")
+        self._wait_until(is_reported, f"a report of step {step}")
         self._recorder.export_snapshot(client, f"halted-{step}.safetensors", is_full_state=True)
         self._recorder.record_call("skip", partial(client.skip_step, step), step=step)
 

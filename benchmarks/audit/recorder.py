@@ -204,7 +204,9 @@ class Recorder:
             status = self.status = client.get_status()
             fields = ("state", "halt", "leader", "term", "head", "tail", "stages", "severity", "summary")
             live_workers = [worker.name for worker in status.workers if worker.is_live]
-            return {field: getattr(status, field) for field in fields} | {"live_workers": live_workers}
+            return {field: getattr(status, field) for field in (*fields, "slow_stages")} | {
+                "live_workers": live_workers
+            }
 
         while not self._is_stopped.wait(0.2):
             self.record_call("status", read_status)

@@ -31,6 +31,7 @@ class Fault(enum.IntEnum):
     DEADLOCK_WITH_GIL = enum.auto()
     STOP = enum.auto()
     BUSY_SECOND = enum.auto()
+    TERMINATE_CHILD = enum.auto()
 
 
 def inject_fault(fault, weight):
@@ -44,6 +45,11 @@ def inject_fault(fault, weight):
         os._exit(0)
     if fault in (Fault.KILL, Fault.KILL_AFTER_FORK):
         os.kill(os.getpid(), signal.SIGKILL)
+    if fault is Fault.TERMINATE_CHILD:
+        if (pid := os.fork()) == 0:
+            signal.raise_signal(signal.SIGTERM)
+            os._exit(0)
+        assert os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]) == -signal.SIGTERM
     if fault is Fault.EXIT:
         os._exit(7)
     if fault is Fault.PARAMETER_WRITE:

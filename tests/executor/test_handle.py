@@ -17,9 +17,10 @@ from livestage.executor.handle import ProcessExecutor
 from livestage.executor.template import ExecutorTemplate
 from livestage.protocol.batches import encode_batch
 from livestage.protocol.errors import CorruptDataError, InvariantError, LivestageError
-from livestage.protocol.executors import ExecutorExitError, ModelError
+from livestage.protocol.executors import ExecutorExitError, ModelError, TemplateRefusalError
 from livestage.protocol.records import LossMode, Reduction, StepPlan, StepSpec
 from livestage.protocol.state import StateImage
+from livestage.protocol.timeouts import Timeouts
 from livestage.storage.shared_memory import SharedMemory, allocate_image_memory
 from livestage.storage.snapshots import write_snapshot
 from tests.compute import sharded
@@ -218,6 +219,41 @@ def test_template_that_hangs_or_dies_while_loading(manifest):
         os.kill(template.pid, signal.SIGKILL)
         with pytest.raises(LivestageError, match=r"FaultyModel.*SIGKILL"):
             template.wait_for_refusal()
+
+
+@pytest.mark.parametrize("phase", ["worker_start", "loading", "loaded"])
+def test_hung_template_is_replaced(manifest, monkeypatch, phase):
+    monkeypatch.setattr("livestage.executor.template.TIMEOUTS", Timeouts(trend_s=0.1))
+    with contextlib.closing(ExecutorTemplate(manifest, 1)) as template:
+        executor, pid = ProcessExecutor(template, 0), template.pid
+        if phase == "loaded":
+            template.wait_for_refusal()
+        os.kill(pid, signal.SIGSTOP)
+        if phase == "worker_start":
+            assert template.wait_for_refusal(timeout_s=3) is None
+        elif phase == "loading":
+            threading.Timer(0.5, executor.interrupt).start()
+            with pytest.raises(ExecutorExitError, match="interrupted"):
+                executor.initialize()
+        assert executor.initialize() == manifest.stages[0].initial_digest
+        assert has_exited(pid)
+
+
+def test_refusal_ends_with_its_cause(manifest, monkeypatch, tmp_path):
+    (tmp_path / "tests.py").touch()  # Hides the model's package.
+    with monkeypatch.context() as patch:
+        patch.syspath_prepend(tmp_path)
+        template = ExecutorTemplate(manifest, 1)
+    with contextlib.closing(template):
+        executor = ProcessExecutor(template, 0)
+        with pytest.raises(TemplateRefusalError, match=r"tests\.executor"):
+            executor.initialize()
+        assert executor.initialize() == manifest.stages[0].initial_digest
+
+
+def test_model_can_terminate_a_process_that_it_forks(stages):
+    expected = run_step(create_local_stages(create_job()), 1)
+    assert run_step(stages, 1, Fault.TERMINATE_CHILD) == expected
 
 
 def test_close_frees_everything_but_referenced_images(template):

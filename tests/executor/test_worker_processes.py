@@ -63,17 +63,20 @@ def test_testbed_freezes_kills_and_accounts_for_the_executor(tmp_path):
         assert cluster.read_usage()[name].cpu_s >= 1
 
 
-@pytest.mark.parametrize(("fault", "text"), [(Fault.KILL, "SIGKILL"), (Fault.SLEEP, "inject_fault")])
-def test_batch_that_ends_the_executor_halts_until_skip_step(tmp_path, fault, text):
+@pytest.mark.parametrize("fault", [Fault.KILL, Fault.SLEEP])
+def test_batch_that_ends_or_hangs_the_executor_is_reported_until_skip_step(tmp_path, fault):
     """The cluster raises if a worker exits."""
     with LocalCluster(tmp_path, create_job(), 4) as cluster:
         train_step(cluster, 1)
         holders = [cluster.get_holders(stage) for stage in range(2)]
         cluster.client.submit_batch(create_batch(2, fault), "test", 2)
-        halt = cluster.wait_for_status(lambda status: status.halt).halt
-        assert (halt.reason, halt.stages) == (HaltReason.MODEL_ERROR, (0,))
-        assert text in halt.detail
+        status = cluster.wait_for_status(lambda status: status.halt or status.slow_stages)
+        if fault is Fault.KILL:
+            assert (status.halt.reason, status.halt.stages) == (HaltReason.MODEL_ERROR, (0,))
+            assert "SIGKILL" in status.halt.detail
+        else:
+            assert (status.halt, status.slow_stages) == (None, (0,))
         assert cluster.client.export_snapshot(tmp_path / "weights.safetensors") == 1
-        run_command("skip-step", 2, cluster=cluster)
+        run_command("skip-step", cluster=cluster)
         train_step(cluster, 3)
         assert [cluster.get_holders(stage) for stage in range(2)] == holders

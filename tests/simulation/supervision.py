@@ -17,6 +17,10 @@ class SimulatedExecutor(HashExecutor):
         super().__init__(shape, stage, add_time)
         self.should_hang = False
         """The next forward pass does not return."""
+        self.should_hang_in_load = False
+        """The next load does not return."""
+        self.forward_delay_s = 0.0
+        """Added to the next forward pass."""
         self._process = process
         self._has_exited = False
         self._end_call: Callable[[Exception], None] | None = None
@@ -27,12 +31,17 @@ class SimulatedExecutor(HashExecutor):
 
     def load(self, image: StateImage) -> None:
         self._has_exited = False
+        if self.should_hang_in_load:
+            self.should_hang_in_load = False
+            raise CallHangs(lambda end_call: setattr(self, "_end_call", end_call))
         super().load(image)
 
     def forward(self, index: int, activation: Buffer) -> Buffer:
         if self.should_hang and not self._has_exited:
             self.should_hang = False
             raise CallHangs(lambda end_call: setattr(self, "_end_call", end_call))
+        self._add_time(self.forward_delay_s)
+        self.forward_delay_s = 0.0
         return super().forward(index, activation)
 
     def take_ipc_s(self) -> float:

@@ -6,7 +6,6 @@ import pytest
 
 from livestage.protocol.messages import Vote
 from livestage.protocol.records import ControlKind
-from livestage.protocol.status import HaltReason
 from tests.simulation.executor import ModelShape
 from tests.simulation.network import LinkFault
 from tests.simulation.operations import Operations
@@ -57,7 +56,7 @@ def test_subscribers_leave_silent_sources(fault: str, max_stall_s: float, phase:
         assert max(times_s[step_count:]) - usual_s <= max_stall_s
 
 
-def test_batch_that_hangs_the_model_halts_the_job_and_yields_to_a_skip() -> None:
+def test_batch_that_hangs_the_model_is_reported_and_yields_to_a_skip() -> None:
     with create_simulation() as simulation:
         cluster = simulation.cluster
         simulation.warm_up()
@@ -68,15 +67,15 @@ def test_batch_that_hangs_the_model_halts_the_job_and_yields_to_a_skip() -> None
                 cluster.executors[node.name].should_hang = should_hang
 
         simulation.wait_until(
-            lambda: set_hanging(True) or cluster.get_status().halt, RESUME_LIMIT_S, "test", "a halt"
+            lambda: set_hanging(True) or cluster.get_status().slow_stages, RESUME_LIMIT_S, "test", "a report"
         )
         simulation.scheduler.run_until(lambda: set_hanging(True), 40, 0.01)
-        halt = cluster.get_status().halt
-        assert (halt.reason, halt.stages) == (HaltReason.MODEL_ERROR, (0,))
-        assert f"step {halt.last_committed_step + 1} did not return" in halt.detail
+        status = cluster.get_status()
+        assert (status.halt, status.slow_stages, status.severity.is_healthy) == (None, (0,), False)
+        assert simulation.scheduler.coverage["executor_interrupted"] == 0
         simulation.require_export()
         set_hanging(False)
-        simulation.apply_control(ControlKind.SKIP_STEP, halt.last_committed_step + 1)
+        simulation.apply_control(ControlKind.SKIP_STEP, status.head + 1)
         simulation.require_progress("skip")
         assert simulation.durations["resume_after_skip_s"] < 2
         assert [set(cluster.get_holders(stage)) for stage in range(2)] == holders

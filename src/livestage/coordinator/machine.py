@@ -332,7 +332,9 @@ class Coordinator:
                 command = Command(command.kind, value=float(value))
             respond = _map_result(done, lambda first_step: ControlRecord(kind, first_step, command.value))
             leader.controls.request_control(
-                self._create_request(command, order, respond), leader.health.find_halt
+                self._create_request(command, order, respond),
+                leader.health.find_halt,
+                leader.list_slow_stages,
             )
 
         self._run_request(request_control, callback)

@@ -16,7 +16,7 @@ from livestage.executor.messages import PRESERVED_ERRORS, ImageReference, Method
 from livestage.executor.template import ExecutorTemplate
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvariantError
-from livestage.protocol.executors import ExecutorExitError, ModelError
+from livestage.protocol.executors import ExecutorExitError, ModelError, TemplateRefusalError
 from livestage.protocol.records import Reduction, StepSpec
 from livestage.protocol.state import StateImage
 from livestage.storage.memory import create_memory_file, get_address
@@ -188,6 +188,8 @@ class _ExecutorProcess:
         reply = self._decoder.decode(envelope.message)
         self.ipc_s += time.monotonic() - start_time - reply.duration_s
         if reply.failure is not None:
+            if reply.failure.type_name == TemplateRefusalError.__name__:
+                self.interrupt()
             raise PRESERVED_ERRORS.get(reply.failure.type_name, ModelError)(reply.failure.traceback)
         if reply.image is not None:
             memory = SharedMemory(*envelope.descriptors)

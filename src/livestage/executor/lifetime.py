@@ -27,7 +27,14 @@ def ignore_drain_signals() -> None:
     for number in DRAIN_SIGNALS:
         signal.signal(number, lambda *_: None)  # The programs that a model starts would inherit SIG_IGN.
         signal.siginterrupt(number, False)
+    os.register_at_fork(after_in_child=_restore_drain_signals)
     signal.pthread_sigmask(signal.SIG_UNBLOCK, DRAIN_SIGNALS)
+
+
+def _restore_drain_signals() -> None:
+    """Model code must be able to terminate a process that it forks."""
+    for number in DRAIN_SIGNALS:
+        signal.signal(number, signal.SIG_DFL)
 
 
 def fork_child(run_child: Callable[[], None]) -> int:

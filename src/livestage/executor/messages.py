@@ -5,6 +5,7 @@ from typing import Literal
 from msgspec import Struct
 
 from livestage.protocol.errors import CorruptDataError, InvariantError
+from livestage.protocol.executors import TemplateRefusalError
 from livestage.protocol.records import Reduction, StepSpec
 from livestage.protocol.state import StateDescriptor
 
@@ -24,7 +25,12 @@ Method = Literal[
     "abort_step",
 ]
 
-PRESERVED_ERRORS = {error_type.__name__: error_type for error_type in (InvariantError, CorruptDataError)}
+PING = b"ping"
+"""A packet on the control socket, which the template sends back."""
+
+PRESERVED_ERRORS = {
+    error_type.__name__: error_type for error_type in (InvariantError, CorruptDataError, TemplateRefusalError)
+}
 """The exceptions that keep their type in the worker, because the model is not their cause."""
 
 

@@ -22,6 +22,7 @@ from livestage.executor.lifetime import STACK_DUMP_SIGNAL, ignore_drain_signals
 from livestage.executor.messages import PRESERVED_ERRORS, Failure, ImageReference, Reply, Request
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvariantError
+from livestage.protocol.executors import TemplateRefusalError
 from livestage.protocol.job import JobConfig
 from livestage.protocol.state import StateDescriptor, StateImage
 from livestage.storage.memory import retain_freed_memory
@@ -70,7 +71,7 @@ class _StageServer:
         if self._refusal is not None:
             for descriptor in envelope.descriptors:
                 os.close(descriptor)
-            return Reply(failure=Failure("", self._refusal)), b"", []
+            return Reply(failure=Failure(TemplateRefusalError.__name__, self._refusal)), b"", []
         request = self._decoder.decode(envelope.message)
         for image_id in request.released_image_ids:
             self._images.pop(image_id, None)

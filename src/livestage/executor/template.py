@@ -2,11 +2,14 @@
 
 import contextlib
 import gc
+import math
 import os
+import select
 import signal
 import socket
 import sys
 import threading
+import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 
@@ -14,8 +17,10 @@ import msgspec
 
 from livestage.executor.channel import create_socket_pair
 from livestage.executor.lifetime import DRAIN_SIGNALS, describe_exit_code, fork_child
+from livestage.executor.messages import PING
 from livestage.protocol.errors import LivestageError
 from livestage.protocol.job import JobManifest
+from livestage.protocol.timeouts import OVERDUE_STEP_FACTOR, TIMEOUTS
 from livestage.storage.memory import create_memory_file
 
 _MAX_RESULT_SIZE = 1 << 16
@@ -23,7 +28,7 @@ _CONTROL_DESCRIPTOR = 3
 
 
 class ExecutorTemplate:
-    """Starts the template process, and replaces it when an executor is needed after it has exited."""
+    """Starts the template process, and replaces one that has exited, hangs or has refused the job."""
 
     def __init__(self, manifest: JobManifest, core_count: int, *, should_fork: bool = False) -> None:
         """`should_fork` shares the caller's imports with the first process.
@@ -34,38 +39,41 @@ class ExecutorTemplate:
         self._core_count = core_count
         self._lock = threading.Lock()
         self._exit_code: int | None = None
+        self._result = b""
+        """The encoded result of the fingerprint check, once it has arrived."""
+        self._first_request_time = math.inf
         # A child dies with the thread that started it, and this pool's thread lives until `close`.
         self._parent_thread = ThreadPoolExecutor(1, "template-parent")
         self._control, child_control = create_socket_pair()
         with child_control:
             self.pid = (self._fork_process if should_fork else self._spawn_process)(child_control)
 
-    def wait_for_refusal(self) -> str | None:
+    def wait_for_refusal(self, timeout_s: float = TIMEOUTS.absence_s) -> str | None:
         """Wait for the fingerprint check. Return why this server must not compute the job, or `None`.
 
+        A process that takes `timeout_s` is replaced by one with a longer timeout.
         Raises `LivestageError` if the process exits first.
         """
         with self._lock:
-            with contextlib.suppress(ConnectionError):
-                if result := self._control.recv(_MAX_RESULT_SIZE, socket.MSG_PEEK):
-                    refusal: str | None = msgspec.json.decode(result)
-                    return refusal
+            while not self._wait_for_result(timeout_s):
+                self._replace_process()
+                timeout_s *= OVERDUE_STEP_FACTOR
+            if self._result:
+                return self._decode_refusal()
             cause = describe_exit_code(self._stop_process())
         raise LivestageError(f"the process that loads model {self._manifest.config.model!r} {cause}")
 
     def start_executor(self, stage: int, descriptors: Sequence[int]) -> None:
-        """Request an executor, without waiting. `descriptors` are its socket, buffer and stack pipe."""
-        request = [b"%d" % stage]
-        try:
-            socket.send_fds(self._control, request, descriptors)
-        except ConnectionError:
-            with self._lock:
-                self._stop_process()
-                self._control.close()
-                self._control, child_control = create_socket_pair()
-                with child_control:
-                    socket.send_fds(self._control, request, descriptors)
-                    self.pid, self._exit_code = self._spawn_process(child_control), None
+        """Request an executor, without waiting for its start.
+
+        `descriptors` are its socket, buffer and stack pipe.
+        """
+        with self._lock:
+            if not self._is_usable():
+                self._replace_process()
+            self._first_request_time = min(self._first_request_time, time.monotonic())
+            with contextlib.suppress(ConnectionError):  # The executor's first call reports the exit.
+                socket.send_fds(self._control, [b"%d" % stage], descriptors)
 
     def close(self) -> None:
         """Kill the process, and with it all its executors."""
@@ -75,6 +83,43 @@ class ExecutorTemplate:
         with self._lock:
             self._stop_process()
             self._control.close()
+
+    def _is_usable(self) -> bool:
+        if not self._wait_for_result(0.0):
+            # A second request means that the worker has interrupted the first one.
+            return time.monotonic() - self._first_request_time < TIMEOUTS.trend_s
+        if not self._result or self._decode_refusal() is not None:
+            return False
+        with contextlib.suppress(ConnectionError):
+            self._control.send(PING)
+        return self._receive_packet(TIMEOUTS.silence_s) == PING
+
+    def _decode_refusal(self) -> str | None:
+        refusal: str | None = msgspec.json.decode(self._result)
+        return refusal
+
+    def _wait_for_result(self, timeout_s: float) -> bool:
+        """Return whether the process has sent its result or has exited."""
+        result = self._result or self._receive_packet(timeout_s)
+        self._result = result or b""
+        return result is not None
+
+    def _receive_packet(self, timeout_s: float) -> bytes | None:
+        """Return `None` after `timeout_s`, and an empty packet if the process has exited."""
+        poller = select.poll()
+        poller.register(self._control, select.POLLIN)
+        try:
+            return self._control.recv(_MAX_RESULT_SIZE) if poller.poll(timeout_s * 1000) else None
+        except ConnectionError:
+            return b""
+
+    def _replace_process(self) -> None:
+        self._stop_process()
+        self._control.close()
+        self._result, self._first_request_time = b"", math.inf
+        self._control, child_control = create_socket_pair()
+        with child_control:
+            self.pid, self._exit_code = self._spawn_process(child_control), None
 
     def _stop_process(self) -> int:
         if self._exit_code is None:

@@ -21,6 +21,7 @@ from livestage.compute.manifest import find_refusal
 from livestage.compute.numerics import activate_profile
 from livestage.executor.channel import Channel, receive_packet, send_exit_code
 from livestage.executor.lifetime import STACK_DUMP_SIGNAL, fork_child, ignore_drain_signals, run_as_child
+from livestage.executor.messages import PING
 from livestage.executor.stage_process import run_executor
 from livestage.protocol.errors import LivestageError
 from livestage.protocol.job import JobManifest
@@ -74,7 +75,10 @@ class _Supervisor:
                 packet, descriptors = receive_packet(self._control)
                 if not packet:
                     return
-                self._start_child(int(packet), *descriptors)
+                if packet == PING:
+                    self._control.send(PING)
+                else:
+                    self._start_child(int(packet), *descriptors)
 
     def _wait_for_events(self, wakeup_reader: int) -> set[int]:
         poller, timeout_ms = select.poll(), None

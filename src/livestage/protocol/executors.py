@@ -9,6 +9,10 @@ class ModelError(Exception):
     """A call raised an exception in the executor process. The message is that process's traceback."""
 
 
+class TemplateRefusalError(ModelError):
+    """A restarted template cannot compute the job. The next `load` or `initialize` starts another."""
+
+
 class ExecutorExitError(Exception):
     """The executor process is gone. The message names the signal or the exit status."""
 

@@ -110,6 +110,8 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     is_waiting_for_input: bool
     """No member of an adjacent stage answers this worker, or none delivers what it announces."""
     is_computing: bool
+    slow_step: int = 0
+    """The step of a call of model code that has run for `TIMEOUTS.demotion_s`, or 0."""
     unavailable_step: int = 0
     """A committed sharded step of which no peer supplies the step record or the streams, or 0."""
     link_mbps: float | None
@@ -202,6 +204,8 @@ class View(Message, frozen=True, kw_only=True):
     """If not 0, a stage lacks the step records from this step on, so members supply all shards' streams."""
     revoked: tuple[str, ...] = ()
     """Names whose certificates are no longer accepted."""
+    is_step_slow: bool = False
+    """Every holder of the stage is in a slow call of step `head + 1`, so none interrupts it."""
     is_copy_deferred: bool = False
     """Commits wait for another learner, which gets the whole link of the stage's only holder."""
     has_learner_priority: bool = False

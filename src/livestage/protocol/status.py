@@ -177,6 +177,8 @@ class ClusterFacts(CoordinatorFacts, frozen=True, kw_only=True):
     longest_commit_interval_s: float
     """The longest that recurs among the recent steps, which excludes outages."""
     backlog_limit: int
+    slow_stages: tuple[int, ...] = ()
+    """The next step is overdue, and model code still runs on every holder of these. It can be skipped."""
     is_waiting_for_logs: bool
     """Commits wait until a majority of coordinators has more of the log."""
     throttle_s: float

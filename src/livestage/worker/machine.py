@@ -253,6 +253,7 @@ class WorkerMachine:
             is_waiting_for_input=session is not None and session.is_cut_off(),
             has_reached_neighbors=session is not None and session.has_reached_neighbors(),
             is_computing=self._outbox.get_running_task(Lane.COMPUTE) is not None,
+            slow_step=session.stepper.slow_step if session else 0,
             link_mbps=session.get_link_mbps() if session else None,
             counters=report.counters,
             witness=self._witnesses.durable_witness,

@@ -132,7 +132,7 @@ class StageSession:
 
     def handle_tick(self) -> None:
         view, stepper, keeper = self.view, self.stepper, self._keeper
-        stepper.handle_tick()
+        stepper.handle_tick(view)
         self._inputs.handle_tick(view, stepper)
         keeper.pins.handle_tick()
         keeper.prune_files(view)

@@ -3,7 +3,7 @@
 import math
 
 from livestage.protocol.errors import CorruptDataError
-from livestage.protocol.executors import ExecutorExitError
+from livestage.protocol.executors import ExecutorExitError, TemplateRefusalError
 from livestage.protocol.messages import View
 from livestage.protocol.state import StageExecutor, StateImage
 from livestage.protocol.timeouts import TIMEOUTS
@@ -59,6 +59,6 @@ class StageBuilder:
             result = CorruptDataError(
                 f"its initial state has digest {digest.hex()}; expected {expected.hex()}"
             )
-        if isinstance(result, Exception) and not isinstance(result, ExecutorExitError):
+        if isinstance(result, Exception) and not isinstance(result, ExecutorExitError | TemplateRefusalError):
             context.report.record_refusal(f"cannot build stage {context.stage}: {result}")
         return None

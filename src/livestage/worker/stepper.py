@@ -26,6 +26,7 @@ from livestage.protocol.messages import (
     GradientPart,
     StepFailure,
     StreamPayload,
+    View,
 )
 from livestage.protocol.records import StageCommit, StepSpec
 from livestage.protocol.state import StageExecutor, StateImage
@@ -98,6 +99,10 @@ class Stepper:
     @property
     def active_step(self) -> int:
         return self.next_step - self._is_resumed
+
+    @property
+    def slow_step(self) -> int:
+        return self._watchdog.slow_step
 
     def can_start(self) -> bool:
         """An applied step of an earlier generation may be wrong, so nothing builds on it."""
@@ -231,6 +236,8 @@ class Stepper:
         elif isinstance(event.result, Exception):
             self._handle_error(event.result)
         elif isinstance(event.task, _LoadImage):
+            if not self.has_loaded:
+                self.failure = None  # Only loads have failed.
             self.phase, self.has_loaded = StepperPhase.READY, True
         elif (run := self.active_run) is not None:
             run.handle_task(event)
@@ -239,8 +246,9 @@ class Stepper:
             else:
                 self._use_inputs(run)
 
-    def handle_tick(self) -> None:
-        self._watchdog.handle_tick(None if self.run is None else self.run.step, self.last_compute_s)
+    def handle_tick(self, view: View) -> None:
+        run = self.active_run
+        self._watchdog.handle_tick(None if run is None else run.step, self.last_compute_s, view)
         self._start_due_load()
 
     def check_invariants(self) -> None:

@@ -1,38 +1,55 @@
-"""Interrupts a call of model code that does not return.
+"""Interrupts a call of the executor that does not return, unless it is slow on every holder of the stage.
 
-A slow call cannot be told from a hung one, so each further attempt of a step gets a longer timeout.
+One worker cannot tell a slow call from a hung one, so each further attempt gets a longer timeout.
 """
 
 from livestage.protocol.environment import Lane
+from livestage.protocol.messages import View
 from livestage.protocol.timeouts import OVERDUE_STEP_FACTOR, TIMEOUTS
 from livestage.worker.actions import Outbox, StopExecutor, Task
+
+_NO_STEP = 0
+"""The step of a call that builds the stage or loads a state."""
 
 
 class Watchdog:
     def __init__(self, outbox: Outbox) -> None:
+        self.slow_step = _NO_STEP
+        """See `Heartbeat.slow_step`."""
         self._outbox = outbox
         self._task: Task | None = None
         self._running_s = 0.0
         """Counted in ticks, so that a pause of the whole server is no hang."""
-        self._hung_step = 0
-        self._hung_s = 0.0
+        self._hung_s: dict[int, float] = {}
+        """By step, the duration of the last interrupted call."""
+        self._shared_s: dict[int, float] = {}
+        """By step, the longest that a call ran while every holder was in a slow call."""
 
     def get_hang_duration(self, step: int) -> float:
         """Return after how long a call of `step` was last interrupted, or 0."""
-        return self._hung_s if step == self._hung_step else 0.0
+        return self._hung_s.get(step, 0.0)
 
-    def handle_tick(self, running_step: int | None, last_compute_s: float) -> None:
-        task = self._outbox.get_running_task(Lane.COMPUTE)
+    def handle_tick(self, running_step: int | None, last_compute_s: float, view: View) -> None:
+        task, step = self._outbox.get_running_task(Lane.COMPUTE), running_step or _NO_STEP
         self._running_s = self._running_s + TIMEOUTS.tick_s if task is self._task else 0.0
-        self._task = task
-        if task is not None and task.is_cancelled:
+        self._task, self.slow_step = task, _NO_STEP
+        if step != _NO_STEP:
+            self._hung_s = {step: self.get_hang_duration(step)}
+        if task is None:
+            return
+        if task.is_cancelled:
             if self._running_s > max(TIMEOUTS.silence_s, last_compute_s):
                 self._interrupt_executor()
-        elif task is not None and running_step is not None:
-            usual_s = max(last_compute_s, self.get_hang_duration(running_step))
-            if self._running_s > max(TIMEOUTS.hang_s, OVERDUE_STEP_FACTOR * usual_s):
-                self._hung_step, self._hung_s = running_step, self._running_s
-                self._interrupt_executor()
+            return
+        if self._running_s > TIMEOUTS.demotion_s:
+            self.slow_step = step
+        if view.is_step_slow and step == view.head + 1:
+            self._shared_s = {step: max(self._running_s, self._shared_s.get(step, 0.0))}
+        expected_s = 0.0 if step == _NO_STEP else max(last_compute_s, self._shared_s.get(step, 0.0))
+        timeout_s = max(TIMEOUTS.hang_s, OVERDUE_STEP_FACTOR * max(expected_s, self.get_hang_duration(step)))
+        if self._running_s > timeout_s:
+            self._hung_s[step] = self._running_s
+            self._interrupt_executor()
 
     def _interrupt_executor(self) -> None:
         self._outbox.log_event("executor_interrupted", running_s=round(self._running_s, 1))

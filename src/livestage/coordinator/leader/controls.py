@@ -64,14 +64,19 @@ class Controls:
         self._on_step_skipped = on_step_skipped
         self._commands: list[Callable[[Draft], None]] = []
 
-    def request_control(self, request: CommandRequest, find_halt: Callable[[], Halt | None]) -> None:
-        """Queue a command that the log records. `find_halt` is called when its transaction is built."""
+    def request_control(
+        self,
+        request: CommandRequest,
+        find_halt: Callable[[], Halt | None],
+        list_slow_stages: Callable[[], Sequence[int]],
+    ) -> None:
+        """Queue a command that the log records. The functions are called when its transaction is built."""
         command = request.command
         kind = ControlKind(command.kind.value)
 
         def add_effect(draft: Draft) -> int:
             if kind is ControlKind.SKIP_STEP:
-                return self._add_skip(draft, int(command.targets[0]), find_halt())
+                return self._add_skip(draft, int(command.targets[0]), find_halt(), bool(list_slow_stages()))
             return self._add_future_control(draft, kind, command.value)
 
         self._commands.append(
@@ -112,7 +117,7 @@ class Controls:
         self._add_control(draft, control, pause_step)
         return control.step
 
-    def _add_skip(self, draft: Draft, step: int, halt: Halt | None) -> int:
+    def _add_skip(self, draft: Draft, step: int, halt: Halt | None, is_slow: bool) -> int:
         state = self._state
         control = ControlRecord(ControlKind.SKIP_STEP, step)
         if control in state.settings.controls:
@@ -121,9 +126,9 @@ class Controls:
             raise InvalidInputError(
                 f"step {step} cannot be skipped: the head is {state.head} and the tail is {state.tail}"
             )
-        if halt is None:
+        if halt is None and not is_slow:
             raise ConflictError(f"step {step} was not skipped: the job is not halted")
-        if halt.reason not in SKIPPABLE_HALT_REASONS:
+        if halt is not None and halt.reason not in SKIPPABLE_HALT_REASONS:
             raise ConflictError(
                 f"step {step} was not skipped: that would not end a halt with reason {halt.reason.value}. "
                 "`livestage status` says what does"

@@ -57,6 +57,7 @@ def collect_facts(
         last_commit_time=None if head_record is None else head_record.committed_unix_s,
         longest_commit_interval_s=longest_commit_interval_s,
         backlog_limit=context.config.max_pending_batches,
+        slow_stages=leader.list_slow_stages(),
         is_waiting_for_logs=state.head - state.archived_step >= MAX_UNARCHIVED_STEPS,
         throttle_s=leader.throttle.get_step_delay(),
         learning_rate_scale=get_learning_rate_scale(state, state.head + 1),

@@ -22,6 +22,7 @@ from livestage.coordinator.leader.membership import Membership, MembershipChange
 from livestage.coordinator.leader.migrations import Migrations
 from livestage.coordinator.leader.reruns import Reruns
 from livestage.coordinator.leader.sequencer import Sequencer
+from livestage.coordinator.leader.slow_steps import is_step_slow
 from livestage.coordinator.leader.step_clock import StepClock
 from livestage.coordinator.leader.throttle import Throttle
 from livestage.coordinator.leader.views import Views
@@ -166,6 +167,11 @@ class Leader:
         self._add_runnable_steps()
         self._views.publish_members()
         self.writer.request_write()
+
+    def list_slow_stages(self) -> tuple[int, ...]:
+        """Return the stages in which every holder still runs model code of an overdue step."""
+        stages = [] if self.health.get_stuck_time() is None else self.fleet.stages
+        return tuple(index for index, stage in enumerate(stages) if is_step_slow(stage, self.state.head))
 
     def check_invariants(self) -> None:
         head, runnable_step = self.state.head, self.clock.runnable_step

@@ -1,0 +1,46 @@
+"""Calls of the executor that are slow on every holder, or hang on one."""
+
+from dataclasses import replace
+
+import pytest
+
+from tests.simulation.scenarios import resume_feed, stop_feed
+from tests.simulation.simulation import RESUME_LIMIT_S, create_simulation
+from tests.simulation.test_faulty_servers import TWO_HOLDERS
+
+
+@pytest.mark.parametrize("delays_s", [(24, 24), (15, 35), (200, 300)])
+def test_call_that_is_slow_on_every_holder_is_left_running(delays_s: tuple[int, int]) -> None:
+    with create_simulation(settings=TWO_HOLDERS) as simulation:
+        cluster, coverage = simulation.cluster, simulation.scheduler.coverage
+        simulation.warm_up()
+        stop_feed(simulation)
+        head = simulation.history.head
+        for node, delay_s in zip(cluster.get_holders(1), delays_s, strict=True):
+            cluster.executors[node.name].forward_delay_s = delay_s
+            node.compute_slowdown = 1.001  # The simulator shortens long calls on a node without a slowdown.
+        resume_feed(simulation)
+        simulation.scheduler.run_for(min(delays_s) - 1)
+        assert cluster.get_status().slow_stages == (1,)
+        simulation.wait_until(
+            lambda: simulation.history.head > head, max(delays_s) - min(delays_s) + 5, "test", "a commit"
+        )
+        assert (coverage["executor_interrupted"], coverage["halted"]) == (0, 0)
+
+
+@pytest.mark.parametrize("method", ["forward", "load"])
+def test_call_that_hangs_on_one_holder_is_interrupted(method: str) -> None:
+    """No spare exists. The second hang must not inherit a longer timeout from the first."""
+    with create_simulation(settings=replace(TWO_HOLDERS, server_count=6)) as simulation:
+        simulation.warm_up()
+        executor = simulation.cluster.executors[simulation.cluster.get_holders(1)[0].name]
+        for hang_count in (1, 2):
+            if method == "load":
+                executor.should_hang_in_load = True
+                executor.interrupt()
+            else:
+                executor.should_hang = True
+            head = simulation.history.head
+            simulation.scheduler.run_for(RESUME_LIMIT_S)
+            assert simulation.history.head > head + 3
+            assert simulation.scheduler.coverage["executor_interrupted"] == hang_count
