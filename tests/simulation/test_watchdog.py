@@ -22,6 +22,7 @@ def test_call_that_is_slow_on_every_holder_is_left_running(delays_s: tuple[int, 
         resume_feed(simulation)
         simulation.scheduler.run_for(min(delays_s) - 1)
         assert cluster.get_status().slow_stages == (1,)
+        assert "every holder of stage 1" in cluster.get_status().advice
         simulation.wait_until(
             lambda: simulation.history.head > head, max(delays_s) - min(delays_s) + 5, "test", "a commit"
         )

@@ -205,6 +205,11 @@ def _check_progress(facts: ClusterFacts) -> Iterator[Condition]:
     elif facts.step_wait_s > _get_stuck_timeout(facts):
         message = f"Step {facts.head + 1} has not committed for {format_duration(facts.step_wait_s)}."
         advice = "Check the links between adjacent stages, and `livestage events`."
+        if facts.slow_stages:
+            advice = (
+                f"Model code still runs on every holder of {format_stages(facts.slow_stages)}. "
+                "Wait, or run `livestage skip-step` if it hangs."
+            )
         if facts.is_waiting_for_logs:
             advice = "No majority of coordinators has the recent steps in its log. Check their disks."
         yield Condition(Kind.STEP_STUCK, CRITICAL, message, advice)
