@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from livestage.cli.fleet_estimate import Link, Workload, estimate_step_s
 from livestage.protocol.job import JobManifest
-from livestage.protocol.nodes import WorkerSettings
+from livestage.provisioning.fleet_config import WorkerSettings
 from livestage.testbed.namespaces import isolate_process
 
 WARMUP_STEP_COUNT = 4
