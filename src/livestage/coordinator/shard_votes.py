@@ -162,15 +162,22 @@ def is_vote_well_formed(vote: Vote, plan: StepPlan) -> bool:
     )
 
 
+def iterate_unconfirmed_groups(
+    stage_votes: StageVotes, plan: StepPlan, computation_count: int
+) -> Iterator[int]:
+    """Yield the index of each shard, and then the reducer group of each sum, that too few votes have."""
+    counts = Counter(item.shard for vote in stage_votes.values() for item in vote.shards)
+    yield from (shard for shard in range(plan.shard_count) if counts[shard] < computation_count)
+    counts = Counter(item.slice_index for vote in stage_votes.values() for item in vote.sums)
+    yield from (
+        index % plan.shard_count for index in range(plan.slice_count) if counts[index] < computation_count
+    )
+
+
 def has_all_computations(stage_votes: StageVotes, plan: StepPlan, computation_count: int) -> bool:
     """Return whether the votes are enough for a commit if they agree."""
-    shard_counts = Counter(item.shard for vote in stage_votes.values() for item in vote.shards)
-    if len(stage_votes) < QUORUM_SIZE or any(
-        shard_counts[shard] < computation_count for shard in range(plan.shard_count)
-    ):
-        return False
-    sum_counts = Counter(item.slice_index for vote in stage_votes.values() for item in vote.sums)
-    return len(sum_counts) == plan.slice_count and min(sum_counts.values()) >= computation_count
+    unconfirmed_groups = iterate_unconfirmed_groups(stage_votes, plan, computation_count)
+    return len(stage_votes) >= QUORUM_SIZE and next(unconfirmed_groups, None) is None
 
 
 def are_streams_consistent(upstream: ShardResult, downstream: ShardResult) -> bool:

@@ -15,7 +15,7 @@ from livestage.coordinator.leader.step_clock import StepClock
 from livestage.coordinator.members import DrainKind
 from livestage.coordinator.placement import shard_layout
 from livestage.coordinator.schema import StoredState
-from livestage.protocol.messages import NO_VERSION, Role
+from livestage.protocol.messages import NO_VERSION, Role, Vote
 from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.protocol.records import CommitRecord
 from livestage.protocol.shards import StageAssignment, StepAssignment
@@ -48,8 +48,8 @@ class Assignments:
         self._clock = clock
         self._committer = committer
         self._health = health
-        self._layouts: list[StageAssignment] = []
-        """By stage, the assignment of a step that has not started."""
+        self._layouts: dict[int, list[StageAssignment]] = {}
+        """By stage, the assignments of the even and the odd steps that have not started."""
         self._layout_holders: dict[int, tuple[list[str], list[str]]] = {}
         self._steps: dict[int, list[_StageWork]] = {}
         self._departure_times: dict[str, float] = {}
@@ -57,7 +57,7 @@ class Assignments:
         self._is_blocked = False
         """No step can commit soon, so a holder's shard is no reason to keep it."""
         self._avoided_holders: dict[str, float] = {}
-        """Holders that were cut off until a commit, each with the time until which it is no source."""
+        """Holders whose work others had to repeat. Each is no source until a timely vote, or this time."""
         self._overdue_count = 0
         """The further holders that each unconfirmed shard of step `head + 1` has because it is overdue."""
 
@@ -74,7 +74,7 @@ class Assignments:
         """Return that of step `head + 1`, which is empty in a job with one shard."""
         if (stages := self._steps.get(self._state.head + 1)) is not None:
             return stages[stage].current
-        return self._layouts[stage] if self._layouts else StageAssignment()
+        return self._layouts[stage][(self._state.head + 1) % 2] if self._layouts else StageAssignment()
 
     def find_needed_holders(self, stage: int) -> set[str]:
         """Return the holders that have a shard in a listed step, unless the steps are blocked."""
@@ -93,14 +93,26 @@ class Assignments:
     def handle_commit(self, record: CommitRecord) -> None:
         now, self._overdue_count = self._context.get_time(), 0
         self._avoided_holders = {name: time for name, time in self._avoided_holders.items() if time > now}
-        for work, voters in zip(self._steps.pop(record.step, ()), record.voters, strict=False):
-            for name in work.cut_off_holders.difference(voters):
-                self._avoided_holders[name] = now + TIMEOUTS.trend_s
+        for index, work in enumerate(self._steps.pop(record.step, ())):
+            if work.current != work.planned:
+                names = {name for names in work.planned.reducers for name in names} - {*record.voters[index]}
+                for worker in self._fleet.stages[index].holders:
+                    if worker.is_responsive and worker.member.name in names:
+                        self._avoided_holders[worker.member.name] = now + TIMEOUTS.absence_s
+
+    def handle_vote(self, name: str, vote: Vote) -> None:
+        is_candidate = name in self._avoided_holders and vote.shards
+        if is_candidate and vote.step > self._clock.get_recent_head(self._context.get_time()):
+            del self._avoided_holders[name]
+
+    def is_avoided(self, name: str) -> bool:
+        return name in self._avoided_holders
 
     def add_runnable_steps(self) -> None:
         for step in range(self._state.head + 1, self._clock.runnable_step + 1) if self._layouts else ():
             if step not in self._steps:
-                self._steps[step] = [_StageWork(layout, layout) for layout in self._layouts]
+                layouts = (pair[step % 2] for pair in self._layouts.values())
+                self._steps[step] = [_StageWork(layout, layout) for layout in layouts]
 
     def update_stages(self) -> set[int]:
         """Follow the holders and their liveness. Return the stages in which a listed step has changed."""
@@ -117,7 +129,6 @@ class Assignments:
         is_stuck = (self._clock.get_running_s(now) or 0.0) > self._health.get_stuck_timeout()
         self._is_blocked = is_stuck or bool(self._fleet.get_short_stages())
         self._update_overdue_count()
-        self._layouts = self._layouts or [StageAssignment()] * len(self._fleet.stages)
         next_step, changed_stages = self._state.head + 1, set()
         # A holder starts a step only after it has applied the previous one, for which it then votes.
         last_started_step = next_step + self._committer.has_votes()
@@ -128,7 +139,7 @@ class Assignments:
                 work = stages[index]
                 old = work.current
                 if step > last_started_step:
-                    work.planned = work.current = self._layouts[index]
+                    work.planned = work.current = self._layouts[index][step % 2]
                 else:
                     self._repair_work(work, index, holders, is_next_step=step == next_step)
                 if work.current != old:
@@ -164,9 +175,12 @@ class Assignments:
         trailing = [worker.member.name for worker in staying if worker.member.name not in indexes]
         if (slots, trailing) != self._layout_holders.get(index):
             self._layout_holders[index] = (slots, trailing)
-            self._layouts[index] = shard_layout.create_assignment(
-                slots, trailing, job.data_parallel_size, job.computations_per_shard
-            )
+            self._layouts[index] = [
+                shard_layout.create_assignment(
+                    slots, trailing, job.data_parallel_size, job.computations_per_shard, step
+                )
+                for step in range(2)
+            ]
 
     def _repair_work(
         self, work: _StageWork, index: int, holders: list[WorkerState], is_next_step: bool
@@ -178,13 +192,12 @@ class Assignments:
             work.cut_off_holders.update(
                 w.member.name for w in holders if w.report is not None and w.report.is_waiting_for_input
             )
-            for shard in self._committer.find_unconfirmed_shards(index) if self._overdue_count else ():
+            for shard in self._committer.find_unconfirmed_groups(index) if self._overdue_count else ():
                 counts[shard] += self._overdue_count
             for shard, tie_count in self._committer.tie_counts.get(index, {}).items():
                 counts[shard] = max(counts[shard], QUORUM_SIZE + tie_count)
-        connected = _prefer_holders(
-            holders, [w for w in holders if w.member.name not in work.cut_off_holders]
-        )
+        excluded = work.cut_off_holders | self._avoided_holders.keys()
+        connected = _prefer_holders(holders, [w for w in holders if w.member.name not in excluded])
         names = [worker.member.name for worker in connected]
         retained = {w.member.name for w in stage.holders if not w.is_responsive or w in holders}
         planned = work.planned

@@ -117,16 +117,15 @@ class Committer:
     def has_votes(self) -> bool:
         return (self._state.head + 1, self._state.generation) in self._vote_sets
 
-    def find_unconfirmed_shards(self, stage: int) -> list[int]:
-        """Return the shards of step `head + 1` that too few votes of `stage` have."""
-        job, vote_set = self._context.job, self._vote_sets.get((self._state.head + 1, self._state.generation))
-        if job.data_parallel_size == 1:
-            return []
-        stage_votes = vote_set.votes[stage].values() if vote_set else ()
-        counts = Counter(result.shard for vote in stage_votes for result in vote.shards)
-        return [
-            shard for shard in range(job.data_parallel_size) if counts[shard] < job.computations_per_shard
-        ]
+    def find_unconfirmed_groups(self, stage: int) -> set[int]:
+        """Return the shards and reducer groups of step `head + 1` that too few votes of `stage` have."""
+        plan = create_step_spec(self._state, self._state.head + 1, self._context.manifest).full_plan
+        if plan.shard_count == 1:
+            return set()
+        computation_count = self._context.job.computations_per_shard
+        return set(
+            shard_votes.iterate_unconfirmed_groups(self._get_stage_votes(stage), plan, computation_count)
+        )
 
     def has_enough_votes(self) -> bool:
         vote_set = self._vote_sets.get((self._state.head + 1, self._state.generation))
@@ -134,14 +133,7 @@ class Committer:
 
     def get_counted_votes(self) -> StepVotes:
         """Return the votes for `head + 1` in this generation from the holders of the stored membership."""
-        vote_set = self._vote_sets.get((self._state.head + 1, self._state.generation))
-        counted: StepVotes = [{} for _ in self._fleet.stages]
-        for stage, stage_votes in enumerate(vote_set.votes if vote_set else ()):
-            for worker in self._fleet.stages[stage].holders:
-                vote = stage_votes.get(worker.member.name)
-                if vote is not None and self._fleet.is_vote_current(worker, vote):
-                    counted[stage][worker.member.name] = vote
-        return counted
+        return list(map(self._get_stage_votes, range(len(self._fleet.stages))))
 
     def handle_vote(self, name: str, stage: int, vote: Vote) -> list[VoteCheck]:
         state = self._state
@@ -264,6 +256,15 @@ class Committer:
             check_invariant(
                 is_pending and generation <= self._state.generation, "votes are for pending steps"
             )
+
+    def _get_stage_votes(self, stage: int) -> dict[str, Vote]:
+        counted = {}
+        if (vote_set := self._vote_sets.get((self._state.head + 1, self._state.generation))) is not None:
+            for worker in self._fleet.stages[stage].holders:
+                vote = vote_set.votes[stage].get(worker.member.name)
+                if vote is not None and self._fleet.is_vote_current(worker, vote):
+                    counted[worker.member.name] = vote
+        return counted
 
     def _find_commit(
         self, counted: StepVotes

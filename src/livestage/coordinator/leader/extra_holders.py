@@ -108,7 +108,7 @@ class ExtraHolders:
             return None  # The batch is the cause, and would delay a further holder too.
         candidates = []
         for index, stage_votes in enumerate(self._committer.get_counted_votes()):
-            if len(stage_votes) < QUORUM_SIZE or self._committer.find_unconfirmed_shards(index):
+            if len(stage_votes) < QUORUM_SIZE or self._committer.find_unconfirmed_groups(index):
                 stage = self._fleet.stages[index]
                 working_count = sum(map(self._is_working, stage.get_live_holders()))
                 has_learner = any(map(self._is_catching_up, stage.learners))

@@ -43,7 +43,7 @@ class WorkerState:
     replaced_incarnations: tuple[int, ...] = ()
     busy_samples_s: tuple[float, ...] = (0.0,) * BUSY_SAMPLE_COUNT
     usual_busy_s: float = 0.0
-    """The median `step_busy_s` of the holder's last steps, or 0 until it has reported most of these."""
+    """The median `step_busy_s` of the last steps in this slot, or 0 until most of them are reported."""
 
     @property
     def is_live(self) -> bool:
@@ -245,9 +245,10 @@ class Fleet:
             worker.report, worker.voted_version = None, NO_VERSION
         if member.stage != old.stage:
             worker.needed_version = NO_VERSION
+        if (member.role, member.replica_index) != (old.role, old.replica_index):
+            worker.busy_samples_s, worker.usual_busy_s = (0.0,) * BUSY_SAMPLE_COUNT, 0.0
         if member.role is not old.role:
             worker.role_version, worker.was_vote_late = self._state.membership_version, False
-            worker.busy_samples_s, worker.usual_busy_s = (0.0,) * BUSY_SAMPLE_COUNT, 0.0
             if old.role is Role.HOLDER:
                 worker.needed_version, worker.voted_version = member.last_version, NO_VERSION
             elif old.role is not Role.LEARNER:

@@ -47,6 +47,7 @@ def observe_shards(roster: Roster, stage: int, holders: list[WorkerState], assig
         server = roster.servers[name]
         server.has_shard, server.is_departing = name in needed_holders, assignments.is_departing(name)
         server.usual_busy_s = worker.usual_busy_s
+        server.is_late |= assignments.is_avoided(name)
 
 
 def register_worker(roster: Roster, name: str, heartbeat: Heartbeat) -> None:

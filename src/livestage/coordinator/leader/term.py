@@ -140,6 +140,7 @@ class Leader:
             self.context.environment.log_event("stale_vote_ignored", worker=sender, step=vote.step)
             return
         self._apply_vote_checks(self.committer.handle_vote(sender, worker.member.stage, vote))
+        self.assignments.handle_vote(sender, vote)
         if vote.step > self.state.head:
             if self.committer.has_enough_votes():
                 self.writer.request_write()

@@ -102,6 +102,7 @@ class Roster:
     ) -> None:
         """`version` is the membership version that the changes will have."""
         self.holders_per_stage = holders_per_stage
+        self.shard_count = shard_count
         self.is_sharded = shard_count > 1
         self.leading_count = leading_count
         """With fewer holders in a stage, steps are slower or do not commit."""

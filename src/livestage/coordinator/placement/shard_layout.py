@@ -27,7 +27,7 @@ def fill_slots(replica_indexes: Mapping[str, int], leading_count: int) -> list[s
 
 
 def create_assignment(
-    slots: Sequence[str], trailing_holders: Sequence[str], shard_count: int, computation_count: int
+    slots: Sequence[str], trailing_holders: Sequence[str], shard_count: int, computation_count: int, step: int
 ) -> StageAssignment:
     """Each of `trailing_holders` checks a shard for which nobody waits, so its speed is still measured."""
     sources = tuple(tuple(slots[shard::shard_count]) for shard in range(shard_count))
@@ -36,7 +36,9 @@ def create_assignment(
         tuple(tuple(trailing_holders[shard::shard_count]) for shard in reversed(range(shard_count))),
         tuple(names[:computation_count] for names in sources),
     )
-    return complete_assignment(assignment, slots, [computation_count] * shard_count)
+    # A second shard delays its holder's replica. If the replicas take turns, two such delays overlap.
+    holders = slots[::-1] if step % 2 else slots
+    return complete_assignment(assignment, holders, [computation_count] * shard_count)
 
 
 def complete_assignment(

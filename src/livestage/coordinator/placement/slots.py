@@ -18,21 +18,38 @@ def arrange_slots(roster: Roster, can_exchange: bool) -> None:
     """Close the gaps that other holders have left. With `can_exchange`, faster holders take leading slots."""
     rates_mbps = [s.member.link_mbps for s in roster.servers.values() if can_exchange and s.member.link_mbps]
     min_rate_mbps = statistics.median(rates_mbps or [0.0]) / LINK_CLASS_RATIO
+    shard_sizes = _estimate_shard_sizes(roster) if can_exchange else []
     for stage in roster.stages:
         holders = sorted(stage.holders, key=lambda s: (s.member.replica_index, s.member.name))
         indexes = {s.member.name: s.member.replica_index for s in holders if not s.is_departing}
         slots = [roster.servers[name] for name in fill_slots(indexes, roster.leading_count)]
         if can_exchange:
-            _exchange_slow_holders(slots, roster, min_rate_mbps)
+            _exchange_slow_holders(slots, roster, min_rate_mbps, shard_sizes)
         for index, server in enumerate(slots + [server for server in holders if server.is_departing]):
             if server.member.replica_index != index:
                 roster.update_member(server, None, replica_index=index)
 
 
-def _exchange_slow_holders(slots: list[Server], roster: Roster, min_rate_mbps: float) -> None:
+def _estimate_shard_sizes(roster: Roster) -> list[float]:
+    """Return each shard's time relative to the others. The first shards can have more rows."""
+    ratios: list[list[float]] = [[] for _ in range(roster.shard_count)]
+    for stage in roster.stages:
+        if measured := [server for server in stage.holders if server.usual_busy_s]:
+            median_s = statistics.median(server.usual_busy_s for server in measured)
+            for server in measured:
+                ratios[server.member.replica_index % roster.shard_count].append(
+                    server.usual_busy_s / median_s
+                )
+    return [statistics.median_low(values or [1.0]) for values in ratios]
+
+
+def _exchange_slow_holders(
+    slots: list[Server], roster: Roster, min_rate_mbps: float, shard_sizes: list[float]
+) -> None:
     def get_cost(index: int) -> tuple[bool, float]:
         server = slots[index]
-        return (server.member.link_mbps or min_rate_mbps) < min_rate_mbps, server.usual_busy_s
+        busy_s = server.usual_busy_s / shard_sizes[server.member.replica_index % roster.shard_count]
+        return (server.member.link_mbps or min_rate_mbps) < min_rate_mbps, busy_s
 
     indexes = range(len(slots))
     candidates = [
