@@ -52,11 +52,32 @@ throttle. While any stage has a learner, a leaver or an extra holder, the wait m
 
 A new holder trails the head, and reaches it only in a gap between steps. Shorter delays leave the leaver until its deadline.
 
-## What one detector costs
+## Broken links between workers
 
-The leader cannot see a broken link between two workers. A subscriber finds it only when the step is overdue, so cut links in
-two of three replicas stall 0.70 to 0.97 s, against 0.16 s before. Polling every 0.25 s would restore that, at about the number of
-messages that the announcements cost. It was not built.
+The leader cannot see them, and a subscriber found one only when the step was overdue. Now a holder probes a source that has
+sent nothing for 0.075 s while a payload is awaited (0.19 s outside the leading replicas). If the next probe finds the answer
+overdue, it asks the other sources, and takes the first that has the payload. Polling every 0.25 s was not built, since
+detection takes two intervals.
+
+Simulator, 3 stages of 3 holders, one shard, links cut in two replicas, worst of 10 seeds:
+
+| Step time, s | Stall before, s | With probes, s | Requests per holder and step before | With probes |
+|---|---|---|---|---|
+| 0.14 | 0.72 | 0.13 | 0.2 | 0.2 |
+| 0.95 | 1.17 | 0.07 | 1 | 11 |
+
+An answer can be queued behind payloads, so the timeout is twice the longest recent answer time, and each payload restarts it.
+That estimate decays with each step, because the queue recurs with each step. One of the 20 runs had one switch without a fault.
+The CPU cost of the probes on real machines was not measured.
+
+Wrong guess: a stall of 0.47 s was blamed on payloads that inflated the timeout. Most of it was drawn row counts again.
+
+## A replacement that cannot reach its neighbors
+
+A learner needs only its own stage, so one that was cut off from an adjacent stage was promoted, and its predecessor released.
+Every member now polls the adjacent holders, and reports whether one of each stage answers. This needs no tensors. Without that
+report a learner is promoted only in a stage that is short of holders, where it still keeps the state, and a holder does not
+count toward another's retirement. After 3 s such a learner is stalled, so the stage gets another.
 
 ## Two faults at once
 
@@ -66,6 +87,11 @@ Seeds of `two_faults` found three ways to wait forever, all in fleets without a 
   became last again. Now the stage that needed one most recently is last.
 - A tie that a quarantine had resolved still counted on every tick, so a server moved back and forth. A tie counts once a generation.
 - A stuck stage that had a learner got no other, even if that learner was stalled.
+
+With the limit at 30 s for three commits, seeds 35 and 178 of 200 fail. Both have two holders a stage and run two 12.5 s copies in
+series, with one commit between them. In 35 a faulty processor shows only after the first copy. In 178 a holder is cut off after it
+has voted, so its stage is not stuck yet. Replacing a holder as soon as it reports unreachable neighbors should overlap those two
+copies, but is not built.
 
 Still open: without spares and with very unequal links, two stages can keep taking a server from each other as the remedy for a
 slow holder. Commits continue, and the backoff grows.
