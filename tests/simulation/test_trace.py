@@ -71,10 +71,23 @@ def test_slow_processor_is_named(clock_error_s: float) -> None:
         node = simulation.cluster.get_holders(1)[1]
         node.compute_slowdown = 6
         account = compute_account(simulation, clock_error_s)
+        assert simulation.cluster.get_status().slowest_stage.workers == (node.name,)
     after = get_durations(account)
     assert account.workers[0].name == f"{node.name} (stage 1)"
     assert after[Category.PASSES] > 2 * before[Category.PASSES]
     assert after[Category.LATENCY] < 4 * 2 * SETTINGS.max_latency_s
+
+
+def test_slow_link_is_named() -> None:
+    with create_simulation(settings=SETTINGS) as simulation:
+        simulation.warm_up()
+        node = simulation.cluster.get_holders(2)[1]
+        node.latency_s = 0.03
+        account = compute_account(simulation)
+        link = simulation.cluster.get_status().slowest_link
+    assert (link.stage, link.workers[1]) == (1, node.name)
+    assert 0.03 <= link.duration_s < 0.05
+    assert node.name in account.links[0].name.split()
 
 
 def test_slow_disk_is_named() -> None:

@@ -103,6 +103,14 @@ def _describe_rows(status: ClusterStatus) -> Iterator[tuple[str, str]]:
     if status.data_parallel_size > 1:
         yield "Shards", _describe_shards(status)
     yield "Compute", f"{status.useful_compute_share:.0%} useful; the rest is redundant or idle"
+    if (slowest := status.slowest_stage) is not None:
+        yield (
+            "Slowest stage",
+            f"{slowest.stage}: {slowest.workers[0]} computes {slowest.duration_s * 1e3:.0f} ms a step",
+        )
+    if (slowest := status.slowest_link) is not None:
+        link = f"{' to '.join(slowest.workers)}, after stage {slowest.stage}"
+        yield "Slowest link", f"{link}: {slowest.duration_s * 1e3:.1f} ms a tensor"
     roles = Counter(_describe_role(worker) for worker in status.workers)
     yield "Workers", ", ".join(f"{count} {role}" for role, count in roles.most_common()) or "none registered"
     yield (

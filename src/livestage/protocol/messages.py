@@ -119,6 +119,10 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     counters: WorkerCounters
     witness: Witness = Witness()
     """The highest one on this worker's disk."""
+    step_compute_s: float = 0.0
+    """The executor's time in the step of `durable_version`."""
+    transfer_s: dict[str, float] = {}
+    """By source, the mean of a recent step's arrival time less `send_time`. It includes the clock offset."""
     has_reached_neighbors: bool = True
     """A holder of each adjacent stage answers this worker's `AnnounceRequest`."""
 
@@ -311,6 +315,8 @@ class StreamPayload(Message, frozen=True):
     """From the start of the sender's step until it sent this. The receiver compares it with its own."""
     payload: memoryview
     stream: int = MAIN_STREAM
+    send_time: float = 0.0
+    """On the sender's monotonic clock."""
 
 
 # Between members of one stage, in a sharded step.

@@ -75,6 +75,14 @@ class StageStatus(Struct, frozen=True, kw_only=True):
         return max(Counter(name for names in self.shards for name in names).values(), default=1)
 
 
+class Bottleneck(Struct, frozen=True, kw_only=True):
+    stage: int
+    workers: tuple[str, ...]
+    """A holder of `stage` and, for a link, one of the next stage."""
+    duration_s: float
+    """The holder's compute time in a step, or a tensor's mean time on the link."""
+
+
 class CoordinatorStatus(Struct, frozen=True, kw_only=True):
     name: str
     is_live: bool
@@ -198,6 +206,8 @@ class ClusterFacts(CoordinatorFacts, frozen=True, kw_only=True):
     drains_at_risk: tuple[DrainStatus, ...]
     incidents: tuple[Incident, ...]
     """The latest that the leader's process has seen."""
+    slowest_stage: Bottleneck | None = None
+    slowest_link: Bottleneck | None = None
 
 
 class ClusterStatus(ClusterFacts, frozen=True, kw_only=True):

@@ -255,6 +255,8 @@ class WorkerMachine:
             is_computing=self._outbox.get_running_task(Lane.COMPUTE) is not None,
             slow_step=session.stepper.slow_step if session else 0,
             link_mbps=session.get_link_mbps() if session else None,
+            step_compute_s=session.stepper.last_compute_s if session else 0.0,
+            transfer_s=session.get_transfer_s() if session else {},
             counters=report.counters,
             witness=self._witnesses.durable_witness,
         )

@@ -94,13 +94,22 @@ class Publication:
                     return
                 if not (request.is_overdue or outputs.spec.is_sharded) and self._is_deferred(name, step):
                     return
-                elapsed_s = self._context.outbox.now - outputs.start_time
+                now = self._context.outbox.now
+                elapsed_s = now - outputs.start_time
                 for index in range(subscriber.index, len(payloads)):
                     payload = memoryview(payloads[index])
                     send(
                         name,
                         StreamPayload(
-                            stage, self._direction, generation, step, index, elapsed_s, payload, self._stream
+                            stage,
+                            self._direction,
+                            generation,
+                            step,
+                            index,
+                            elapsed_s,
+                            payload,
+                            self._stream,
+                            now,
                         ),
                     )
                 subscriber.index = len(payloads)

@@ -165,6 +165,9 @@ class StageSession:
             self.view, self._describe_state(), self._inputs.record_fetcher.get_sources()
         )
 
+    def get_transfer_s(self) -> dict[str, float]:
+        return self._inputs.streams.meter.transfer_s
+
     def get_link_mbps(self) -> float | None:
         return self._reader.meter.peak_bytes_per_s * 8e-6 or None
 

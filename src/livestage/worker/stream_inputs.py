@@ -8,11 +8,13 @@ from livestage.worker.routing import rank_shard_sources
 from livestage.worker.step_outputs import get_stream_length
 from livestage.worker.stepper import Stepper
 from livestage.worker.subscription import StreamPosition, Subscription
+from livestage.worker.transfer_meter import TransferMeter
 
 
 class StreamInputs:
     def __init__(self, context: StageContext) -> None:
         has_neighbor = (not context.is_first_stage, not context.is_last_stage)
+        self.meter = TransferMeter()
         self._context = context
         self._directions = [direction for direction in Direction if has_neighbor[direction]]
         self._subscriptions = {(MAIN_STREAM, key): Subscription(context, key) for key in self._directions}
@@ -48,6 +50,7 @@ class StreamInputs:
             return
         subscription.record_payload(sender)
         if key in self._sources:
+            self.meter.record_payload(sender, message, self._context.outbox.now)
             stepper.add_payload(message)
             self._update_positions(view, stepper)
 

@@ -5,6 +5,7 @@ from collections import Counter
 
 from msgspec.structs import asdict, replace
 
+from livestage.coordinator.leader.bottlenecks import find_slowest_link, find_slowest_stage
 from livestage.coordinator.leader.committer import MAX_UNARCHIVED_STEPS
 from livestage.coordinator.leader.controls import get_learning_rate_scale
 from livestage.coordinator.leader.fleet import WorkerState
@@ -70,6 +71,8 @@ def collect_facts(
         data_parallel_size=context.job.data_parallel_size,
         useful_compute_share=_compute_useful_share(stages, workers, context.job.data_parallel_size),
         stages=stages,
+        slowest_stage=find_slowest_stage(fleet),
+        slowest_link=find_slowest_link(fleet, leader.clock.step_time_s or 0.0),
         workers=workers,
         migrations=tuple(_end_offline_migration(leader, item) for item in leader.migrations.get_statuses()),
         drains_at_risk=_list_drains_at_risk(leader, workers),
