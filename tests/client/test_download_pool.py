@@ -61,7 +61,9 @@ class FakeClient:
 
     def get_status(self, timeout_s=None):
         stages = [SimpleNamespace(holders=names) for names in self.members]
-        return SimpleNamespace(head=self.head, summary="idle", stages=stages, workers=self.workers)
+        return SimpleNamespace(
+            head=self.head, summary="idle", stages=stages, workers=self.workers, throttle_s=0.0
+        )
 
     def get_commit_record(self, step):
         digests = [

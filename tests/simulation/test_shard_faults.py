@@ -13,7 +13,6 @@ from tests.simulation.executor import ModelShape
 from tests.simulation.faults import flip_payload_bit
 from tests.simulation.mutation import Substitution, mutate
 from tests.simulation.network import LinkFault
-from tests.simulation.node import Node
 from tests.simulation.profiles import destroy_all_but, heal_and_require_progress
 from tests.simulation.scenarios import resume_feed, stop_feed, wait_for_setup
 from tests.simulation.scheduler import Violation
@@ -53,13 +52,13 @@ def test_crash_in_each_phase_loses_nothing(phase: str, holder_count: int) -> Non
         simulation.warm_up()
         node = cluster.get_holders(1)[0]
 
-        def crash_sender(sender: Node, peer: str, message: Message) -> None:
-            if sender is node and is_in_phase(message):
-                del cluster.network.observers[message_type]
-                cluster.network.add_fault(LinkFault(frozenset([node.name]), loss_probability=1.0))
+        def crash_in_phase(message: Message) -> bool:
+            if is_lost := isinstance(message, message_type) and is_in_phase(message):
+                fault.matches = None
                 simulation.scheduler.call_later(0, cluster.kill_node, node)
+            return is_lost
 
-        cluster.network.observers[message_type] = crash_sender
+        fault = cluster.network.add_fault(LinkFault(frozenset([node.name]), None, crash_in_phase, 1.0))
         wait_for_setup(simulation, lambda: node.process is None, "the crash")
         simulation.require_progress("crash")
         assert simulation.durations["resume_after_crash_s"] < STALL_LIMIT_S

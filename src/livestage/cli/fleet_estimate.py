@@ -118,7 +118,7 @@ def estimate_fleet(workload: Workload, link: Link, step_period_s: float) -> Flee
             copy_s = link.estimate_transfer_s(stage.state_bytes)
             migrations_s.append(copy_s / (1 - link_share) / (1 - utilization))
         checkpoint_steps = min(
-            compute_interval_s(replay_s, workload.config.max_lag_steps) / replay_s,
+            compute_interval_s(workload.config, replay_s, step_s) / replay_s,
             max(MIN_RETAINED_BYTES, RECORD_BYTES_FACTOR * stage.state_bytes) / record_bytes,
             MAX_REPLAY_STEPS,
         )

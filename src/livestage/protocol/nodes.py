@@ -20,6 +20,9 @@ def split_address(address: str) -> tuple[str, int]:
     return host.removeprefix("[").removesuffix("]"), int(port)
 
 
+DEFAULT_RESTART_TIME_S = 30.0
+
+
 class _Config(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     pass
 
@@ -82,3 +85,9 @@ class WorkerConfig(NodeConfig, frozen=True, kw_only=True):
     """The workers that share this host."""
     max_bandwidth_mbps: Annotated[float, Meta(gt=0)] | None = None
     max_disk_mb: Annotated[float, Meta(gt=0)] | None = None
+    restart_time_s: Annotated[float, Meta(gt=0, le=3600)] = DEFAULT_RESTART_TIME_S
+    """Checkpoints are spaced so that training resumes within this time after a whole stage has lost power.
+
+    Raise it to spare disks that wear out: 60 writes a third to half of the checkpoints. P4
+    needs the default. See journal/restart-time.md.
+    """

@@ -55,6 +55,7 @@ class WorkerSettings(_Table, frozen=True, kw_only=True):
     """By default, the number of the fleet's workers that have this worker's `host`."""
     max_bandwidth_mbps: Annotated[float, Meta(gt=0)] | None = None
     max_disk_mb: Annotated[float, Meta(gt=0)] | None = None
+    restart_time_s: Annotated[float, Meta(gt=0, le=3600)] | None = None
 
 
 class FleetWorker(WorkerSettings, frozen=True, kw_only=True):

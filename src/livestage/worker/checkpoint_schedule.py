@@ -1,21 +1,30 @@
 """When a worker writes its next checkpoint: once a restart would repeat too much, by time, bytes or steps."""
 
+from livestage.protocol.job import JobConfig
 from livestage.protocol.messages import View
+from livestage.protocol.nodes import DEFAULT_RESTART_TIME_S
 from livestage.protocol.quorum import QUORUM_SIZE
+from livestage.protocol.timeouts import TIMEOUTS
 from livestage.worker.context import StageContext
 from livestage.worker.record_store import MIN_RETAINED_BYTES
 
-MAX_REPLAY_S = 14.0
-"""The compute time that a restart repeats. The rest of P4's 30 s is for start-up, loading and one step."""
-MIN_INTERVAL_S = 5.0
+START_UP_S = 14.0
+"""The part of a restart that is left for imports, building the stage and reading the checkpoint."""
 MAX_REPLAY_STEPS = 1000
 RECORD_BYTES_FACTOR = 2
 _OVERDUE_FACTOR = 1.4
 
 
-def compute_interval_s(step_compute_s: float, max_lag_steps: int) -> float:
-    """Return the compute time between checkpoints. A restart also repeats the steps after the floor."""
-    return max(MIN_INTERVAL_S, MAX_REPLAY_S - max_lag_steps * step_compute_s)
+def compute_interval_s(
+    job: JobConfig, step_replay_s: float, step_time_s: float, restart_time_s: float = DEFAULT_RESTART_TIME_S
+) -> float:
+    """Return the replay time between checkpoints.
+
+    A restart also replays the steps after the floor and runs a new one, perhaps with all its shards.
+    """
+    floor_s = min(job.max_lag_steps * step_replay_s, TIMEOUTS.demotion_s + step_replay_s)
+    reserved_s = START_UP_S + floor_s + job.data_parallel_size * step_time_s
+    return max(TIMEOUTS.demotion_s, restart_time_s - reserved_s)
 
 
 class CheckpointSchedule:
@@ -41,18 +50,18 @@ class CheckpointSchedule:
         is then written early, so that the pin has a whole interval before the next one is overdue.
         """
         context, counters = self._context, self._context.report.counters
-        max_lag_steps = context.manifest.config.max_lag_steps
-        byte_limit = min(
-            max(MIN_RETAINED_BYTES, RECORD_BYTES_FACTOR * context.state_bytes), context.spare_disk_bytes / 2
-        )
+        job, restart_time_s = context.manifest.config, context.config.restart_time_s
+        record_bytes = RECORD_BYTES_FACTOR * context.state_bytes * restart_time_s / DEFAULT_RESTART_TIME_S
+        byte_limit = min(max(MIN_RETAINED_BYTES, record_bytes), context.spare_disk_bytes / 2)
         compute_s = counters.replay_s - self._start_compute_s
         # Only its last checkpoint before the promotion bounds a learner's restart. While commits wait for
         # the learner, the head stands still.
         is_time_bounded = view.is_holder or (
-            view.head - version <= max_lag_steps and len(view.get_other_holders()) >= QUORUM_SIZE
+            view.head - version <= job.max_lag_steps and len(view.get_other_holders()) >= QUORUM_SIZE
         )
+        interval_s = compute_interval_s(job, compute_s / step_count, view.step_time_s, restart_time_s)
         elapsed = max(
-            is_time_bounded * compute_s / compute_interval_s(compute_s / step_count, max_lag_steps),
+            is_time_bounded * compute_s / interval_s,
             (counters.record_bytes - self._start_record_bytes) / max(1, byte_limit),
             step_count / MAX_REPLAY_STEPS,
         )

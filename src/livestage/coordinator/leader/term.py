@@ -253,10 +253,16 @@ class Leader:
         return bool(draft.counters)
 
     def _compute_retention_floor(self) -> int:
-        """It trails the head, so that a learner near the head is above it, unless a learner waits for it."""
+        """It trails the head, so that a learner near the head is above it, unless a learner waits for it.
+
+        A restart replays the steps after it, so it trails by fewer than `max_lag_steps` if those are slow.
+        """
         floor, limit = self.state.progress.retention_floor, self.fleet.compute_floor_limit()
-        recent_head = self.clock.get_head_at(self.context.get_time() - TIMEOUTS.silence_s, floor)
-        trailing_floor = min(limit, recent_head, self.state.head + 1 - self.context.job.max_lag_steps)
+        now = self.context.get_time()
+        recent_head = self.clock.get_head_at(now - TIMEOUTS.silence_s, floor)
+        old_head = self.clock.get_head_at(now - TIMEOUTS.demotion_s, floor)
+        lagging_head = max(old_head, self.state.head + 1 - self.context.job.max_lag_steps)
+        trailing_floor = min(limit, recent_head, lagging_head)
         return max(
             floor, trailing_floor, *(item for item in self.fleet.iterate_awaited_floors() if item <= limit)
         )
