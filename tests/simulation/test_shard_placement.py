@@ -11,6 +11,7 @@ from livestage.protocol.messages import Role
 from tests.simulation.executor import RAISING_BATCH, ModelShape
 from tests.simulation.network import LinkFault
 from tests.simulation.node import Node
+from tests.simulation.profiles import destroy_all_but
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import STALL_LIMIT_S, Simulation, create_simulation
 
@@ -171,3 +172,30 @@ def test_batch_that_raises_halts_the_job_until_it_is_skipped() -> None:
         simulation.require_progress("raising_batch")
         assert sum(record.spec.is_skipped for record in simulation.history.commits.values()) == 1
         assert not list_quarantined(simulation)
+
+
+@pytest.mark.parametrize("resource", ["disk_slowdown", "compute_slowdown"])
+def test_holder_that_hangs_but_sends_heartbeats_delays_one_step(resource: str) -> None:
+    with create_simulation(settings=SHARDED) as simulation:
+        simulation.warm_up()
+        step_s = simulation.service_times_s[-1]
+        simulation.service_times_s.clear()
+        setattr(get_slots(simulation, 1)[0], resource, 20_000)
+        for _ in range(2):
+            simulation.require_progress("hang")
+        assert sum(time_s > 3 * step_s for time_s in simulation.service_times_s) == 1
+
+
+def test_lagging_survivor_reaches_the_head_through_a_rerun() -> None:
+    trace: list[str] = []
+    with create_simulation(settings=SHARDED, trace=trace.append) as simulation:
+        simulation.warm_up()
+        survivors, head = [get_slots(simulation, stage)[-1] for stage in range(3)], simulation.history.head
+        simulation.scheduler.run_for(0.5)
+        survivors[1].process.pause()
+        simulation.wait_until(lambda: simulation.history.head > head, STALL_LIMIT_S, "P4", "a commit")
+        destroy_all_but(simulation, survivors, has_power_loss=True)
+        simulation.cluster.start_stopped_nodes()
+        simulation.require_progress("one_survivor")
+        changes = [line.split()[-1] for line in trace if "rerun_step_changed" in line]
+        assert changes == [f"step={head + 1}", "step=0"]

@@ -194,8 +194,8 @@ class Assignments:
             )
             for shard in self._committer.find_unconfirmed_groups(index) if self._overdue_count else ():
                 counts[shard] += self._overdue_count
-            for shard, tie_count in self._committer.tie_counts.get(index, {}).items():
-                counts[shard] = max(counts[shard], QUORUM_SIZE + tie_count)
+            for shard, undecided_count in self._committer.undecided_counts.get(index, {}).items():
+                counts[shard] = max(counts[shard], QUORUM_SIZE + undecided_count)
         excluded = work.cut_off_holders | self._avoided_holders.keys()
         connected = _prefer_holders(holders, [w for w in holders if w.member.name not in excluded])
         names = [worker.member.name for worker in connected]

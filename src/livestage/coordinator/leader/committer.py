@@ -95,8 +95,8 @@ class Committer:
         self.tied_stages: tuple[int, ...] = ()
         self.quorum_waits_s: dict[int, float] = {}
         """Those of the head."""
-        self.tie_counts: dict[int, Counter[int]] = {}
-        """By stage and shard, the runs of step `head + 1` in which the shard or its reducers had a tie."""
+        self.undecided_counts: dict[int, Counter[int]] = {}
+        """By stage and shard, the runs of step `head + 1` that left the shard or its sums undecided."""
         self._context = context
         self._state = state
         self._fleet = fleet
@@ -181,7 +181,9 @@ class Committer:
         self.phase, self.disagreeing_stages = VotePhase.RERUN_DUE, tuple(stages)
         tied_groups = {stage: tallies[stage].find_tied_groups() for stage in stages if tallies}
         for stage, groups in tied_groups.items():
-            self.tie_counts.setdefault(stage, Counter()).update(groups)
+            self.undecided_counts.setdefault(stage, Counter()).update(
+                groups | self.find_unconfirmed_groups(stage)
+            )
         self.tied_stages = tuple(
             s for s in stages if tied_groups.get(s) or votes.has_tie(counted[s], parent_digests[s])
         )
@@ -305,4 +307,4 @@ class Committer:
     def _reset_disagreement(self) -> None:
         self.phase, self.rerun_count = VotePhase.COLLECTING, 0
         self.disagreeing_stages = self.tied_stages = ()
-        self.tie_counts = {}
+        self.undecided_counts = {}

@@ -47,8 +47,7 @@ class ExtraHolders:
         now, waits_s = self._context.get_time(), self._committer.quorum_waits_s
         is_steady, share = self._is_fleet_steady(), 1 / OVERDUE_STEP_FACTOR
         limit_s = max(TIMEOUTS.tick_s, step_time_s * (share if is_steady else 1 - share))
-        leading_count = self._context.job.leading_holder_count
-        if any(QUORUM_SIZE <= len(stage.get_live_holders()) < leading_count for stage in self._fleet.stages):
+        if any(map(self._has_serial_shards, range(len(self._fleet.stages)))):
             waits_s = {}  # Commits wait for holders with several shards, which are not slow.
         self._slow_times = {
             s: self._slow_times.get(s, now) for s, wait_s in waits_s.items() if wait_s > limit_s
@@ -68,10 +67,12 @@ class ExtraHolders:
 
     def handle_tick(self, halt: Halt | None) -> None:
         now, cause = self._context.get_time(), f"lacks two equal votes for step {self._state.head + 1}"
-        if self._committer.rerun_count > 1 and self._state.generation != self._tied_generation:
+        if self._committer.rerun_count and self._state.generation != self._tied_generation:
             self._tied_generation = self._state.generation
             for stage in self._committer.tied_stages:
-                self._add_holder(stage, 1, cause)
+                # A single tie can be a transient fault, but a stage that lacks holders needs one anyway.
+                if self._has_serial_shards(stage) or self._committer.rerun_count > 1:
+                    self._add_holder(stage, 1, cause)
         if halt is not None and halt.reason is HaltReason.MODEL_ERROR:
             holders = self._fleet.stages[halt.stages[0]].get_live_holders()
             if len(halt.last_holders) < len(holders) and self._committer.get_counted_votes()[halt.stages[0]]:
@@ -94,6 +95,10 @@ class ExtraHolders:
             stage.learners or any(worker.member.drain for worker in stage.holders)
             for stage in self._fleet.stages
         )
+
+    def _has_serial_shards(self, stage: int) -> bool:
+        holder_count = len(self._fleet.stages[stage].get_live_holders())
+        return QUORUM_SIZE <= holder_count < self._context.job.leading_holder_count
 
     def _has_new_learner(self, stage: int) -> bool:
         return any(w.is_live and w.member.last_version < 0 for w in self._fleet.stages[stage].learners)

@@ -30,18 +30,28 @@ def create_assignment(
     slots: Sequence[str], trailing_holders: Sequence[str], shard_count: int, computation_count: int, step: int
 ) -> StageAssignment:
     """Each of `trailing_holders` checks a shard for which nobody waits, so its speed is still measured."""
-    sources = tuple(tuple(slots[shard::shard_count]) for shard in range(shard_count))
-    assignment = StageAssignment(
-        sources,
-        tuple(tuple(trailing_holders[shard::shard_count]) for shard in reversed(range(shard_count))),
-        tuple(names[:computation_count] for names in sources),
-    )
-    # A second shard delays its holder's replica. If the replicas take turns, two such delays overlap.
-    holders = slots[::-1] if step % 2 else slots
-    return complete_assignment(assignment, holders, [computation_count] * shard_count)
+    holder_count, leading_count = len(slots), min(computation_count, len(slots)) * shard_count
+    sources = [list(slots[shard::shard_count]) for shard in range(shard_count)]
+    checkers: list[list[str]] = [[] for _ in range(shard_count)]
+    for slot in range(holder_count, leading_count):
+        if holder_count > shard_count:
+            # A second shard delays its holder's replica. If the replicas take turns, two such delays overlap.
+            offset = -leading_count * (step % 2)
+        else:
+            offset = slot // shard_count if shard_count % holder_count == 0 else 0  # Not the shard's source.
+        groups = sources if slot < shard_count else checkers
+        groups[slot % shard_count].append(slots[(slot + offset) % holder_count])
+    reducers = [(first + second)[:computation_count] for first, second in zip(sources, checkers, strict=True)]
+    for index, name in enumerate(trailing_holders):
+        checkers[-1 - index % shard_count].append(name)
+    return _freeze_assignment(sources, checkers, reducers)
 
 
-def complete_assignment(
+def _freeze_assignment(*fields: list[list[str]]) -> StageAssignment:
+    return StageAssignment(*(tuple(map(tuple, groups)) for groups in fields))
+
+
+def _complete_assignment(
     assignment: StageAssignment, holders: Sequence[str], required_counts: Sequence[int]
 ) -> StageAssignment:
     """Add work until `required_counts[j]` of `holders` compute shard j and the sums of reducer group j."""
@@ -71,14 +81,14 @@ def complete_assignment(
             n for n in sources[shard] + checkers[shard] if n in available and n not in reducers[shard]
         ]
         reducers[shard] += candidates[: max(0, missing_count)]
-    return StageAssignment(*(tuple(map(tuple, groups)) for groups in (sources, checkers, reducers)))
+    return _freeze_assignment(sources, checkers, reducers)
 
 
 def repair_assignment(
     assignment: StageAssignment, holders: Sequence[str], required_counts: Sequence[int]
 ) -> StageAssignment:
-    """Like `complete_assignment`, but a source that its shard does not need starts its new shard at once."""
-    repaired = complete_assignment(assignment, holders, required_counts)
+    """Like `_complete_assignment`, but a source that its shard does not need starts its new shard at once."""
+    repaired = _complete_assignment(assignment, holders, required_counts)
     sources = list(repaired.sources)
     for shard, names in enumerate(assignment.sources):
         for name in reversed(names[required_counts[shard] :]):
