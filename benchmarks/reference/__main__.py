@@ -109,6 +109,7 @@ def create_parser() -> argparse.ArgumentParser:
     add_number("--warmup-timeout", 180.0, "for the holders to start, and again for the warm-up steps")
     add_number("--backlog-timeout", 30.0, "for the remaining steps and the export, after the feed ends")
     add("--replay", action="store_true", help="compare exports with a replay; the client must fit all stages")
+    add("--trace", action="store_true", help="save traces of the last steps, and of the slowest one")
     return parser
 
 

@@ -1,9 +1,12 @@
 """The part of the first machine: it creates the fleet, feeds it, drains servers, and checks the history."""
 
 import shutil
+import subprocess
+import sys
 import time
 from argparse import Namespace
 from functools import partial
+from pathlib import Path
 
 import msgspec
 
@@ -14,6 +17,7 @@ from benchmarks.reference.feed import FeedRecorder
 from benchmarks.reference.job import create_manifest
 from benchmarks.reference.summary import compute_summary, format_summary
 from livestage.provisioning.fleet import create_fleet
+from livestage.testbed.checking.timeline import Timeline
 
 DISK_REPORT_TIMEOUT_S = 30.0
 
@@ -49,6 +53,8 @@ def run_client(options: Namespace) -> int:
     if options.export_at is not None:
         run.schedule_call(options.export_at, run.export_snapshot, "export.safetensors")
     run.finish_recording("final.safetensors" if options.replay else None, options.backlog_timeout)
+    if options.trace:
+        save_traces(run, directory / "fleet", options.output)
     observer.publish_value(plan.END_KEY, True)
 
     def list_missing_reports() -> list[str]:
@@ -66,3 +72,17 @@ def run_client(options: Namespace) -> int:
     return int(
         bool(summary["violations"] or summary["errors"] or summary["outcome"] in ("halts", "incomplete"))
     )
+
+
+def save_traces(run: RecordedRun, fleet_directory: Path, output_directory: Path) -> None:
+    """Run `livestage trace`. It reports an error for a step that the workers no longer have."""
+    slowest = max(Timeline(run.recorder.history).measured_steps, key=lambda timing: timing.service_s)
+    for name, step in (("last", run.recorder.head - 1), ("slowest", slowest.step)):
+        print(f"The {name} steps:", flush=True)
+        arguments = [
+            f"--config={fleet_directory / 'operator' / 'client.toml'}",
+            f"--step={step}",
+            "--steps=2",
+        ]
+        path = output_directory / f"trace-{name}.json"
+        subprocess.run([sys.executable, "-m", "livestage", "trace", path, *arguments])
