@@ -95,6 +95,9 @@ class Observer:
             self._values[key] = msgspec.json.encode(value)
             self._values_changed.notify_all()
 
+    def clear_values(self) -> None:
+        self._values.clear()
+
     def close_file(self) -> None:
         with self._output_lock:
             self._output.close()

@@ -55,6 +55,7 @@ def run_client(options: Namespace) -> int:
     run.finish_recording("final.safetensors" if options.replay else None, options.backlog_timeout)
     if options.trace:
         save_traces(run, directory / "fleet", options.output)
+    observer.clear_values()  # A machine that starts the next run must not join this one again.
     observer.publish_value(plan.END_KEY, True)
 
     def list_missing_reports() -> list[str]:
