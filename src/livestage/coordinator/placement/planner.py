@@ -28,6 +28,10 @@ class _StagePlan:
         self.target = roster.get_target(index)
         self.is_stuck = index == next(reversed(roster.extra_holders), None)
         """Whether this is the stage that got an extra holder last."""
+        self.essential_count = QUORUM_SIZE + 2 * self.is_stuck
+        """A stuck stage takes any server up to this count. With shards, `target` does not limit that."""
+        if roster.is_sharded:
+            self.essential_count = QUORUM_SIZE + min(2, roster.extra_holders.get(index, 0))
         absent = [
             server
             for server in stage.holders + stage.learners + stage.former_members
@@ -161,13 +165,15 @@ def _choose_spare(plan: _StagePlan, returning: list[Server], spares: dict[str, S
 
 
 def _take_from_largest_stage(plan: _StagePlan, plans: list[_StagePlan], roster: Roster) -> Server | None:
-    needs_any_server = plan.is_stuck and plan.count <= QUORUM_SIZE + 1
+    needs_any_server = plan.is_stuck and plan.count < plan.essential_count
     minimum_count = QUORUM_SIZE + 1 if needs_any_server else max(plan.count, 1) + 2
     if roster.head == 0:
         minimum_count = plan.count + 2
     is_short = plan.count < QUORUM_SIZE
     larger_plans = [p for p in plans if p.count >= minimum_count and (is_short or not p.is_stuck)]
-    for source in sorted(larger_plans, key=lambda other: -other.count):
+    for source in sorted(
+        larger_plans, key=lambda p: (p.essential_count if roster.is_sharded else 0) - p.count
+    ):
         if not roster.has_state_to_keep(roster.stages[source.index]):
             servers = source.learners + source.holders
         elif len(source.holders) < QUORUM_SIZE:
