@@ -157,7 +157,7 @@ def test_gradients_go_only_to_the_members_of_the_stage(reader_stage: int, expect
         for kind in (messages.GradientInventory, GradientPayload):
             cluster.network.observers[kind] = lambda sender, peer, item: answers.add(type(item).__name__)
         step = simulation.history.head
-        holder.receive(reader, messages.GradientPoll(1, 0, step))
+        holder.receive(reader, messages.GradientPoll(1, 0, step, 0))
         holder.receive(reader, messages.GradientRequest(1, 0, step, ((SUM_SHARD, 0),), is_restart=True))
         simulation.scheduler.run_for(1)
         assert answers == expected

@@ -349,13 +349,14 @@ class GradientPoll(Message, frozen=True):
     stage: int
     generation: int
     step: int
+    request_count: int
+    """Returned in the answer, which then shows whether it precedes the sender's newest requests."""
 
 
 class GradientInventory(Message, frozen=True):
     """The answer to a poll: the parts that a request would get at once."""
 
-    generation: int
-    step: int
+    request_count: int
     parts: tuple[GradientPart, ...]
 
 

@@ -1,10 +1,15 @@
 """Requests the pieces and sums that a worker lacks from the members of its own stage.
 
-The assignment names each part's source. Like a subscription, this polls for what the leader cannot see:
-if nothing arrives, it asks all members for their parts, and a tick later turns to those that have them.
+The assignment names each part's source. While nothing arrives, the worker polls all members for their parts,
+which shows what the leader cannot see. An answer follows the parts that its sender has sent. So:
+
+- A source that announces a missing part has lost a message, and is asked again.
+- A source whose answer is overdue has a broken link, and one that still lacks the part after `TIMEOUTS.lag_s`
+  is late. Either is replaced by a member that has the part.
 """
 
 import math
+from collections.abc import Collection
 from typing import NamedTuple
 
 from livestage.protocol.messages import (
@@ -18,6 +23,7 @@ from livestage.protocol.messages import (
 from livestage.protocol.shards import StageAssignment
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.worker.context import StageContext
+from livestage.worker.link_probes import LinkProbes
 from livestage.worker.routing import get_shard_replica_index, rank_replicas
 from livestage.worker.step_outputs import StepOutputs
 
@@ -38,8 +44,10 @@ class GradientFetcher:
         self._plan: _Plan | None = None
         self._sources: dict[GradientPart, str | None] = {}
         """Of the missing parts."""
-        self._inventories: dict[str, set[GradientPart]] | None = None
-        """The answers to a poll since which no part has arrived."""
+        self._inventories: dict[str, set[GradientPart]] = {}
+        """The answers since the last tick."""
+        self._probes = LinkProbes()
+        self._request_count = 0
         self._avoided_sources: dict[str, float] = {}
         """Members that did not answer a poll, each with the time until which it is chosen last."""
         self._progress_time = -math.inf
@@ -77,11 +85,13 @@ class GradientFetcher:
         is_restart = old is None or old.attempt != attempt
         if is_restart:
             self._sources = {}
-        self._set_sources(plan, sources, is_restart)
+            self._probes.retain_members(plan.members)
+            self._probes.decay_timeout()
+        self._set_sources(plan, sources, plan.members if is_restart else ())
 
     def stop(self) -> None:
         if self._plan is not None:
-            self._set_sources(self._plan, {}, is_restart=False)
+            self._set_sources(self._plan, {})
         self._plan = None
 
     def accept_part(self, sender: str, step: int, part: GradientPart) -> bool:
@@ -90,49 +100,59 @@ class GradientFetcher:
         if plan is None or step != plan.attempt[1] or sender not in plan.members or part not in self._sources:
             return False
         del self._sources[part]
-        self._progress_time, self._inventories = self._context.outbox.now, None
+        self._progress_time = self._context.outbox.now
+        self._probes.record_payload(sender, self._progress_time)
         return True
 
-    def handle_inventory(self, sender: str, message: GradientInventory) -> None:
-        plan = self._plan
-        is_current = (
-            plan and plan.attempt[:2] == (message.generation, message.step) and sender in plan.members
-        )
-        if is_current and self._inventories is not None:
-            self._inventories[sender] = set(message.parts)
+    def handle_inventory(self, sender: str, message: GradientInventory, view: View) -> None:
+        if any(peer.name == sender for peer in view.members):
+            self._probes.record_answer(sender, self._context.outbox.now, view.step_time_s)
+            if message.request_count == self._request_count:
+                self._inventories[sender] = set(message.parts)
 
     def handle_tick(self, is_awaited: bool) -> None:
         """`is_awaited` is false during the worker's first shard, when its peers have no parts either."""
         plan, outbox = self._plan, self._context.outbox
         if plan is None or not self._sources or not is_awaited:
-            self._progress_time, self._inventories = outbox.now, None
+            self._progress_time = outbox.now
         elif outbox.now - self._progress_time >= TIMEOUTS.tick_s and not self._replace_sources(plan):
-            self._inventories = {}
             for name in plan.members:
-                outbox.send(name, GradientPoll(self._context.stage, *plan.attempt[:2]))
+                self._probes.record_request(name, outbox.now)
+                outbox.send(name, GradientPoll(self._context.stage, *plan.attempt[:2], self._request_count))
 
     def _is_avoided(self, name: str) -> bool:
         return self._context.outbox.now < self._avoided_sources.get(name, -math.inf)
 
     def _replace_sources(self, plan: _Plan) -> bool:
-        """Return whether a member has announced a missing part. A source that did has lost a message."""
-        outbox, inventories = self._context.outbox, self._inventories or {}
-        replacements = {}
+        """Return whether any part was requested again."""
+        outbox, inventories = self._context.outbox, self._inventories
+        is_late = outbox.now - self._progress_time >= TIMEOUTS.lag_s
+        sources, restarted = dict(self._sources), set()
         for part, source in self._sources.items():
-            if suppliers := [name for name, parts in inventories.items() if part in parts]:
-                replacements[part] = source if source in suppliers else outbox.random.choice(suppliers)
-                if source is not None and source not in inventories:
-                    self._avoided_sources[source] = outbox.now + TIMEOUTS.trend_s
-        if replacements:
-            outbox.log_event("gradient_sources_replaced", step=plan.attempt[1], part_count=len(replacements))
-            self._set_sources(plan, self._sources | replacements, is_restart=True)
-        return bool(replacements)
+            if not (suppliers := [name for name, parts in inventories.items() if part in parts]):
+                continue
+            if source in suppliers:
+                restarted.add(source)
+            elif source is not None and self._probes.is_answer_overdue(source, outbox.now):
+                sources[part] = outbox.random.choice(suppliers)
+                self._avoided_sources[source] = outbox.now + TIMEOUTS.trend_s
+            elif source is None or (is_late and source in inventories):
+                sources[part] = outbox.random.choice(suppliers)
+        self._inventories = {}
+        if not restarted and sources == self._sources:
+            return False
+        outbox.log_event("gradient_sources_replaced", step=plan.attempt[1])
+        self._set_sources(plan, sources, restarted)
+        return True
 
-    def _set_sources(self, plan: _Plan, sources: dict[GradientPart, str | None], is_restart: bool) -> None:
+    def _set_sources(
+        self, plan: _Plan, sources: dict[GradientPart, str | None], restarted: Collection[str | None] = ()
+    ) -> None:
         old_parts, new_parts = _group_parts(self._sources), _group_parts(sources)
-        self._sources, self._progress_time, self._inventories = sources, self._context.outbox.now, None
+        self._sources, self._progress_time, self._inventories = sources, self._context.outbox.now, {}
+        self._request_count += 1
         for name in old_parts | new_parts:
-            parts = new_parts.get(name, [])
+            parts, is_restart = new_parts.get(name, []), name in restarted
             if is_restart or parts != old_parts.get(name):
                 request = GradientRequest(self._context.stage, *plan.attempt[:2], tuple(parts), is_restart)
                 self._context.outbox.send(name, request)

@@ -78,7 +78,7 @@ class StageSession:
                 if (publication := self._publications.get((message.stream, message.direction))) is not None:
                     publication.handle_message(sender, message, self.stepper.outputs)
             case messages.GradientPayload() | messages.GradientInventory():
-                self._inputs.handle_gradient_message(sender, message, self.stepper)
+                self._inputs.handle_gradient_message(sender, message, self.view, self.stepper)
                 self._update_after_progress()
             case messages.GradientRequest() | messages.GradientPoll():
                 self._gradient_server.handle_message(sender, message, self.view, self.stepper.outputs)

@@ -80,10 +80,10 @@ class StepInputs:
         )
 
     def handle_gradient_message(
-        self, sender: str, message: GradientPayload | GradientInventory, stepper: Stepper
+        self, sender: str, message: GradientPayload | GradientInventory, view: View, stepper: Stepper
     ) -> None:
         if isinstance(message, GradientInventory):
-            self._gradients.handle_inventory(sender, message)
+            self._gradients.handle_inventory(sender, message, view)
         elif (
             (run := stepper.active_run) is not None
             and (message.stage, message.step) == (self._context.stage, run.step)
