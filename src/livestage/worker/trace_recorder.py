@@ -14,7 +14,7 @@ from livestage.worker import step_tasks
 from livestage.worker.actions import Task
 
 MAX_TRACE_BYTES = 2 << 20
-_MAX_BLOCK_BYTES = 64 << 10
+_MAX_BLOCK_BYTES = 32 << 10
 _LIST_HEADER = struct.Struct("!BI")
 _MESSAGEPACK_ARRAY_32 = 0xDD
 _PASS_NAMES = ("ForwardPass", "BackwardPass")
@@ -24,16 +24,16 @@ _REDUCTION_NAMES = ("Total", "PartialTotal")
 
 @dataclass
 class _Block:
-    step: int
-    """The newest step that the worker knew of."""
+    steps: range = range(0)
+    """Covers the newest step that the worker knew of at each event."""
     event_count: int = 0
     data: bytearray = field(default_factory=bytearray)
 
 
 class TraceRecorder:
     def __init__(self) -> None:
-        self._blocks = deque([_Block(0)])
-        self._size = self._event_count = self._newest_step = self._executor_step = 0
+        self._blocks = deque(_Block() for _ in range(MAX_TRACE_BYTES // _MAX_BLOCK_BYTES))
+        self._event_count = self._newest_step = self._executor_step = 0
         self._encoder = msgspec.msgpack.Encoder()
         self._cause_id = NO_CAUSE
         self._unrecorded_cause: tuple[str, Message, float] | None = None
@@ -74,9 +74,12 @@ class TraceRecorder:
         self._cause_id = event.event_id
 
     def encode_events(self, first_step: int, last_step: int) -> bytes:
-        """Steps overlap, so the result includes the adjacent ones."""
-        steps = range(first_step - 1, last_step + 2) if first_step <= last_step else ()
-        blocks = [block for block in self._blocks if block.step in steps]
+        """Steps overlap, so the result includes at least the adjacent ones."""
+        blocks = [
+            block
+            for block in (self._blocks if first_step <= last_step else ())
+            if block.steps.start <= last_step + 1 and first_step <= block.steps.stop
+        ]
         header = _LIST_HEADER.pack(_MESSAGEPACK_ARRAY_32, sum(block.event_count for block in blocks))
         return b"".join([header, *(block.data for block in blocks)])
 
@@ -100,13 +103,14 @@ class TraceRecorder:
         return TraceEvent(self._event_count, self._cause_id, kind, name, step, indices, track, now, size)
 
     def _append(self, event: TraceEvent) -> None:
-        block = self._blocks[-1]
-        if block.step != self._newest_step or len(block.data) >= _MAX_BLOCK_BYTES:
-            self._size += len(block.data)
-            self._blocks.append(block := _Block(self._newest_step))
-            while self._size > MAX_TRACE_BYTES - _MAX_BLOCK_BYTES:
-                self._size -= len(self._blocks.popleft().data)
-        block.data += self._encoder.encode(event)
+        block, step, data = self._blocks[-1], self._newest_step, self._encoder.encode(event)
+        if len(block.data) + len(data) + _LIST_HEADER.size > _MAX_BLOCK_BYTES:
+            self._blocks.popleft()
+            self._blocks.append(block := _Block())
+        if step not in block.steps:
+            steps = block.steps or range(step, step)
+            block.steps = range(min(steps.start, step), max(steps.stop, step + 1))
+        block.data += data
         block.event_count += 1
 
 

@@ -115,11 +115,17 @@ def _iterate_segments(timeline: Timeline, span: Span) -> Iterator[Segment]:
             call_time = span.start_time + event.ipc_s
             yield Segment(category or default, event.name, call_time, span.end_time, *location)
             yield Segment(Category.OVERHEAD, "IPC", span.start_time, call_time, *location)
+        if previous is None:  # The cause is a timer, or a message of a node without a trace.
+            previous = span.last_call
+            while previous is not None and previous.end_time > span.start_time:
+                previous = previous.last_call
         if previous is None or previous in visited:
             yield Segment(Category.WAITING, f"before {event.name}", float("-inf"), span.start_time, *location)
             return
         start_time, end_time, sender = previous.end_time, span.start_time, previous.worker
-        if event.kind is not EventKind.RECEIVE:
+        if span.predecessor is None:
+            yield Segment(Category.WAITING, f"before {event.name}", start_time, end_time, *location)
+        elif event.kind is not EventKind.RECEIVE:
             yield Segment(Category.OVERHEAD, f"before {event.name}", start_time, end_time, *location)
         elif category is not None:
             yield Segment(category, event.name, start_time, end_time, *location, sender)

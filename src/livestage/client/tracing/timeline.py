@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from livestage.protocol.environment import Lane
 from livestage.protocol.trace import EventKind, TraceEvent
 
 
@@ -28,6 +29,8 @@ class Span:
     end_time: float
     predecessor: "Span | None" = None
     """For a received message its sending, for a task that queued the task before it, otherwise the cause."""
+    last_call: "Span | None" = None
+    """The worker's last executor call that ended before this event was recorded."""
 
 
 class Timeline:
@@ -67,6 +70,7 @@ def _create_spans(trace: WorkerTrace) -> list[Span]:
         submit_time, start_time, end_time = (value - trace.clock_offset_s for value in times)
         span = Span(trace.name, trace.stage, event, submit_time, start_time, end_time)
         span.predecessor = spans.get(event.cause_id)
+        span.last_call = last_tasks.get(Lane.COMPUTE.value)
         spans[event.event_id] = span
         if is_task:
             previous, last_tasks[event.track] = last_tasks.get(event.track), span
