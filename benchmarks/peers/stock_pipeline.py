@@ -40,14 +40,15 @@ class StockPipeline:
         )
         self.optimizer = create_optimizer(workload, self.modules.parameters())
 
-    def set_schedule(self, schedule_name, microbatch_count, group=None):
+    def set_schedule(self, schedule_name, microbatch_count, group=None, boundary_dtype=torch.float32):
         """Raise `ValueError` if the schedule does not accept `microbatch_count`."""
         workload = self.workload
         row_count = workload.row_count // microbatch_count
         batch = {
             name: torch.from_numpy(array[:row_count]) for name, array in create_batch(workload, 0).items()
         }
-        hidden = torch.zeros(row_count, workload.tokens_per_row, workload.width, requires_grad=True)
+        shape = (row_count, workload.tokens_per_row, workload.width)
+        hidden = torch.zeros(shape, dtype=boundary_dtype, requires_grad=True)
         stages = [
             pipelining.PipelineStage(
                 module,
