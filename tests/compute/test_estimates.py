@@ -7,7 +7,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from livestage.cli.fleet_estimate import Link, Workload, estimate_fleet, estimate_step_s
+from livestage.cli.fleet_estimate import EXCHANGE_EFFICIENCY, Link, Workload, estimate_fleet, estimate_step_s
 from livestage.cli.main import main
 from livestage.cli.recommendation import MAX_UTILIZATION, SettingsSearch
 from livestage.compute.check.profiles import (
@@ -54,7 +54,9 @@ def test_sharded_estimates_follow_the_size_of_the_gradient():
         estimate_fleet(Workload(config, 16, 0, [replace(STAGE, sum_bytes=size)] * 3), LINK, 10)
         for size in (50_000_000, 400_000_000)
     )
-    assert large.step_s - small.step_s == pytest.approx(LINK.estimate_transfer_s(1.5 * 350e6))
+    assert large.step_s - small.step_s == pytest.approx(
+        LINK.estimate_transfer_s(1.5 * 350e6) / EXCHANGE_EFFICIENCY
+    )
     assert 400e6 < large.disk_bytes_per_day / 8640 <= 600e6
     assert 50e6 < small.disk_bytes_per_day / 8640 < 110e6
 

@@ -16,6 +16,10 @@ if TYPE_CHECKING:
 SECONDS_PER_DAY = 86_400
 LINK_EFFICIENCY = 0.9
 """The payload's share of a saturated link."""
+EXCHANGE_EFFICIENCY = 0.8
+"""The share of a gradient exchange during which a link is saturated. Concurrent flows end unevenly."""
+STRAGGLER_FACTOR = 1.4
+"""The slowest holder's compute time in a step, over an idle server's best. The step waits for that holder."""
 HOP_OVERHEAD_S = 0.001
 """The event loops and the executor call of one pass."""
 TRANSPORT_BYTES_PER_S = 600e6
@@ -52,7 +56,7 @@ class FleetEstimate(Struct, frozen=True):
 
 def estimate_step_s(workload: Workload, link: Link) -> float:
     """The vote, the commit and the total's way to the last stage overlap the next step."""
-    config, stages = workload.config, workload.stages
+    config, stages = workload.config, [stage.scale_durations(STRAGGLER_FACTOR) for stage in workload.stages]
     count = -(-config.microbatch_count // config.data_parallel_size)
     step_s = (len(stages) - 1) * link.round_trip_s
     for passes in (
@@ -87,7 +91,10 @@ def _estimate_exchange_s(config: JobConfig, stage: "StageCosts", link: Link) -> 
     size = _compute_exchanged_bytes(config, stage) + spare_ratio * stage.sum_bytes
     compute_s = stage.pieces_s + stage.sums_s + size / TRANSPORT_BYTES_PER_S
     first_piece_s = stage.pieces_s / config.data_parallel_size
-    return max(compute_s, first_piece_s + link.estimate_transfer_s(size)) + link.round_trip_s
+    return (
+        max(compute_s, first_piece_s + link.estimate_transfer_s(size) / EXCHANGE_EFFICIENCY)
+        + link.round_trip_s
+    )
 
 
 def _list_received_bytes(workload: Workload) -> list[float]:

@@ -7,7 +7,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from livestage.compute.check.profiles import JobProfile, StageProfile
+from livestage.compute.check.profiles import DURATION_FIELDS, JobProfile, StageProfile
 from livestage.compute.check.splitting import find_microbatch_effect
 from livestage.compute.check.trial import (
     ExampleStep,
@@ -72,8 +72,9 @@ def _profile_stage(
             f"the model is not deterministic: a repeated step gave different {differences[0]}. It may "
             "read a file, or keep state inside an object of another library"
         )
-    names = [name for name in profile.__struct_fields__ if name.endswith("_s")]
-    durations_s = {name: min(getattr(item, name) for item in (first, profile, repeated)) for name in names}
+    durations_s = {
+        name: min(getattr(item, name) for item in (first, profile, repeated)) for name in DURATION_FIELDS
+    }
     return replace(profile, **durations_s), outputs
 
 

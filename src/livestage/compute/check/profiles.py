@@ -1,8 +1,13 @@
 """What `livestage check` measures. Times are on this host."""
 
+from typing import Self
+
 from msgspec import Struct
+from msgspec.structs import replace
 
 from livestage.protocol.job import GradientBits, JobManifest, MatmulPrecision
+
+DURATION_FIELDS = ("forward_s", "backward_s", "update_s", "pieces_s", "sums_s")
 
 
 class StageCosts(Struct, frozen=True, kw_only=True):
@@ -25,7 +30,10 @@ class StageCosts(Struct, frozen=True, kw_only=True):
 
     @property
     def compute_s(self) -> float:
-        return self.forward_s + self.backward_s + self.update_s + self.pieces_s + self.sums_s
+        return float(sum(getattr(self, name) for name in DURATION_FIELDS))
+
+    def scale_durations(self, factor: float) -> Self:
+        return replace(self, **{name: factor * getattr(self, name) for name in DURATION_FIELDS})
 
 
 class StageProfile(StageCosts, frozen=True, kw_only=True):
