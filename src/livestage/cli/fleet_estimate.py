@@ -86,14 +86,16 @@ def _compute_exchanged_bytes(config: JobConfig, stage: "StageCosts") -> float:
 def _estimate_exchange_s(config: JobConfig, stage: "StageCosts", link: Link) -> float:
     if config.data_parallel_size == 1:
         return 0.0
-    # The reducers also send their sums to the holders that reduce nothing.
+    # During the update, the reducers send their sums to the holders that reduce nothing.
     spare_ratio = config.target_holder_count / config.leading_holder_count - 1
-    size = _compute_exchanged_bytes(config, stage) + spare_ratio * stage.sum_bytes
+    spare_s = max(0, link.estimate_transfer_s(spare_ratio * stage.sum_bytes) - stage.update_s)
+    size = _compute_exchanged_bytes(config, stage)
     compute_s = stage.pieces_s + stage.sums_s + size / TRANSPORT_BYTES_PER_S
     first_piece_s = stage.pieces_s / config.data_parallel_size
     return (
         max(compute_s, first_piece_s + link.estimate_transfer_s(size) / EXCHANGE_EFFICIENCY)
         + link.round_trip_s
+        + spare_s
     )
 
 
