@@ -63,3 +63,8 @@ class LanguageModel(ModuleModel):
 
     def create_optimizer(self, module):
         return torch.optim.SGD(module.parameters(), 0.1, momentum=0.9)
+
+
+class WeightedLanguageModel(LanguageModel):
+    def compute_loss_weight(self, batch):
+        return batch["mask"][:, 1:].sum()

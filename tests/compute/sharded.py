@@ -4,6 +4,7 @@ import torch
 from msgspec.structs import replace
 from torch import nn
 
+from livestage.compute.model import ModuleModel
 from tests.compute import composed, hazards, models, process_state
 from tests.compute.components import WIDTH, Dense
 
@@ -19,6 +20,13 @@ class Composed(RowWeighted, composed.Composed):
 
 class ProcessModel(RowWeighted, process_state.ProcessModel):
     pass
+
+
+class ProcessModule(ModuleModel, ProcessModel):
+    source_modules = (__name__, process_state.__name__)
+
+    def build_module(self):
+        return self.build_unsplit()
 
 
 class Triggered(RowWeighted, hazards.Triggered):
@@ -60,6 +68,9 @@ class StatefulLayer(Dense):
         match self.action if values.max() >= self.threshold else None:
             case "count_rows":
                 self.row_count += len(values)
+            case "store_rows":
+                self.row_count = len(values)
+                values = values.view(self.row_count, -1, WIDTH)
             case "sum_rows":
                 self.total += values.abs().sum()
             case "overflow":

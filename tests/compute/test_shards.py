@@ -21,7 +21,7 @@ from tests.compute import components, composed, models, process_state
 from tests.compute.composed import assert_equals_unsplit, create_batch, start_pipeline
 from tests.compute.hazards import TRIGGER_VALUE, create_triggering_batch
 from tests.compute.pipeline import LocalPipeline
-from tests.compute.sharded import ProcessModel, Regressor, Stateful, Triggered, create_job
+from tests.compute.sharded import ProcessModel, ProcessModule, Regressor, Stateful, Triggered, create_job
 
 BATCHES = [create_batch(seed, row_count) for seed, row_count in enumerate([10, 2, 1, 7])]
 REGRESSOR_BATCHES = [models.create_batch(seed, row_count) for seed, row_count in enumerate([8, 2, 7])]
@@ -143,6 +143,19 @@ def test_state_has_the_buffers_of_shard_zero(tmp_path):
     assert torch.equal(actual["6.running_mean"], expected["6.running_mean"])
 
 
+def test_attribute_that_each_pass_assigns_before_reading_may_differ_between_shards(tmp_path):
+    """In the second step, shard 1 first assigns the value that the attribute already has."""
+    batches = [create_batch(0, 12), create_batch(1, 11)]
+    assert_equals_unsplit(start_pipeline(create_job(Stateful, 2, action="store_rows")), batches, tmp_path)
+
+
+def test_sum_omits_the_arrays_of_unchanged_attributes():
+    pipeline, table = LocalPipeline(create_job(Stateful, action="cache")), torch.arange(components.WIDTH)
+    for is_new in (True, False):
+        pipeline.run_step(BATCHES[0])
+        assert ((table / components.WIDTH).numpy().tobytes() in bytes(pipeline.sums[0][0])) == is_new
+
+
 def test_cache_attribute_is_carried_with_a_write_only_attribute(tmp_path):
     job = create_job(Stateful, action="cache", microbatch_count=3)
     assert_equals_unsplit(start_pipeline(job), BATCHES, tmp_path)
@@ -186,6 +199,12 @@ def test_trial_and_running_job_refuse_by_name(model, action, message):
         LocalPipeline(create_job(model, action=action, threshold=TRIGGER_VALUE)).run_step(
             create_triggering_batch(9)
         )
+
+
+def test_trial_refuses_a_global_cache_that_splitting_the_module_has_filled():
+    process_state.TABLES.clear()
+    with pytest.raises(InvalidInputError, match="fills the global cache"):
+        build_manifest(create_job(ProcessModule, stage_count=2, action="cache_table", threshold=0))
 
 
 def test_trial_refuses_a_buffer_that_accumulates_rows():

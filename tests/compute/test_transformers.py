@@ -97,3 +97,9 @@ def test_measured_split_survives_a_restart_and_replays(tmp_path, patchtst_job):
             cluster.client.copy_log(tmp_path / f"log-{step}")
     replay_log(tmp_path / "log-5", tmp_path / "replayed", full_state=True, core_count=2)
     assert (tmp_path / "replayed").read_bytes() == (tmp_path / "exported-5").read_bytes()
+
+
+def test_sharded_language_model_with_padding_equals_the_unsplit_model(tmp_path, pretrained):
+    job = replace(LANGUAGE_JOB, model="tests.compute.pretrained:WeightedLanguageModel", data_parallel_size=3)
+    batches = [pretrained.create_token_batch(seed) for seed in range(2)]
+    assert_equals_unsplit(start_pipeline(job), batches, tmp_path)

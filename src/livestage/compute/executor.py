@@ -111,6 +111,8 @@ class TorchStageExecutor:
             with torch.enable_grad():
                 flags = read_flags()
         gradients.select_layers()
+        if config.data_parallel_size > 1:
+            state.attributes.enable_write_tracking()
         self.built = BuiltStage(config, self._stage, self._model, module, state, gradients, flags)
         self._is_built, self._has_version = True, False
 

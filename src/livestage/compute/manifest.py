@@ -7,10 +7,12 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 
 import msgspec
+from torch import nn
 
 from livestage.compute.check.job_trial import JobTrial
 from livestage.compute.check.trial import report_model_errors
-from livestage.compute.executor import TorchStageExecutor
+from livestage.compute.executor import TorchStageExecutor, construct_model
+from livestage.compute.guards.global_variables import GlobalVariables
 from livestage.compute.model import PipelineModel, load_model
 from livestage.compute.numerics import NUMERICS_PROFILE, activate_profile, compute_fingerprint, get_core_count
 from livestage.compute.partition.planning import resolve_stage_layers
@@ -45,7 +47,7 @@ def build_manifest(config: JobConfig, on_stage: Callable[[int], None] | None = N
             config, initial_snapshot=str(Path(config.initial_snapshot).absolute())
         )
     config = msgspec.structs.replace(config, training_mode=config.training_mode is not False)
-    config = resolve_stage_layers(config)
+    config = _resolve_split(config)
     report_stage = functools.cache(on_stage or (lambda stage: None))
     reason: str | msgspec.UnsetType = msgspec.UNSET
     trial = JobTrial(config, config.microbatch_count)
@@ -70,6 +72,17 @@ def build_manifest(config: JobConfig, on_stage: Callable[[int], None] | None = N
         single_microbatch_reason=reason,
         initial_snapshot_digests=trial.snapshot_digests or msgspec.UNSET,
     )
+
+
+def _resolve_split(config: JobConfig) -> JobConfig:
+    """The split's forward passes fill global caches, which the trial of a sharded job must find empty."""
+    if config.data_parallel_size == 1:
+        return resolve_stage_layers(config)
+    variables = GlobalVariables(construct_model(config), nn.Module())
+    variables.accept_changes()
+    config = resolve_stage_layers(config)
+    variables.discard_changes()
+    return config
 
 
 def create_initial_image(manifest: JobManifest, stage: int, snapshot: Path | None = None) -> StateImage:

@@ -10,7 +10,7 @@ state. If it is discarded, a later step that reads it first is refused.
 import contextlib
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, NamedTuple
 
 import torch
 
@@ -36,8 +36,17 @@ from livestage.compute.tensors import read_tensor_bytes
 from livestage.protocol.digests import compute_stream_digest
 from livestage.protocol.errors import InvalidInputError
 
-_tracked_objects: dict[int, tuple[NamespaceNode, dict[str, Any]]] = {}
-"""While model code runs: by `id`, each object's node and each attribute's value when it was first read."""
+
+class _TrackedObject(NamedTuple):
+    node: NamespaceNode
+    reads: dict[str, Any]
+    """Each attribute's value when it was first read."""
+    overwritten_names: set[str]
+    """The attributes that were assigned before any read. Empty without `enable_write_tracking`."""
+
+
+_tracked_objects: dict[int, _TrackedObject] = {}
+"""By `id`, while model code runs."""
 
 
 @dataclass(frozen=True)
@@ -59,13 +68,17 @@ class StoredAttributes:
 class AttributeState:
     def __init__(self, graph: ObjectGraph) -> None:
         self.graph = graph
-        self._carried: dict[tuple[str, str | None], Any] = {}
-        """The restored values, by node path and name."""
-        self._tracked: dict[int, tuple[NamespaceNode, dict[str, Any]]] = {}
+        self._carried: set[tuple[str, str | None]] = set()
+        self._tracked: dict[int, _TrackedObject] = {}
         for node in graph.nodes.values():
             if isinstance(node, NamespaceNode) and get_user_package(type(node.target)) is not None:
                 _intercept_reads(type(node.target))
-                self._tracked[id(node.target)] = (node, {})
+                self._tracked[id(node.target)] = _TrackedObject(node, {}, set())
+
+    def enable_write_tracking(self) -> None:
+        """`compute_input_digests` needs this, because an assigned number can be identical to the old one."""
+        for tracked in self._tracked.values():
+            _intercept_writes(type(tracked.node.target))
 
     @contextlib.contextmanager
     def track_reads(self) -> Iterator[None]:
@@ -77,7 +90,7 @@ class AttributeState:
             _tracked_objects = previous
 
     def list_reads(self) -> list[tuple[Node, str]]:
-        return [(node, name) for node, reads in self._tracked.values() for name in reads]
+        return [(node, name) for node, reads, _ in self._tracked.values() for name in reads]
 
     def describe_values(self, nodes: Iterable[Node]) -> dict[str, object]:
         """Return the changes in `nodes` in a form that compares equal until a value changes again."""
@@ -99,7 +112,8 @@ class AttributeState:
         restored = {(path, name): data for path, name, data in parent.values}
         digests = {}
         for change in self.graph.find_changes():
-            if self._is_step_input(change) and not self._is_unread(change):
+            tracked = self._tracked.get(id(change.node.target))
+            if self._is_step_input(change) and not (tracked and change.name in tracked.overwritten_names):
                 digest, key = self._hash_value(change.value), (change.node.path, change.name)
                 if key not in restored or digest != self._hash_value(
                     decode_attribute(restored[key], self.graph, parent.tensors)
@@ -111,14 +125,6 @@ class AttributeState:
         tensors: list[torch.Tensor] = []
         text = encode_values({"value": encode_attribute(value, self.graph, tensors, has_canonical_nans=True)})
         return compute_stream_digest([text.encode(), *map(read_tensor_bytes, tensors)])
-
-    def _is_unread(self, change: Change) -> bool:
-        """Return whether `change` is of a carried attribute whose restored value model code has not read."""
-        key = (change.node.path, change.name)
-        if change.name is None or key not in self._carried or id(change.node.target) not in self._tracked:
-            return False
-        first_read = self._tracked[id(change.node.target)][1].get(change.name, MISSING)
-        return first_read is not self._carried[key]
 
     def capture(self, has_canonical_nans: bool = False) -> StoredAttributes:
         changes = self.graph.find_changes()
@@ -164,7 +170,7 @@ class AttributeState:
     def _was_read(self, change: Change) -> bool:
         return (
             id(change.node.target) in self._tracked
-            and change.name in self._tracked[id(change.node.target)][1]
+            and change.name in self._tracked[id(change.node.target)].reads
         )
 
     def _is_step_input(self, change: Change) -> bool:
@@ -174,7 +180,8 @@ class AttributeState:
         if id(change.node.target) not in self._tracked:
             return not change.holds_graph  # A hook such as `weight_norm` recomputes that in every pass.
         return (
-            self._was_read(change) and self._tracked[id(change.node.target)][1][change.name] is change.initial
+            self._was_read(change)
+            and self._tracked[id(change.node.target)].reads[change.name] is change.initial
         )
 
     def restore(self, stored: StoredAttributes) -> None:
@@ -184,9 +191,10 @@ class AttributeState:
             value = decode_attribute(data, self.graph, stored.tensors)
             self.graph.nodes[path].write_value(name, value)
             if value is not DISCARDED:
-                self._carried[path, name] = value
-        for _, reads in self._tracked.values():
-            reads.clear()
+                self._carried.add((path, name))
+        for tracked in self._tracked.values():
+            tracked.reads.clear()
+            tracked.overwritten_names.clear()
 
 
 def _create_object_error(change: Change, action: str) -> InvalidInputError:
@@ -202,8 +210,8 @@ def _intercept_reads(owner_type: Any) -> None:
         return
 
     def get_tracked_attribute(owner: object, name: str) -> Any:
-        if (tracked := _tracked_objects.get(id(owner))) is not None and name not in tracked[1]:
-            node, reads = tracked
+        if (tracked := _tracked_objects.get(id(owner))) is not None and name not in tracked.reads:
+            node, reads, _ = tracked
             if (value := node.namespace.get(name, MISSING)) is DISCARDED:
                 raise InvalidInputError(
                     f"{node.path}.{name} was read, but it is not part of the state, because the step that "
@@ -213,3 +221,19 @@ def _intercept_reads(owner_type: Any) -> None:
         return get_attribute(owner, name)
 
     owner_type.__getattribute__ = get_tracked_attribute
+
+
+def _intercept_writes(owner_type: Any) -> None:
+    set_attribute = vars(owner_type).get("__setattr__")
+    if getattr(set_attribute, "__module__", None) == __name__:
+        return
+
+    def set_tracked_attribute(owner: Any, name: str, value: Any) -> None:
+        if (tracked := _tracked_objects.get(id(owner))) is not None and name not in tracked.reads:
+            tracked.overwritten_names.add(name)
+        if set_attribute is None:
+            super(owner_type, owner).__setattr__(name, value)
+        else:
+            set_attribute(owner, name, value)
+
+    owner_type.__setattr__ = set_tracked_attribute

@@ -17,14 +17,21 @@ class ShardState(Struct, frozen=True, array_like=True):
     buffers: dict[str, bytes]
     """Only those that differ from the parent version's."""
     attribute_values: str
-    attribute_tensors: list[bytes]
+    attribute_tensors: list[bytes | None]
+    """`None` stands for the parent version's tensor at that index, such as a wrapped optimizer's moments."""
 
 
 def encode_shard_state(state: StageState, attributes: StoredAttributes) -> ShardState:
+    parent = state.stored_attributes.tensors
     return ShardState(
         {entry.name: bytes(read_tensor_bytes(item)) for entry, item in state.find_changed_buffers().items()},
         encode_values({ATTRIBUTES_KEY: attributes.values}),
-        [bytes(read_tensor_bytes(tensor)) for tensor in attributes.tensors],
+        [
+            None
+            if index < len(parent) and torch.equal(tensor, parent[index])
+            else bytes(read_tensor_bytes(tensor))
+            for index, tensor in enumerate(attributes.tensors)
+        ],
     )
 
 
@@ -40,7 +47,10 @@ def decode_shard_state(
             buffers[entry] = torch.empty(entry.shape, dtype=value.dtype)
             view_as_bytes(buffers[entry]).numpy().data[:] = data
         tensors = [
-            torch.from_numpy(np.frombuffer(data, np.uint8).copy()) for data in encoded.attribute_tensors
+            state.stored_attributes.tensors[index]
+            if data is None
+            else torch.from_numpy(np.frombuffer(data, np.uint8).copy())
+            for index, data in enumerate(encoded.attribute_tensors)
         ]
         values = decode_values(encoded.attribute_values)[ATTRIBUTES_KEY]
         for path, _, data in values:
