@@ -7,7 +7,7 @@ import pytest
 
 from livestage.cli.status import format_details
 from livestage.coordinator.members import DrainKind
-from livestage.protocol.messages import Role
+from livestage.protocol.messages import Announce, Role, StreamPayload
 from tests.simulation.executor import RAISING_BATCH, ModelShape
 from tests.simulation.network import LinkFault
 from tests.simulation.node import Node
@@ -199,3 +199,18 @@ def test_lagging_survivor_reaches_the_head_through_a_rerun() -> None:
         simulation.require_progress("one_survivor")
         changes = [line.split()[-1] for line in trace if "rerun_step_changed" in line]
         assert changes == [f"step={head + 1}", "step=0"]
+
+
+@pytest.mark.parametrize("slot", [0, 1])
+def test_step_commits_if_the_only_sources_of_two_shards_supply_nothing(slot: int) -> None:
+    with create_simulation(settings=replace(SHARDED, server_count=6)) as simulation:
+        simulation.warm_up()
+        senders = frozenset({get_slots(simulation, 0)[slot].name, get_slots(simulation, 1)[1 - slot].name})
+        simulation.cluster.network.add_fault(
+            LinkFault(
+                senders,
+                matches=lambda message: isinstance(message, Announce | StreamPayload),
+                loss_probability=1.0,
+            )
+        )
+        simulation.require_progress("link_drop")

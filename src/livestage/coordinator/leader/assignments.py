@@ -206,6 +206,8 @@ class Assignments:
         else:
             current = shard_layout.retain_holders(work.current, retained)
             work.current = shard_layout.repair_assignment(current, names, counts)
+            if is_next_step and self._overdue_count:
+                work.current = shard_layout.promote_checkers(work.current)
 
     def _update_overdue_count(self) -> None:
         stuck_s = self._health.get_stuck_time() or 0.0

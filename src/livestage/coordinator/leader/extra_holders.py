@@ -10,7 +10,9 @@ from livestage.coordinator.leader.committer import Committer
 from livestage.coordinator.leader.fleet import Fleet, WorkerState
 from livestage.coordinator.leader.health import Health, get_current_failure
 from livestage.coordinator.leader.migrations import MigrationPhase, Migrations
+from livestage.coordinator.members import DrainKind, Member
 from livestage.coordinator.schema import StoredState
+from livestage.protocol.messages import Role
 from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.protocol.status import Halt, HaltReason
 from livestage.protocol.timeouts import OVERDUE_STEP_FACTOR, TIMEOUTS, compute_backoff
@@ -65,10 +67,22 @@ class ExtraHolders:
             self._slow_counts[stage] += 1
             self._add_holder(stage, 1, f"has a holder that delays each step by {waits_s[stage]:.2f} s")
 
+    def handle_member(self, member: Member) -> None:
+        """With shards, a small fleet has no spares, so a needless request takes another stage's server."""
+        if self._context.job.data_parallel_size == 1 or member.stage not in self.counts:
+            return
+        if member.drain is DrainKind.QUARANTINE:  # The tie is decided.
+            self.counts = {stage: count for stage, count in self.counts.items() if stage != member.stage}
+            self._tied_generation = self._state.generation
+        elif member.role is Role.HOLDER:  # A new holder needs time to compute its shards.
+            self._added_time = self._context.get_time()
+
     def handle_tick(self, halt: Halt | None) -> None:
         now, cause = self._context.get_time(), f"lacks two equal votes for step {self._state.head + 1}"
         if self._committer.rerun_count and self._state.generation != self._tied_generation:
             self._tied_generation = self._state.generation
+            for stage in filter(self._has_serial_shards, self._committer.incomplete_stages):
+                self._add_holder(stage, 1, cause)  # Each rerun restarts the timer that would find this stage.
             for stage in self._committer.tied_stages:
                 # A single tie can be a transient fault, but a stage that lacks holders needs one anyway.
                 if self._has_serial_shards(stage) or self._committer.rerun_count > 1:

@@ -289,6 +289,7 @@ class Leader:
         self.fleet.apply_members(change.changed, change.removed)
         for member in change.changed:
             self.migrations.handle_member(member)
+            self._extra_holders.handle_member(member)
         self.membership.handle_change(change)
         self._views.publish_members([*(member.name for member in change.changed), *change.removed])
 

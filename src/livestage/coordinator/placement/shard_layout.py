@@ -99,6 +99,15 @@ def repair_assignment(
     return StageAssignment(tuple(sources), repaired.checkers, repaired.reducers)
 
 
+def promote_checkers(assignment: StageAssignment) -> StageAssignment:
+    """Make all checkers sources, so that every holder computes its shards in ascending order.
+
+    Otherwise a step can deadlock if a shard's only source is unreachable, since its checker starts it last.
+    """
+    sources = tuple(assignment.list_shard_holders())
+    return StageAssignment(sources, ((),) * len(sources), assignment.reducers)
+
+
 def retain_holders(assignment: StageAssignment, holders: Collection[str]) -> StageAssignment:
     """Remove all others. A group's last holder takes a free position, so that the others keep theirs."""
 
