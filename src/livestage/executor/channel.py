@@ -1,7 +1,8 @@
 """The connection between a worker and one executor.
 
-The two ends take turns. The sender writes a message and its payload to a shared buffer, and then sends their
-sizes as one packet. When the executor has exited, its template sends a last packet with the exit code.
+A request and its reply take turns in one *slot* of shared memory. The sender writes a payload and a message
+to it, and then sends their sizes as one packet. When the executor has exited, its template sends a last
+packet with the exit code.
 """
 
 import array
@@ -18,7 +19,8 @@ from typing import NamedTuple
 from livestage.protocol.digests import Buffer
 from livestage.storage.memory import copy_bytes
 
-_SIZES = struct.Struct("QQ")
+SLOT_COUNT = 3
+_HEADER = struct.Struct("QQQ")
 _EXIT_CODE = struct.Struct("i")
 _MAX_PACKET_SIZE = 1 << 8
 _MAX_ANCILLARY_SIZE = 1 << 6
@@ -31,8 +33,10 @@ class ChannelClosedError(Exception):
 
 
 class Envelope(NamedTuple):
+    slot: int
     message: bytes
-    payload: bytes
+    payload: memoryview
+    """Valid until the receiver sends in `slot`."""
     descriptors: list[int]
 
 
@@ -57,7 +61,8 @@ def send_exit_code(connection: socket.socket, exit_code: int) -> None:
     # Closing a socket that has an unread request would reset the connection, and hide the exit code.
     connection.shutdown(socket.SHUT_RDWR)
     with contextlib.suppress(ConnectionError):
-        connection.recv(_MAX_PACKET_SIZE)
+        while connection.recv(_MAX_PACKET_SIZE):
+            pass
 
 
 class Channel:
@@ -65,29 +70,30 @@ class Channel:
         """Take ownership of `connection` and of the memory file `buffer_descriptor`."""
         weakref.finalize(self, connection.close)
         weakref.finalize(self, os.close, buffer_descriptor)
+        self.descriptor = connection.fileno()
         self._connection = connection
         self._buffer_descriptor = buffer_descriptor
-        self._buffer = memoryview(b"")
+        self._buffers = [memoryview(b"")] * SLOT_COUNT
 
-    def send(self, message: bytes, payload: Buffer, descriptors: Sequence[int]) -> None:
-        """If the other end is closed, the next `receive` raises."""
-        size = len(message) + len(payload)
-        self._grow_buffer(size)
-        self._buffer[: len(message)] = message
-        copy_bytes(self._buffer[len(message) : size], payload)
+    def send(self, slot: int, message: bytes, payloads: Sequence[Buffer], descriptors: Sequence[int]) -> None:
+        """Send the concatenation of `payloads`. If the other end is closed, a later `receive` raises."""
+        buffer, offset = self._get_buffer(slot, sum(map(len, payloads)) + len(message)), 0
+        for part in (*payloads, message):
+            copy_bytes(buffer[offset : offset + len(part)], part)
+            offset += len(part)
         with contextlib.suppress(ConnectionError):
-            socket.send_fds(self._connection, [_SIZES.pack(len(message), size)], descriptors)
+            socket.send_fds(
+                self._connection, [_HEADER.pack(slot, offset - len(message), offset)], descriptors
+            )
 
     def receive(self) -> Envelope:
         """Wait without the GIL. Raises `ChannelClosedError`."""
         packet, descriptors = receive_packet(self._connection)
-        if len(packet) != _SIZES.size:
+        if len(packet) != _HEADER.size:
             raise ChannelClosedError(_EXIT_CODE.unpack(packet)[0] if packet else None)
-        message_size, size = _SIZES.unpack(packet)
-        self._grow_buffer(size)
-        return Envelope(
-            bytes(self._buffer[:message_size]), bytes(self._buffer[message_size:size]), descriptors
-        )
+        slot, payload_size, size = _HEADER.unpack(packet)
+        buffer = self._get_buffer(slot, size)
+        return Envelope(slot, bytes(buffer[payload_size:size]), buffer[:payload_size], descriptors)
 
     def is_closed(self) -> bool:
         poller = select.poll()
@@ -98,9 +104,13 @@ class Channel:
         """Make `receive` raise at both ends. Any thread may call this."""
         self._connection.shutdown(socket.SHUT_RDWR)
 
-    def _grow_buffer(self, size: int) -> None:
-        """Both ends see the same sizes in the same order, so neither shrinks the file."""
-        if size > len(self._buffer):
-            capacity = 1 << size.bit_length()
-            os.ftruncate(self._buffer_descriptor, capacity)
-            self._buffer = memoryview(mmap.mmap(self._buffer_descriptor, capacity))
+    def _get_buffer(self, slot: int, size: int) -> memoryview:
+        """Both ends see a slot's sizes in the same order. Each capacity has its own range of the file."""
+        if size > len(self._buffers[slot]):
+            capacity = max(mmap.PAGESIZE, 1 << size.bit_length())
+            offset = (SLOT_COUNT + slot) * capacity
+            os.posix_fallocate(
+                self._buffer_descriptor, offset + capacity - 1, 1
+            )  # It never shrinks the file.
+            self._buffers[slot] = memoryview(mmap.mmap(self._buffer_descriptor, capacity, offset=offset))
+        return self._buffers[slot]

@@ -10,7 +10,7 @@ from typing import Any
 
 import msgspec
 
-from livestage.executor.channel import Channel, ChannelClosedError, create_socket_pair
+from livestage.executor.channel import SLOT_COUNT, Channel, ChannelClosedError, Envelope, create_socket_pair
 from livestage.executor.lifetime import describe_exit_code
 from livestage.executor.messages import PRESERVED_ERRORS, ImageReference, Method, Reply, Request
 from livestage.executor.template import ExecutorTemplate
@@ -38,8 +38,11 @@ class ProcessExecutor:
         """The first call starts the process."""
         self._template = template
         self._stage = stage
-        self._process: _ExecutorProcess | None = None
+        self._process: ExecutorProcess | None = None
         self._is_closed = False
+
+    def get_running_process(self) -> "ExecutorProcess | None":
+        return self._process if self._process is not None and self._process.is_running else None
 
     def take_ipc_s(self) -> float:
         if (process := self._process) is None:
@@ -79,10 +82,7 @@ class ProcessExecutor:
         return self._get_process().call_method("compute_piece", index=slice_index)[1]
 
     def sum_pieces(self, slice_index: int, pieces: Sequence[Buffer]) -> Buffer:
-        sizes = tuple(map(len, pieces))
-        return self._get_process().call_method(
-            "sum_pieces", b"".join(pieces), index=slice_index, piece_sizes=sizes
-        )[1]
+        return self._get_process().call_method("sum_pieces", *pieces, index=slice_index)[1]
 
     def load_sum(self, slice_index: int, payload: Buffer) -> Reduction:
         return self._request_reduction("load_sum", payload, slice_index)
@@ -109,17 +109,17 @@ class ProcessExecutor:
         self.interrupt()
         self._process = None
 
-    def _get_process(self, should_restart: bool = False) -> "_ExecutorProcess":
+    def _get_process(self, should_restart: bool = False) -> "ExecutorProcess":
         process = self._process
         if not self._is_closed and (process is None or (should_restart and process.has_exited())):
-            process = self._process = _ExecutorProcess(self._template, self._stage)
+            process = self._process = ExecutorProcess(self._template, self._stage)
         if process is None or self._is_closed:
             self.close()  # The first call can have missed a process that was starting.
             raise ExecutorExitError("the executor is closed")
         return process
 
 
-class _ExecutorProcess:
+class ExecutorProcess:
     """One start of the process, and the images that it shares with the worker."""
 
     def __init__(self, template: ExecutorTemplate, stage: int) -> None:
@@ -130,15 +130,23 @@ class _ExecutorProcess:
         self._shared_images: dict[int, weakref.ref[SharedMemory]] = {}
         self._pooled_images: weakref.WeakSet[SharedMemory] = weakref.WeakSet()
         """The shared images whose memory this process reuses. Another executor can own the others."""
-        self._is_interrupted = False
+        self._is_interrupted = self._has_channel_ended = False
+        self._exit_code: int | None = None
+        self._free_slots = list(range(SLOT_COUNT))
+        self._early_reply: tuple[Reply, Envelope] | None = None
         self._exit_message: str | None = None
         connection, child_connection = create_socket_pair()
         buffer_descriptor = create_memory_file("livestage-channel")
         self._channel = Channel(connection, buffer_descriptor)
+        self.descriptor = self._channel.descriptor
         self._stack_reader, stack_writer = os.pipe()
         weakref.finalize(self, os.close, self._stack_reader)
         with child_connection, open(stack_writer, "wb"):
             template.start_executor(stage, [child_connection.fileno(), buffer_descriptor, stack_writer])
+
+    @property
+    def is_running(self) -> bool:
+        return not (self._is_interrupted or self._has_channel_ended or self._exit_message)
 
     def interrupt(self) -> None:
         self._is_interrupted = True
@@ -146,8 +154,8 @@ class _ExecutorProcess:
 
     def has_exited(self) -> bool:
         """Also detects an exit between two calls."""
-        if self._exit_message is None and self._channel.is_closed():
-            self._record_exit(None)
+        if self._exit_message is None and (self._has_channel_ended or self._channel.is_closed()):
+            self._record_exit()
         return self._exit_message is not None
 
     def get_image(self) -> StateImage:
@@ -168,25 +176,57 @@ class _ExecutorProcess:
         self.call_method("load", descriptors=(memory.descriptor,), image=reference)
         self._image = image
 
-    def call_method(
-        self, method: Method, payload: Buffer = b"", descriptors: tuple[int, ...] = (), **arguments: Any
-    ) -> tuple[Reply, bytes]:
-        if self._exit_message is not None:
-            raise ExecutorExitError(self._exit_message)
-        start_time = time.monotonic()
+    def send_request(
+        self, method: Method, payloads: Sequence[Buffer], descriptors: tuple[int, ...] = (), **arguments: Any
+    ) -> None:
+        """At most `SLOT_COUNT` requests may be without a reply."""
         released_ids = [image_id for image_id, memory in self._shared_images.items() if memory() is None]
         for image_id in released_ids:
             del self._shared_images[image_id]
         external_count = max(0, len(SharedMemory.instances) - len(self._pooled_images))
-        request = Request(method, self._request_id, released_ids, external_count, **arguments)
+        sizes = tuple(map(len, payloads))
+        request = Request(
+            method, self._request_id, released_ids, external_count, piece_sizes=sizes, **arguments
+        )
         self._request_id += 1
-        self._channel.send(msgspec.msgpack.encode(request), payload, descriptors)
+        self._channel.send(self._free_slots[-1], msgspec.msgpack.encode(request), payloads, descriptors)
+        self._free_slots.pop()
+
+    def receive_early_reply(self) -> Reply | None:
+        """Receive the reply to the oldest `send_request`, which the next `call_method` returns at once.
+
+        Return `None` if the channel has closed. The next `call_method` then describes the exit.
+        """
+        self._early_reply = self._receive_reply()
+        return None if self._early_reply is None else self._early_reply[0]
+
+    def discard_early_reply(self) -> None:
+        self._early_reply = None
+
+    def _receive_reply(self) -> tuple[Reply, Envelope] | None:
+        if self._has_channel_ended:
+            return None
         try:
             envelope = self._channel.receive()
         except ChannelClosedError as error:
-            raise ExecutorExitError(self._record_exit(error.exit_code)) from None
-        reply = self._decoder.decode(envelope.message)
-        self.ipc_s += time.monotonic() - start_time - reply.duration_s
+            self._has_channel_ended, self._exit_code = True, error.exit_code
+            return None
+        self._free_slots.append(envelope.slot)
+        return self._decoder.decode(envelope.message), envelope
+
+    def call_method(
+        self, method: Method, *payloads: Buffer, descriptors: tuple[int, ...] = (), **arguments: Any
+    ) -> tuple[Reply, bytes]:
+        if self._exit_message is not None:
+            raise ExecutorExitError(self._exit_message)
+        if (received := self._early_reply) is None:
+            start_time = time.monotonic()
+            if not self._has_channel_ended:
+                self.send_request(method, payloads, descriptors, **arguments)
+            if (received := self._receive_reply()) is None:
+                raise ExecutorExitError(self._record_exit())
+            self.ipc_s += time.monotonic() - start_time - (received[0].end_time - received[0].start_time)
+        reply, envelope = received
         if reply.failure is not None:
             if reply.failure.type_name == TemplateRefusalError.__name__:
                 self.interrupt()
@@ -196,7 +236,7 @@ class _ExecutorProcess:
             self._register_image(reply.image, memory)
             data = memory.create_view()[: reply.image.descriptor.size]
             self._image = StateImage(reply.image.descriptor, data.toreadonly())
-        return reply, envelope.payload
+        return reply, bytes(envelope.payload)
 
     def _register_image(self, reference: ImageReference, memory: SharedMemory) -> None:
         self._shared_images[reference.image_id] = weakref.ref(memory)
@@ -204,8 +244,8 @@ class _ExecutorProcess:
             memory.is_pooled = True
             self._pooled_images.add(memory)
 
-    def _record_exit(self, exit_code: int | None) -> str:
-        if exit_code is not None:
+    def _record_exit(self) -> str:
+        if (exit_code := self._exit_code) is not None:
             cause = describe_exit_code(exit_code) + _USUAL_CAUSES.get(exit_code, "")
         else:
             cause = (

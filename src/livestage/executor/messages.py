@@ -56,7 +56,7 @@ class Request(Struct, frozen=True, array_like=True):
     total: Reduction | None = None
     image: ImageReference | None = None
     piece_sizes: tuple[int, ...] = ()
-    """The payload of `sum_pieces` is the concatenation of the pieces."""
+    """Of the parts of the payload. Only `sum_pieces` has several."""
 
 
 class Failure(Struct, frozen=True, array_like=True):
@@ -70,5 +70,6 @@ class Reply(Struct, frozen=True, array_like=True):
     image: ImageReference | None = None
     """The executor's current image, if the call created one."""
     failure: Failure | None = None
-    duration_s: float = 0.0
-    """Of the call, inside the executor."""
+    start_time: float = 0.0
+    end_time: float = 0.0
+    """With `start_time`, when the executor ran the call, on the monotonic clock."""

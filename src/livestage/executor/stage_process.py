@@ -50,8 +50,8 @@ def run_executor(
         while True:
             envelope, start_time = channel.receive(), time.monotonic()
             reply, payload, descriptors = server.handle_request(envelope)
-            reply = msgspec.structs.replace(reply, duration_s=time.monotonic() - start_time)
-            channel.send(msgspec.msgpack.encode(reply), payload, descriptors)
+            reply = msgspec.structs.replace(reply, start_time=start_time, end_time=time.monotonic())
+            channel.send(envelope.slot, msgspec.msgpack.encode(reply), [payload], descriptors)
 
 
 class _StageServer:
@@ -95,9 +95,7 @@ class _StageServer:
                 return Reply(), self._executor.compute_piece(request.index), []
             case "sum_pieces":
                 offsets = itertools.accumulate(request.piece_sizes, initial=0)
-                pieces = [
-                    memoryview(envelope.payload)[start:stop] for start, stop in itertools.pairwise(offsets)
-                ]
+                pieces = [envelope.payload[start:stop] for start, stop in itertools.pairwise(offsets)]
                 return Reply(), self._executor.sum_pieces(request.index, pieces), []
             case "load_sum":
                 return Reply(reduction=self._executor.load_sum(request.index, envelope.payload)), b"", []

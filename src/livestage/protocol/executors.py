@@ -1,7 +1,9 @@
 """The worker's interface to an executor that runs user code in another process."""
 
-from typing import Protocol
+from collections.abc import Callable, Sequence
+from typing import Any, Literal, NamedTuple, Protocol
 
+from livestage.protocol.digests import Buffer
 from livestage.protocol.state import StageExecutor
 
 
@@ -35,3 +37,29 @@ class SupervisedExecutor(StageExecutor, Protocol):
 
     def close(self) -> None:
         """Kill the process and free its memory. The running and all later calls raise `ExecutorExitError`."""
+
+
+class ExecutorCall(NamedTuple):
+    method: Literal[
+        "forward", "backward", "finish_backward", "begin_shard", "compute_piece", "sum_pieces", "load_sum"
+    ]
+    argument: int = 0
+    """The index of the microbatch, shard or slice."""
+    payloads: Sequence[Buffer] = ()
+
+
+class CallTimes(NamedTuple):
+    start_time: float
+    end_time: float
+    ipc_s: float
+
+
+class QueuedTask(NamedTuple):
+    executor: SupervisedExecutor
+    call: ExecutorCall | None
+    """The only call that `run` makes, if it may be sent to the executor before `run` starts."""
+    is_cancelled: Callable[[], bool]
+    run: Callable[[CallTimes | None], object]
+    """Receives the times of `call`, if the executor has already run it."""
+    on_success: Callable[[Any], None]
+    on_error: Callable[[Exception], None]

@@ -10,6 +10,7 @@ from typing import Any, ClassVar, NamedTuple
 
 from livestage.protocol.environment import FileSystem, Lane
 from livestage.protocol.errors import check_invariant
+from livestage.protocol.executors import ExecutorCall
 from livestage.protocol.messages import Message
 from livestage.protocol.state import StageExecutor
 
@@ -35,6 +36,10 @@ class ComputeTask(Task):
 
     @abc.abstractmethod
     def run(self, executor: StageExecutor) -> object: ...
+
+    def describe_call(self) -> ExecutorCall | None:
+        """See `QueuedTask.call`."""
+        return None
 
 
 @dataclass(eq=False)

@@ -5,7 +5,7 @@ from functools import partial
 
 from livestage.protocol.environment import Environment, FileSystem, is_operator
 from livestage.protocol.errors import InvariantError
-from livestage.protocol.executors import SupervisedExecutor
+from livestage.protocol.executors import CallTimes, QueuedTask, SupervisedExecutor
 from livestage.protocol.job import JobManifest
 from livestage.protocol.messages import Message
 from livestage.protocol.nodes import WorkerConfig
@@ -17,9 +17,6 @@ from livestage.worker import actions
 from livestage.worker.actions import Action, ComputeTask, DiskTask, Event, StopExecutor, Task, TaskFinished
 from livestage.worker.machine import WorkerMachine
 from livestage.worker.trace_recorder import TraceRecorder
-
-_TaskFunction = Callable[[], tuple[object, float]]
-"""Returns the result of a task, and its `TraceEvent.ipc_s`."""
 
 
 class Worker:
@@ -33,8 +30,12 @@ class Worker:
         config: WorkerConfig,
         create_executor: Callable[[int], SupervisedExecutor],
         refusal: str | None = None,
+        queue_task: Callable[[QueuedTask], None] | None = None,
     ) -> None:
-        """`create_executor(stage)` must be quick. `refusal` says why this server cannot run the job."""
+        """`create_executor(stage)` must be quick. `refusal` says why this server cannot run the job.
+
+        `queue_task` replaces the compute lane. It finishes tasks in order, and never during its own call.
+        """
         self.machine = WorkerMachine(environment.random, manifest, config, refusal)
         self.incarnation = self.machine.incarnation
         self._environment = environment
@@ -42,6 +43,7 @@ class Worker:
         self._job_id = manifest.job_id
         self._create_executor = create_executor
         self._executor: SupervisedExecutor | None = None
+        self._queue_task = queue_task
         self._trace = TraceRecorder()
 
     @property
@@ -88,9 +90,9 @@ class Worker:
                     self._trace.record_send(action.peer, action.message, environment.get_time())
                     environment.send(action.peer, action.message)
                 case ComputeTask() if self._executor is not None:
-                    self._submit_task(action, partial(_run_compute_task, action, self._executor))
+                    self._submit_compute_task(action, self._executor)
                 case DiskTask():
-                    self._submit_task(action, partial(_run_disk_task, action, self._file_system))
+                    self._submit_disk_task(action)
                 case actions.SetTimer(delay_s, callback):
                     environment.call_later(delay_s, partial(self.handle_event, actions.TimerFired(callback)))
                 case actions.Log(event, fields):
@@ -109,10 +111,24 @@ class Worker:
                 case _:
                     raise InvariantError(f"{action!r} is not possible with the executor {self._executor!r}")
 
-    def _submit_task(self, task: Task, function: _TaskFunction) -> None:
+    def _submit_compute_task(self, task: ComputeTask, executor: SupervisedExecutor) -> None:
         environment = self._environment
         trace_event = self._trace.create_task_event(task, environment.get_time())
-        run_task = partial(_run_task, task, function, trace_event, environment.get_time)
+        run_task = partial(_run_compute_task, task, executor, trace_event, environment.get_time)
+        callbacks = partial(self._handle_result, trace_event), partial(self._handle_error, task)
+        if self._queue_task is None:
+            environment.submit(task.lane, partial(run_task, None), *callbacks)
+        else:
+            self._queue_task(
+                QueuedTask(executor, task.describe_call(), lambda: task.is_cancelled, run_task, *callbacks)
+            )
+
+    def _submit_disk_task(self, task: DiskTask) -> None:
+        environment = self._environment
+        trace_event = self._trace.create_task_event(task, environment.get_time())
+        run_task = partial(
+            _run_task, task, partial(task.run, self._file_system), trace_event, environment.get_time
+        )
         handle_result = partial(self._handle_result, trace_event)
         environment.submit(task.lane, run_task, handle_result, partial(self._handle_error, task))
 
@@ -130,18 +146,26 @@ class Worker:
 
 
 def _run_task(
-    task: Task, function: _TaskFunction, trace_event: TraceEvent, get_time: Callable[[], float]
+    task: Task, function: Callable[[], object], trace_event: TraceEvent, get_time: Callable[[], float]
 ) -> TaskFinished:
     trace_event.start_time = get_time()
-    result, trace_event.ipc_s = (None, 0.0) if task.is_cancelled else function()
+    result = None if task.is_cancelled else function()
     trace_event.end_time = get_time()
     return TaskFinished(task, result, trace_event.end_time - trace_event.start_time)
 
 
-def _run_compute_task(task: ComputeTask, executor: SupervisedExecutor) -> tuple[object, float]:
-    executor.take_ipc_s()  # That of a task that failed.
-    return task.run(executor), executor.take_ipc_s()
-
-
-def _run_disk_task(task: DiskTask, file_system: FileSystem) -> tuple[object, float]:
-    return task.run(file_system), 0.0
+def _run_compute_task(
+    task: ComputeTask,
+    executor: SupervisedExecutor,
+    trace_event: TraceEvent,
+    get_time: Callable[[], float],
+    times: CallTimes | None,
+) -> TaskFinished:
+    try:
+        event = _run_task(task, partial(task.run, executor), trace_event, get_time)
+    finally:
+        trace_event.ipc_s = executor.take_ipc_s()
+    if times is None:
+        return event
+    trace_event.start_time, trace_event.end_time, trace_event.ipc_s = times
+    return TaskFinished(task, event.result, times.end_time - times.start_time)

@@ -8,6 +8,7 @@ import sys
 from functools import partial
 from pathlib import Path
 
+from livestage.executor.call_queue import CallQueue
 from livestage.executor.cores import count_usable_cores
 from livestage.executor.handle import ProcessExecutor
 from livestage.executor.template import ExecutorTemplate
@@ -67,7 +68,9 @@ async def _serve(
         config.name, config.tls, manifest.job_id, max_bandwidth_mbps=config.max_bandwidth_mbps
     )
     create_executor = partial(_SessionExecutor, template)
-    worker = Worker(environment, file_system, manifest, config, create_executor, refusal)
+    worker = Worker(
+        environment, file_system, manifest, config, create_executor, refusal, CallQueue(environment).submit
+    )
     signal_received = asyncio.Event()
 
     def start_drain(timeout_s: float) -> None:

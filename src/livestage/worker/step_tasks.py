@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 from livestage.protocol.digests import Buffer, compute_digest, compute_stream_digest
+from livestage.protocol.executors import ExecutorCall
 from livestage.protocol.messages import Direction
 from livestage.protocol.records import Reduction, StepSpec
 from livestage.protocol.shards import SumResult
@@ -31,6 +32,9 @@ class BeginShard(StepTask):
     def run(self, executor: StageExecutor) -> None:
         executor.begin_shard(self.shard, self.batch)
 
+    def describe_call(self) -> ExecutorCall:
+        return ExecutorCall("begin_shard", self.shard, [self.batch])
+
 
 @dataclass(eq=False)
 class RunPass(StepTask):
@@ -43,10 +47,18 @@ class RunPass(StepTask):
         run_pass = executor.forward if self.direction is Direction.FORWARD else executor.backward
         return run_pass(self.microbatch, self.payload)
 
+    def describe_call(self) -> ExecutorCall:
+        return ExecutorCall(
+            "forward" if self.direction is Direction.FORWARD else "backward", self.microbatch, [self.payload]
+        )
+
 
 class FinishBackward(StepTask):
     def run(self, executor: StageExecutor) -> Reduction:
         return executor.finish_backward()
+
+    def describe_call(self) -> ExecutorCall:
+        return ExecutorCall("finish_backward")
 
 
 @dataclass(eq=False)
@@ -57,6 +69,9 @@ class ComputePiece(StepTask):
     def run(self, executor: StageExecutor) -> tuple[Buffer, bytes]:
         piece = executor.compute_piece(self.slice_index)
         return piece, compute_digest(piece)
+
+    def describe_call(self) -> ExecutorCall:
+        return ExecutorCall("compute_piece", self.slice_index)
 
 
 @dataclass(eq=False)
@@ -69,6 +84,9 @@ class SumPieces(StepTask):
         payload = executor.sum_pieces(self.slice_index, self.pieces)
         return payload, SumResult(self.slice_index, input_digest, compute_digest(payload))
 
+    def describe_call(self) -> ExecutorCall:
+        return ExecutorCall("sum_pieces", self.slice_index, self.pieces)
+
 
 @dataclass(eq=False)
 class LoadSum(StepTask):
@@ -77,6 +95,9 @@ class LoadSum(StepTask):
 
     def run(self, executor: StageExecutor) -> Reduction:
         return executor.load_sum(self.slice_index, self.payload)
+
+    def describe_call(self) -> ExecutorCall:
+        return ExecutorCall("load_sum", self.slice_index, [self.payload])
 
 
 @dataclass(eq=False)

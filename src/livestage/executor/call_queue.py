@@ -1,0 +1,105 @@
+"""Runs a worker's compute tasks in order, and keeps the executor supplied with the next calls.
+
+A task that names its call needs no thread: the event loop sends the call while earlier ones still run, and
+runs the task once the reply has arrived. Any other task blocks, and so runs on the compute lane, between two
+such sequences. journal/critical-path.md has the measurements.
+"""
+
+import asyncio
+import contextlib
+import os
+import time
+from collections import deque
+from collections.abc import Callable
+from functools import partial
+from typing import Any
+
+from livestage.executor.channel import SLOT_COUNT
+from livestage.executor.handle import ExecutorProcess, ProcessExecutor
+from livestage.protocol.environment import Lane
+from livestage.protocol.executors import CallTimes, QueuedTask
+from livestage.transport.environment import AsyncioEnvironment
+
+MAX_PAYLOAD_BYTES = 8 << 20
+"""Copying more would delay the event loop for milliseconds."""
+
+
+class CallQueue:
+    """Create and use it on the event loop's thread."""
+
+    def __init__(self, environment: AsyncioEnvironment) -> None:
+        self._environment = environment
+        self._loop = asyncio.get_running_loop()
+        self._waiting: deque[QueuedTask] = deque()
+        self._sent: deque[tuple[QueuedTask, float]] = deque()
+        self._process: ExecutorProcess | None = None
+        """The process whose channel the event loop reads. It is `None` while the lane has a task."""
+        self._lane_task_count = 0
+        self._last_end_time = 0.0
+
+    def submit(self, task: QueuedTask) -> None:
+        self._waiting.append(task)
+        self._start_tasks()
+
+    def _start_tasks(self) -> None:
+        while self._waiting and len(self._sent) < SLOT_COUNT:
+            task = self._waiting[0]
+            call, executor = task.call, task.executor
+            if call is not None and sum(map(len, call.payloads)) <= MAX_PAYLOAD_BYTES:
+                if self._lane_task_count:
+                    return
+                process = executor.get_running_process() if isinstance(executor, ProcessExecutor) else None
+                if process is not None and not task.is_cancelled():
+                    self._set_process(process)
+                    send_time = time.monotonic()
+                    with contextlib.suppress(OSError):  # No memory for the slot. The task reports that.
+                        process.send_request(call.method, call.payloads, index=call.argument)
+                        self._sent.append((self._waiting.popleft(), send_time))
+                        continue
+            if self._sent:
+                return
+            self._submit_to_lane(self._waiting.popleft())
+
+    def _submit_to_lane(self, task: QueuedTask) -> None:
+        self._set_process(None)
+        self._lane_task_count += 1
+        on_success, on_error = (
+            partial(self._finish_lane_task, item) for item in (task.on_success, task.on_error)
+        )
+        self._environment.submit(Lane.COMPUTE, partial(task.run, None), on_success, on_error)
+
+    def _finish_lane_task(self, callback: Callable[[Any], None], result: object) -> None:
+        self._lane_task_count -= 1
+        callback(result)
+        self._start_tasks()
+
+    def _set_process(self, process: ExecutorProcess | None) -> None:
+        if process is not self._process:
+            if self._process is not None:
+                self._loop.remove_reader(self._process.descriptor)
+            if process is not None:
+                self._loop.add_reader(
+                    process.descriptor, self._environment.run_callback, self._read_reply, process
+                )
+                os.set_blocking(process.descriptor, True)  # libuv clears this, but the lane needs it.
+            self._process = process
+
+    def _read_reply(self, process: ExecutorProcess) -> None:
+        if (reply := process.receive_early_reply()) is None:
+            self._set_process(None)
+            while self._sent:  # Describing the exit blocks.
+                self._submit_to_lane(self._sent.popleft()[0])
+        else:
+            task, send_time = self._sent.popleft()
+            start_time, self._last_end_time = max(send_time, self._last_end_time), reply.end_time
+            completion: tuple[Callable[[Any], None], object]
+            try:
+                completion = (
+                    task.on_success,
+                    task.run(CallTimes(start_time, reply.end_time, reply.start_time - start_time)),
+                )
+            except Exception as error:
+                completion = task.on_error, error
+            process.discard_early_reply()
+            completion[0](completion[1])
+        self._start_tasks()
