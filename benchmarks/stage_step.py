@@ -23,6 +23,7 @@ from livestage.compute.state import images, stage_state
 from livestage.compute.step import gradients
 from livestage.compute.tensors import encode_payload
 from livestage.protocol.records import LossMode, StepPlan, StepSpec
+from livestage.storage.memory import retain_freed_memory
 
 WARM_UP_STEPS = 2
 
@@ -40,6 +41,7 @@ def disable_optimization(name):
 
 def measure_steps(arguments):
     activate_profile(arguments.cores)
+    retain_freed_memory()  # As in an executor process.
     _native.select_kernel_form(arguments.form)
     workload = Workload(
         arguments.model, arguments.width, arguments.tokens, tokens_per_row=arguments.tokens_per_row

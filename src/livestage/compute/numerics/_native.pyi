@@ -62,7 +62,7 @@ def pack_int8_weight(
     packed: NDArray[np.uint8],
     values: _Floats,
     first_panel: int,
-    is_stale: NDArray[np.bool_],
+    is_stale: bytearray | memoryview,
     is_threaded: bool,
     /,
 ) -> None:
