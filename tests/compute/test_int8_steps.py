@@ -75,9 +75,10 @@ def compute_gradients(pipeline):
 
 @pytest.fixture(params=[1, 3])
 def use_small_update_blocks(request, monkeypatch):
-    """Make the update's blocks and threads end inside a weight's rows."""
+    """Make the update's blocks and tasks end inside a weight's rows."""
     monkeypatch.setattr(adam, "BLOCK_ELEMENT_COUNT", 1024)
     monkeypatch.setattr(adam, "THREADED_BLOCK_ELEMENT_COUNT", 1024)
+    monkeypatch.setattr(adam, "MIN_BLOCKS_PER_EXTRA_TASK", 3)
     activate_profile(request.param)
     yield
     activate_profile()

@@ -23,6 +23,9 @@ from livestage.storage.state_layout import StateLayout, TensorEntry, TensorKind
 BLOCK_ELEMENT_COUNT = 1 << 17
 THREADED_BLOCK_ELEMENT_COUNT = 1 << 19
 """Threads hand over the GIL around every call, so they gain more from fewer calls than from the cache."""
+MAX_TASKS_PER_CORE = 4
+"""With several tasks each, threads on fast cores take over work from those on slow or shared ones."""
+MIN_BLOCKS_PER_EXTRA_TASK = 8
 _MOMENT_KEYS = ("exp_avg", "exp_avg_sq")
 _FLOAT_SIZE = 4
 
@@ -167,7 +170,7 @@ class BlockwiseAdam:
                 new[weights], new[averages], new[squares] = sources
 
         def quantize_segment(segment: _Segment, first_element: int) -> None:
-            """The calling thread has written the parameter from `first_element` to the segment's end."""
+            """The calling task has written the parameter from `first_element` to the segment's end."""
             if (entry := quantized_weights.entries.get(segment.parameter)) is not None:
                 weights = new[segment.ranges[0].start - segment.elements.start :][: segment.parameter.numel()]
                 entry.quantize_range(weights, first_element, segment.elements.stop)
@@ -182,16 +185,20 @@ class BlockwiseAdam:
 
         key = (target.chunk_size, get_core_count())
         if key not in self._plans:
-            self._plans[key] = self._plan_threads(*key)
+            self._plans[key] = self._plan_tasks(*key)
         run_parallel([functools.partial(update_blocks, blocks) for blocks in self._plans[key]])
         return digests
 
-    def _plan_threads(self, chunk_size: int, thread_count: int) -> list[list[tuple[_Block, list[int]]]]:
-        """Give each thread consecutive blocks, each with the chunks that are complete after it.
+    def _plan_tasks(self, chunk_size: int, core_count: int) -> list[list[tuple[_Block, list[int]]]]:
+        """Give each task consecutive blocks, each with the chunks that are complete after it.
 
-        A chunk that two threads write is left to the caller.
+        A chunk that two tasks write is left to the caller.
         """
-        threads = [index * thread_count // len(self._blocks) for index in range(len(self._blocks))]
+        tasks_per_core = (
+            len(self._blocks) // (core_count * MIN_BLOCKS_PER_EXTRA_TASK) if core_count > 1 else 1
+        )
+        task_count = core_count * min(max(tasks_per_core, 1), MAX_TASKS_PER_CORE)
+        tasks = [index * task_count // len(self._blocks) for index in range(len(self._blocks))]
         writers: dict[int, list[int]] = {}
         chunk_floats = chunk_size // _FLOAT_SIZE
         for index, block in enumerate(self._blocks):
@@ -200,9 +207,9 @@ class BlockwiseAdam:
                     writers.setdefault(chunk, []).append(index)
         completed: list[list[int]] = [[] for _ in self._blocks]
         for chunk, indices in writers.items():
-            if threads[indices[0]] == threads[indices[-1]]:
+            if tasks[indices[0]] == tasks[indices[-1]]:
                 completed[indices[-1]].append(chunk)
-        plan: list[list[tuple[_Block, list[int]]]] = [[] for _ in range(thread_count)]
-        for thread, block, chunks in zip(threads, self._blocks, completed, strict=True):
-            plan[thread].append((block, chunks))
+        plan: list[list[tuple[_Block, list[int]]]] = [[] for _ in range(task_count)]
+        for task, block, chunks in zip(tasks, self._blocks, completed, strict=True):
+            plan[task].append((block, chunks))
         return plan

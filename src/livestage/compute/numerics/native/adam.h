@@ -12,10 +12,12 @@ namespace {
 KERNEL_TARGET inline float canonicalize_nan(float value) { return value == value ? value : NAN; }
 
 template <bool HasPenalty, bool StartsFromAverage>
-KERNEL_TARGET void run_adam_loop(const AdamUpdate u) {
+KERNEL_TARGET inline __attribute__((always_inline)) void update_elements(const AdamUpdate& u, int64_t start,
+                                                                         int64_t count) {
   const float fraction = StartsFromAverage ? u.average_fraction : u.average_fraction - 1;
   // `gradients` may equal `new_weights`, but no element depends on another.
-  _Pragma("GCC ivdep") for (int64_t i = 0; i < u.element_count; ++i) {
+  _Pragma("GCC ivdep") for (int64_t offset = 0; offset < count; ++offset) {
+    const int64_t i = start + offset;
     const float weight = u.weights[i], old_average = u.averages[i];
     float gradient = u.gradients[i] / u.gradient_divisor;
     if (HasPenalty) gradient = std::fma(weight, u.penalty, gradient);
@@ -27,6 +29,20 @@ KERNEL_TARGET void run_adam_loop(const AdamUpdate u) {
     u.new_averages[i] = canonicalize_nan(average);
     u.new_squares[i] = canonicalize_nan(square);
   }
+}
+
+template <bool HasPenalty, bool StartsFromAverage>
+KERNEL_TARGET void run_adam_loop(const AdamUpdate u) {
+  constexpr int64_t LINE_ELEMENTS = 16, PREFETCH_DISTANCE = 384;
+  const float* const arrays[] = {u.gradients,   u.weights,      u.averages,   u.squares,
+                                 u.new_weights, u.new_averages, u.new_squares};
+  int64_t start = 0;
+  // The hardware prefetcher stops at each page boundary, and shared images have small pages.
+  for (; start + PREFETCH_DISTANCE < u.element_count; start += LINE_ELEMENTS) {
+    for (const float* array : arrays) __builtin_prefetch(array + start + PREFETCH_DISTANCE);
+    update_elements<HasPenalty, StartsFromAverage>(u, start, LINE_ELEMENTS);
+  }
+  update_elements<HasPenalty, StartsFromAverage>(u, start, u.element_count - start);
 }
 
 void update_adam(const AdamUpdate& u) {
