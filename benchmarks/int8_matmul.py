@@ -68,9 +68,8 @@ def main():
             durations[name].append(time.perf_counter() - started)
     for name, (_, count, unit) in cases.items():
         best, median = min(durations[name]), statistics.median(durations[name])
-        print(
-            f"{name:30} median {median * 1e3:7.2f} ms, best {best * 1e3:7.2f} ms = {count / best / 1e9:5.0f} {unit}"
-        )
+        rate = count / best / 1e9
+        print(f"{name:30} median {median * 1e3:7.2f} ms, best {best * 1e3:7.2f} ms = {rate:5.0f} {unit}")
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-"""Time the stage of `benchmarks.stage_step` in stock PyTorch, which neither hashes nor keeps its parent state.
+"""Time the stage of `benchmarks.stage_step` in stock PyTorch, which neither hashes nor keeps a version.
 
 python -m benchmarks.peers.stock_stage --width 2624 --tokens 2048 --microbatches 32 --cores 4 --bfloat16
 """
