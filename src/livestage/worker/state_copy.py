@@ -74,6 +74,7 @@ class StateCopy:
         self._received_chunks: deque[tuple[int, Buffer]] = deque()
         self._round_count = 0
         self._request_times: dict[str, float] = {}
+        self._first_request_time = math.inf
         self._version_sources: list[str] = []
         """The peers whose last offer was `version`."""
         self._deadline = math.inf
@@ -180,7 +181,13 @@ class StateCopy:
     def _request_pins(self, view: View) -> None:
         is_downloading = self.phase is CopyPhase.DOWNLOADING
         interval_s = PIN_RENEWAL_INTERVAL_S if self.is_receiving else TIMEOUTS.retry_s
-        request = PinRequest(self._context.stage, self.version if is_downloading else view.head)
+        # While no source reaches the head, any version from the floor on is a start from which steps can run.
+        self._first_request_time = min(self._first_request_time, self._outbox.now)
+        is_unanswered = (
+            self.partial is None and self._outbox.now - self._first_request_time > TIMEOUTS.demotion_s
+        )
+        min_version = view.retention_floor if is_unanswered else view.head
+        request = PinRequest(self._context.stage, self.version if is_downloading else min_version)
         # Unused sources keep their pins too, so that the departure of the others costs nothing.
         for name in view.get_copy_sources():
             if self._outbox.now - self._request_times.get(name, -math.inf) >= interval_s:
