@@ -11,7 +11,15 @@ from livestage.compute.numerics import _native, activate_profile
 from livestage.compute.numerics.int8 import QuantizedWeight, compute_parameter_gradients
 
 BLOCK_DEPTH = 1024
-SHAPES = [(1, 1, 1), (8, 48, 64), (37, 75, 131), (64, 1100, 530), (19, 50, 2100), (2070, 33, 520)]
+SHAPES = [
+    (1, 1, 1),
+    (8, 48, 64),
+    (37, 75, 131),
+    (64, 1100, 530),
+    (19, 50, 2100),
+    (2070, 33, 520),
+    (2, 2050, 2060),
+]
 """Rows, outputs and inputs."""
 
 

@@ -29,6 +29,7 @@ struct Int8Tile {
   int64_t c_row_stride;
   uintptr_t prefetch_address;  // Advances by `prefetch_step_bytes` twice per group. It need not be mapped.
   int64_t prefetch_step_bytes;
+  bool is_b_read_once;  // B is not worth keeping in the caches after this strip of A.
 };
 
 // A magnitude is the bit pattern of an absolute value. As integers, infinity and NaN exceed all others.

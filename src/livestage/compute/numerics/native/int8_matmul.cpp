@@ -13,6 +13,7 @@ namespace {
 constexpr int64_t TILE_COLUMNS = MAX_TILE_PANELS * PANEL_ROWS;
 constexpr int64_t MIN_STRIP_ROWS = 64, MAX_STRIP_ROWS = 256;
 constexpr int64_t MIN_MULTIPLY_ADDS_PER_TASK = 1 << 21;
+constexpr int64_t MIN_STREAMED_BYTES = 4 << 20;  // Smaller weights may stay cached until the next microbatch.
 constexpr float ZEROS[TILE_COLUMNS] = {};
 
 thread_local ScratchBuffer operand_buffer;
@@ -50,6 +51,7 @@ void multiply_block(const Int8Product& p, int64_t first_row, int64_t stop_row, i
   tile.b = p.b.get_panel(block, column / PANEL_ROWS);
   tile.b_scales = p.b.get_scales(block) + column;
   tile.c_row_stride = column_count;
+  tile.is_b_read_once = stop_row - first_row == p.a.row_count && p.b.count_bytes() >= MIN_STREAMED_BYTES;
   const float* addend = block > 0 ? p.c : p.addend;
   tile.addend_row_stride = block > 0 ? column_count : p.addend_row_stride;
 

@@ -11,7 +11,10 @@
 namespace livestage {
 namespace {
 
-template <int PanelCount>
+// Values of the locality argument of `__builtin_prefetch`.
+constexpr int NON_TEMPORAL = 0, TO_L2_CACHE = 2;
+
+template <int PanelCount, int Locality = TO_L2_CACHE>
 KERNEL_TARGET void multiply_panels(const Int8Tile& tile) {
   const Int8Tile t = tile;  // A store to C could otherwise alias the fields.
   __m512i sums[INT8_TILE_ROWS][PanelCount];
@@ -29,7 +32,7 @@ KERNEL_TARGET void multiply_panels(const Int8Tile& tile) {
     UNROLLED for (int j = 0; j < PanelCount; ++j) values[j] = _mm512_load_si512(b + j * panel_bytes);
     UNROLLED for (int i = 0; i < INT8_TILE_ROWS; ++i) {
       if (i % (INT8_TILE_ROWS / 2) == 0) {
-        _mm_prefetch(reinterpret_cast<const char*>(prefetch_address), _MM_HINT_T1);
+        __builtin_prefetch(reinterpret_cast<const void*>(prefetch_address), 0, Locality);
         prefetch_address += t.prefetch_step_bytes;
       }
       int32_t group;
@@ -58,6 +61,11 @@ KERNEL_TARGET void multiply_panels(const Int8Tile& tile) {
 void multiply_tile(const Int8Tile& tile) {
   static constexpr void (*FUNCTIONS[MAX_TILE_PANELS])(const Int8Tile&) = {
       multiply_panels<1>, multiply_panels<2>, multiply_panels<3>};
+  // Non-temporal prefetches leave the caches to the activations. Their effect is vendor-specific, and has
+  // been measured only on AMD.
+  if (tile.is_b_read_once && tile.panel_count == MAX_TILE_PANELS && __builtin_cpu_is("amd")) {
+    return multiply_panels<MAX_TILE_PANELS, NON_TEMPORAL>(tile);
+  }
   FUNCTIONS[tile.panel_count - 1](tile);
 }
 
