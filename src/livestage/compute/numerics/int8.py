@@ -83,4 +83,4 @@ def _read_array(tensor: torch.Tensor) -> NDArray[np.float32]:
     if tensor.dtype is not torch.float32:
         raise ValueError(f"an operand of an int8 product has dtype {tensor.dtype}, expected torch.float32")
     # During a pass, `Parameter.detach` would copy the parameter, because model code can write to the result.
-    return torch.Tensor.detach(tensor).contiguous().numpy(force=True)
+    return tensor.contiguous().numpy(force=True)
