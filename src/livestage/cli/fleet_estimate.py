@@ -3,12 +3,14 @@
 `journal/step-time-prediction.md` has the measurements behind it.
 """
 
+import math
 from collections.abc import Sequence
 from typing import TYPE_CHECKING
 
 from msgspec import Struct
 
 from livestage.protocol.job import JobConfig
+from livestage.protocol.quorum import QUORUM_SIZE
 
 if TYPE_CHECKING:
     from livestage.compute.check.profiles import StageCosts
@@ -18,8 +20,8 @@ LINK_EFFICIENCY = 0.9
 """The payload's share of a saturated link."""
 EXCHANGE_EFFICIENCY = 0.8
 """The share of a gradient exchange during which a link is saturated. Concurrent flows end unevenly."""
-STRAGGLER_FACTOR = 1.4
-"""The slowest holder's compute time in a step, over an idle server's best. The step waits for that holder."""
+STRAGGLER_SLOWDOWN = 0.15
+"""The share of compute time that each doubling of the holders adds, since a step waits for the slowest."""
 HOP_OVERHEAD_S = 0.001
 """The event loops and the executor call of one pass."""
 TRANSPORT_BYTES_PER_S = 600e6
@@ -56,7 +58,11 @@ class FleetEstimate(Struct, frozen=True):
 
 def estimate_step_s(workload: Workload, link: Link) -> float:
     """The vote, the commit and the total's way to the last stage overlap the next step."""
-    config, stages = workload.config, [stage.scale_durations(STRAGGLER_FACTOR) for stage in workload.stages]
+    config = workload.config
+    factor = 1 + STRAGGLER_SLOWDOWN * math.log2(
+        len(workload.stages) * config.leading_holder_count / QUORUM_SIZE
+    )
+    stages = [stage.scale_durations(factor) for stage in workload.stages]
     count = -(-config.microbatch_count // config.data_parallel_size)
     step_s = (len(stages) - 1) * link.round_trip_s
     for passes in (

@@ -22,8 +22,10 @@ from livestage.compute.training_mode import iterate_evaluation_modules
 from livestage.protocol.digests import Buffer, compute_stream_digest
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig, JobManifest
-from livestage.protocol.schedule import get_max_microbatch_count, get_shard_microbatches
+from livestage.protocol.schedule import get_max_microbatch_count, get_microbatch_rows, get_shard_microbatches
 from livestage.storage.memory import release_freed_memory
+
+_MAX_COMPARED_MICROBATCH_COUNT = 16
 
 
 def profile_job(config: JobConfig, on_progress: Callable[[], None] = lambda: None) -> JobProfile:
@@ -44,7 +46,9 @@ def profile_job(config: JobConfig, on_progress: Callable[[], None] = lambda: Non
         release_freed_memory()
         on_progress()
     with report_model_errors("the whole example batch as one microbatch"):
-        rows = example.resize(max(2, example.spec.row_count), microbatch_count)
+        compared_count = min(len(payloads), _MAX_COMPARED_MICROBATCH_COUNT)
+        row_count = get_microbatch_rows(example.spec, compared_count - 1).stop
+        rows = example.resize(max(2, row_count), min(microbatch_count, _MAX_COMPARED_MICROBATCH_COUNT))
         effect = find_microbatch_effect(manifest.config, rows)
     return JobProfile(manifest, example.spec.row_count, len(example.batch), len(payloads), stages, effect)
 
