@@ -63,7 +63,7 @@ def _profile_stage(
         raise InvalidInputError(
             "two builds gave different initial weights; the model may read a file or a library's state"
         )
-    first = _run_step(executor, example, inputs)[0]
+    _run_step(executor, example, inputs)
     image = executor.capture()
     example = ExampleStep(replace(example.spec, step=2), example.batch)
     profile, outputs, digests = _run_step(executor, example, inputs)
@@ -76,9 +76,10 @@ def _profile_stage(
             f"the model is not deterministic: a repeated step gave different {differences[0]}. It may "
             "read a file, or keep state inside an object of another library"
         )
-    durations_s = {
-        name: min(getattr(item, name) for item in (first, profile, repeated)) for name in DURATION_FIELDS
-    }
+    del image
+    # Only an executor's third update writes to memory that is already faulted in.
+    profiles = [profile, repeated, *(_run_step(executor, example, inputs)[0] for _ in range(2))]
+    durations_s = {name: min(getattr(item, name) for item in profiles) for name in DURATION_FIELDS}
     return replace(profile, **durations_s), outputs
 
 
