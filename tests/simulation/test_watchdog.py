@@ -4,9 +4,11 @@ from dataclasses import replace
 
 import pytest
 
+from tests.simulation.executor import HashExecutor
 from tests.simulation.scenarios import resume_feed, stop_feed
 from tests.simulation.simulation import RESUME_LIMIT_S, create_simulation
 from tests.simulation.test_faulty_servers import TWO_HOLDERS
+from tests.simulation.test_shard_faults import SHARDED
 
 
 @pytest.mark.parametrize("delays_s", [(24, 24), (15, 35), (200, 300)])
@@ -27,6 +29,27 @@ def test_call_that_is_slow_on_every_holder_is_left_running(delays_s: tuple[int, 
             lambda: simulation.history.head > head, max(delays_s) - min(delays_s) + 5, "test", "a commit"
         )
         assert (coverage["executor_interrupted"], coverage["halted"]) == (0, 0)
+
+
+def test_shard_that_is_slow_on_each_of_its_holders_is_left_running(monkeypatch: pytest.MonkeyPatch) -> None:
+    with create_simulation(settings=replace(SHARDED, server_count=15)) as simulation:
+        cluster, coverage = simulation.cluster, simulation.scheduler.coverage
+        simulation.warm_up()
+        stop_feed(simulation)
+        step, begin_shard = simulation.history.head + 1, HashExecutor.begin_shard
+
+        def begin_slow_shard(executor: HashExecutor, shard: int, batch: bytes) -> None:
+            begin_shard(executor, shard, batch)
+            if (executor._stage, executor.shard_starts[-1]) == (1, (step, 0)):
+                executor.forward_delay_s = 30
+
+        monkeypatch.setattr(HashExecutor, "begin_shard", begin_slow_shard)
+        for node in cluster.workers:
+            node.compute_slowdown = 1.001
+        resume_feed(simulation)
+        simulation.wait_until(lambda: cluster.get_status().slow_stages == (1,), 15, "test", "a report")
+        simulation.wait_until(lambda: simulation.history.head >= step, 45, "test", "a commit")
+        assert (coverage["step_failed"], coverage["halted"]) == (0, 0)
 
 
 @pytest.mark.parametrize("method", ["forward", "load"])

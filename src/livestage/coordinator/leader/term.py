@@ -170,9 +170,13 @@ class Leader:
         self.writer.request_write()
 
     def list_slow_stages(self) -> tuple[int, ...]:
-        """Return the stages in which every holder still runs model code of an overdue step."""
+        """Return the stages in which every holder of a shard still runs model code of an overdue step."""
         stages = [] if self.health.get_stuck_time() is None else self.fleet.stages
-        return tuple(index for index, stage in enumerate(stages) if is_step_slow(stage, self.state.head))
+        return tuple(
+            index
+            for index, stage in enumerate(stages)
+            if is_step_slow(stage, self.state.head, self.assignments.get_next_assignment(index))
+        )
 
     def check_invariants(self) -> None:
         head, runnable_step = self.state.head, self.clock.runnable_step

@@ -94,7 +94,7 @@ class Views:
         stages = self._priority_stages ^ self._throttle.priority_stages
         self._priority_stages = self._throttle.priority_stages
         for index, stage in enumerate(self._fleet.stages):
-            if (stage_view := self._create_stage_view(stage, recent_head)) != self._stages.get(index):
+            if (stage_view := self._create_stage_view(index, stage, recent_head)) != self._stages.get(index):
                 self._stages[index] = stage_view
                 stages |= {index - 1, index, index + 1}
             versions = {worker.needed_version for worker in stage.learners + stage.former_members}
@@ -126,13 +126,13 @@ class Views:
             else:
                 self._sent_views.pop(name, None)
 
-    def _create_stage_view(self, stage: StageWorkers, recent_head: int) -> _StageView:
+    def _create_stage_view(self, index: int, stage: StageWorkers, recent_head: int) -> _StageView:
         floor = self._state.progress.retention_floor
         return _StageView(
             tuple(
                 _create_peer(worker, floor) for worker in order_replicas(stage, recent_head) + stage.learners
             ),
-            is_step_slow(stage, self._state.head),
+            is_step_slow(stage, self._state.head, self._assignments.get_next_assignment(index)),
             len(stage.get_live_holders()) < QUORUM_SIZE,
             tuple(filter(self._migrations.is_deferred, (worker.member.name for worker in stage.learners))),
             max((w.member.migration_version for w in stage.learners + stage.former_members), default=0),
