@@ -14,6 +14,7 @@ import shutil
 import time
 from collections import Counter
 from pathlib import Path
+from typing import Annotated
 
 import msgspec
 import typer
@@ -43,22 +44,30 @@ def run_local_audit(
     state_mb: float = 0.6,
     link_mbps: float = 20.0,
     episode: list[str] | None = None,
+    shard_count: int = 1,
+    holders_per_stage: int = 3,
+    gradient_bits: int = 32,
+    is_quantized: Annotated[bool, typer.Option("--int8", help="Also 16-bit boundaries.")] = False,
 ) -> None:
-    """`--episode` selects the group `faults` or `operator`, or one episode. The default is all."""
+    """`--episode` selects the group `faults`, `operator` or `histories`, or one episode. Default: all."""
     isolate_process()  # Before NumPy starts threads.
-    from benchmarks.audit.model import FAULTY_MODEL
+    from benchmarks.audit.model import FAULTY_MODEL, SHARDED_FAULTY_MODEL
     from benchmarks.audit.recorder import Recorder
     from benchmarks.audit.schedule import run_episodes
     from livestage.forecasting.jobs import create_sized_job
     from livestage.testbed.cluster import LocalCluster
 
     output_directory.mkdir(parents=True)
-    job = create_sized_job(3, int(state_mb * 1e6), 8_000, step_period_s, holders_per_stage=3, seed=seed)
+    job = create_sized_job(3, int(state_mb * 1e6), 8_000, step_period_s, holders_per_stage, seed)
+    model = FAULTY_MODEL if shard_count == 1 else SHARDED_FAULTY_MODEL
+    keys = {"model": model, "data_parallel_size": shard_count, "gradient_bits": gradient_bits}
+    keys |= {"matmul_precision": "int8", "boundary_bits": 16} if is_quantized else {}
+    job = msgspec.convert(msgspec.to_builtins(job) | keys, type(job))
     history = History(seed)
     with LocalCluster(
         output_directory / "cluster",
-        msgspec.structs.replace(job, model=FAULTY_MODEL),
-        worker_count=12,
+        job,
+        worker_count=job.stage_count * (job.target_holder_count + 1),
         store="etcd",
         link_mbps=link_mbps,
         log_directory=output_directory / "node-logs",

@@ -15,6 +15,7 @@ from benchmarks.audit.history import (
     get_commit_times,
 )
 from benchmarks.audit.operator_checks import OPERATOR_CHECKS, is_given_before
+from benchmarks.audit.shard_checks import SHARD_CHECKS
 
 EXPECTED_ERRORS = {
     "submit": {"BackpressureError", "ConflictError"},
@@ -106,6 +107,9 @@ def check_replay(history: History, evidence: Evidence) -> Violations:
         if entry.state_digests != digests:
             yield f"step {entry.step} replays to {digests}, but the log has {entry.state_digests}"
             return
+    for entry, digests in zip(evidence.log, evidence.replayed_sum_digests, strict=False):
+        if entry.sum_digests != digests:
+            yield f"step {entry.step} replays to the sums {digests}, but the log has {entry.sum_digests}"
 
 
 def check_snapshots(history: History, evidence: Evidence) -> Violations:
@@ -266,6 +270,7 @@ CHECKS: dict[str, Callable[[History, Evidence], Violations]] = {
     "P6 last sequence": check_last_sequences,
     "commands": check_commands,
     **OPERATOR_CHECKS,
+    **SHARD_CHECKS,
     "read recency": check_read_recency,
     "leadership": check_leadership,
     "errors": check_errors,

@@ -97,6 +97,12 @@ def rebuild_state(executor: TorchStageExecutor, directory: Path, stage: int, ste
         record = decode_step_record(memoryview(path.read_bytes()), path.name)
         count = record.spec.microbatch_count
         executor.begin_step(record.spec, record.batch)
+        if record.spec.is_sharded:
+            *sums, total = record.forward.payloads
+            for index, payload in enumerate(sums):
+                executor.load_sum(index, payload)
+            executor.apply(Reduction.decode(total))
+            continue
         for is_forward, index in iterate_passes(record.spec):
             if is_forward:
                 executor.forward(index, record.forward.payloads[index])

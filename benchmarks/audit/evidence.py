@@ -11,14 +11,15 @@ import safetensors.torch
 
 from benchmarks.audit.history import Evidence, History, LoggedStep
 from benchmarks.audit.recorder import FINAL_SNAPSHOT_FILE, LOG_DIRECTORY
+from benchmarks.audit.steps import compare_gradients, compute_gradients
 from livestage.compute.executor import TorchStageExecutor
+from livestage.protocol.digests import compute_stream_digest
 from livestage.protocol.errors import InvalidInputError
-from livestage.protocol.records import Reduction, StepSpec
-from livestage.protocol.schedule import iterate_passes
 from livestage.storage.log import LogReader
 from livestage.storage.snapshots import SnapshotReader
 
 REPLAYED_SNAPSHOT_FILE = "replayed.safetensors"
+COMPARISON_INTERVAL_STEPS = 16
 
 
 def collect_evidence(directory: Path, history: History) -> Evidence:
@@ -27,10 +28,11 @@ def collect_evidence(directory: Path, history: History) -> Evidence:
         raise InvalidInputError(f"the log starts at step {reader.first_step}; the audit needs it from step 1")
     output = directory / REPLAYED_SNAPSHOT_FILE
     output.unlink(missing_ok=True)
-    arguments = ["replay", str(directory / LOG_DIRECTORY), "--output", str(output), "--full-state"]
+    arguments = ["replay", str(directory / LOG_DIRECTORY), f"--output={output}", "--full-state", "--cores=1"]
     command = subprocess.Popen([sys.executable, "-m", "livestage", *arguments], stdout=subprocess.DEVNULL)
     job = reader.manifest.config
     executors = [TorchStageExecutor(job, stage) for stage in range(job.stage_count)]
+    references = [TorchStageExecutor(job, stage) for stage in range(job.stage_count)]
     for executor in executors:
         executor.initialize()
     files_by_step = defaultdict(list)
@@ -38,6 +40,12 @@ def collect_evidence(directory: Path, history: History) -> Evidence:
         files_by_step[export.result].append(export.request["file"])
     evidence = Evidence(
         genesis_hash=blake3.blake3(reader.manifest.job_id.encode()).hexdigest(),
+        job_plan={
+            "shard_count": job.data_parallel_size,
+            "gradient_bits": job.gradient_bits if job.data_parallel_size > 1 else 32,
+            "matmul_precision": job.matmul_precision,
+            "boundary_bits": job.boundary_bits,
+        },
         log=[],
         coordinator_hashes={
             read.request["coordinator"]: read.result or [] for read in history.list_operations("read_log")
@@ -66,15 +74,26 @@ def collect_evidence(directory: Path, history: History) -> Evidence:
                 learning_rate_scale=record.spec.learning_rate_scale,
                 is_skipped=record.spec.is_skipped,
                 controls=[(control.kind.value, control.value) for control in record.controls],
+                plan={key: getattr(record.spec.full_plan, key) for key in evidence.job_plan},
+                sum_digests=[item.forward_input.hex() for item in record.results if record.spec.is_sharded],
             )
         )
         old_digest = compute_parameter_digest(executors)
-        digests, total = execute_step(executors, record.spec, bytes(batch))
-        evidence.replayed_digests.append(digests)
+        gradients = compute_gradients(executors, record.spec, bytes(batch))
+        if not math.isfinite(gradients.total.loss + gradients.total.squared_norm):
+            evidence.non_finite_steps.append(step)
+        elif record.spec.is_sharded and step % COMPARISON_INTERVAL_STEPS == 0:
+            for reference, executor in zip(references, executors, strict=True):
+                reference.load(executor.capture())
+            evidence.gradient_comparisons += compare_gradients(
+                references, record.spec, bytes(batch), gradients
+            )
+        evidence.replayed_digests.append([executor.apply(gradients.total).hex() for executor in executors])
+        evidence.replayed_sum_digests.append(
+            [compute_stream_digest(sums).hex() for sums in gradients.sums_by_stage]
+        )
         if compute_parameter_digest(executors) == old_digest:
             evidence.unchanged_steps.append(step)
-        if not math.isfinite(total.loss + total.squared_norm):
-            evidence.non_finite_steps.append(step)
         compare_snapshots(step, files_by_step[step])
     if command.wait() == 0:
         compare_snapshots(reader.last_step, [REPLAYED_SNAPSHOT_FILE])
@@ -89,21 +108,6 @@ def compute_parameter_digest(executors: list[TorchStageExecutor]) -> bytes:
         for parameter in executor.module.parameters():
             hasher.update(parameter.detach().numpy().tobytes())
     return hasher.digest()
-
-
-def execute_step(
-    executors: list[TorchStageExecutor], spec: StepSpec, batch: bytes
-) -> tuple[list[str], Reduction]:
-    for executor in executors:
-        executor.begin_step(spec, batch)
-    for is_forward, index in iterate_passes(spec):
-        payload = b""
-        for executor in executors if is_forward else reversed(executors):
-            payload = (executor.forward if is_forward else executor.backward)(index, payload)
-    total = Reduction()
-    for executor in [] if spec.is_skipped else reversed(executors):
-        total = total.add(executor.finish_backward())
-    return [executor.apply(total).hex() for executor in executors], total
 
 
 def find_snapshot_differences(path: Path, step: int, executors: list[TorchStageExecutor]) -> list[str]:

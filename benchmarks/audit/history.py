@@ -11,7 +11,7 @@ from msgspec import Struct
 T = TypeVar("T")
 Violations = Iterator[str]
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 HISTORY_FILE = "history.json"
 EVIDENCE_FILE = "evidence.json"
 
@@ -113,16 +113,33 @@ class LoggedStep(Struct):
     is_skipped: bool
     controls: list[tuple[str, float | None]]
     """The kind and value of each command that takes effect at this step, in the order applied."""
+    plan: dict[str, Any]
+    sum_digests: list[str]
+    """By stage. Empty in an unsharded step."""
+
+
+class GradientComparison(Struct):
+    """A sharded step's loss and decoded gradient, relative to those of an unsharded float32 step."""
+
+    step: int
+    stage: int
+    loss_ratio: float
+    projection: float
+    """The gradient's component along the expected one, in units of that."""
+    relative_error: float
 
 
 class Evidence(Struct):
     genesis_hash: str
+    job_plan: dict[str, Any]
     log: list[LoggedStep]
     coordinator_hashes: dict[str, list[str]]
     replayed_digests: list[list[str]]
     """Each step's state digests from the audit's own replay loop."""
     snapshot_differences: dict[str, list[str]]
     """For each snapshot file, what differs from the audit's replay at the step that its export returned."""
+    replayed_sum_digests: list[list[str]] = []
+    gradient_comparisons: list[GradientComparison] = []
     unchanged_steps: list[int] = []
     """The steps of the replay that changed no parameter."""
     non_finite_steps: list[int] = []

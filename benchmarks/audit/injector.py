@@ -122,7 +122,7 @@ class FaultInjector:
                 and len(status.live_coordinators) == len(cluster.coordinator_names)
                 and {w.name for w in status.workers if w.is_live and not w.is_draining} >= workers
                 and all(
-                    len(stage.holders) >= cluster.manifest.config.holders_per_stage and not stage.learners
+                    len(stage.holders) >= cluster.manifest.config.target_holder_count and not stage.learners
                     for stage in status.stages
                 )
             )

@@ -13,6 +13,7 @@ from livestage.forecasting.model import TrafficForecaster
 from livestage.protocol.batches import decode_batch, encode_batch
 
 FAULTY_MODEL = f"{__name__}:FaultyForecaster"
+SHARDED_FAULTY_MODEL = f"{__name__}:ShardedFaultyForecaster"
 MARKERS = {"raise": -7001.0, "kill": -7002.0, "hang": -7003.0}
 """The first element of `history` triggers the fault in the first stage, and that of `target` in the last."""
 
@@ -27,6 +28,11 @@ class FaultyForecaster(TrafficForecaster):
     def compute_loss(self, output: Any, batch: Mapping[str, torch.Tensor]) -> torch.Tensor:
         _trigger_fault(batch["target"])
         return super().compute_loss(output, batch)
+
+
+class ShardedFaultyForecaster(FaultyForecaster):
+    def compute_loss_weight(self, batch: Mapping[str, torch.Tensor]) -> float:
+        return len(batch["target"])
 
 
 def mark_batch(payload: bytes, kind: str, is_first_stage: bool) -> bytes:

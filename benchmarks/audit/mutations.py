@@ -12,6 +12,7 @@ from benchmarks.audit.history import (
     Evidence,
     Fault,
     FaultyBatch,
+    GradientComparison,
     History,
     LoggedStep,
     Operation,
@@ -150,6 +151,16 @@ def _allow_unsafe_stop(history: History, evidence: Evidence) -> None:
     _append_call(history, "safe_to_stop", {"is_safe": True}, nodes=names[-1:])
 
 
+def _hide_hung_batch(history: History, evidence: Evidence) -> None:
+    _add_faulty_batch("halt", history, evidence)
+    history.faulty_batches[-1].kind = "hang"
+    _append_call(history, "status", {"head": evidence.log[-1].step - 1, "slow_stages": [1]})
+
+
+def _replace_comparisons(values: tuple[float, float, float], _: History, evidence: Evidence) -> None:
+    evidence.gradient_comparisons = [GradientComparison(1, 0, *values)]
+
+
 MUTATIONS: list[tuple[str, str, Mutation]] = [
     ("P1 two copies", "one voter", lambda h, e: setattr(e.log[-1], "voters", [["a"], ["b", "c"]])),
     ("P1 two copies", "a dead voter", _kill_voter),
@@ -159,6 +170,19 @@ MUTATIONS: list[tuple[str, str, Mutation]] = [
     ("P2 log", "a gap", lambda h, e: e.log.pop(1)),
     ("P2 log", "a short replica", lambda h, e: next(iter(e.coordinator_hashes.values())).pop()),
     ("P2 replay", "a wrong state", lambda h, e: e.log[-1].state_digests.reverse()),
+    ("P2 replay", "a wrong sum", lambda h, e: e.log[-1].sum_digests.append("00")),
+    ("step plans", "another shard count", lambda h, e: e.log[0].plan.update(shard_count=0)),
+    ("gradients", "one shard's loss", partial(_replace_comparisons, (0.5, 1.0, 0.0))),
+    ("gradients", "an omitted shard of 16", partial(_replace_comparisons, (1.0, 15 / 16, 0.0))),
+    ("gradients", "noise as large as the gradient", partial(_replace_comparisons, (1.0, 1.0, 1.0))),
+    ("quarantines", "a false one", lambda h, e: _append_call(h, "status", {"quarantined_workers": ["a"]})),
+    (
+        "boots",
+        "an early answer",
+        lambda h, e: h.faults.append(Fault("boot_without_workers", [], 0, math.inf)),
+    ),
+    ("forked batches", "a lost batch", lambda h, e: _append_call(h, "forked_submit", 1, digest="00")),
+    ("faulty batches", "a hang reported for another stage", _hide_hung_batch),
     ("P3 snapshots", "a wrong tensor", lambda h, e: e.snapshot_differences.update(file=["weight"])),
     ("P3 snapshots", "an uncommitted step", lambda h, e: _append_call(h, "export", 10**9, file="x")),
     ("P4 stalls", "a stall just over the limit", _insert_stall),

@@ -2,7 +2,7 @@
 
 import itertools
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 from benchmarks.audit.history import Evidence, History, Operation, Violations, get_commit_times
 
@@ -146,7 +146,7 @@ def check_faulty_batches(history: History, evidence: Evidence) -> Violations:
 
 def check_false_halts(history: History, evidence: Evidence) -> Violations:
     cuts = [fault for fault in history.faults if fault.kind == "cut_leader"]
-    faulty_steps = {batch.step for batch in history.faulty_batches}
+    faulty_steps = {batch.step for batch in history.faulty_batches if batch.kind != "hang"}
     for status in history.list_successes("status"):
         if (halt := status.result["halt"]) is None:
             continue
@@ -190,7 +190,26 @@ def check_stop_assessments(history: History, evidence: Evidence) -> Violations:
             yield f"{call} leaves only {sorted(remaining)}, since {sorted(down)} were down"
 
 
+def check_boots(history: History, evidence: Evidence) -> Violations:
+    """Coordinators that have heard no holder since their start acknowledge nothing before `start`."""
+    calls = [call for kind in ("submit", *CONTROL_KINDS) for call in history.list_successes(kind)]
+    for boot in (fault for fault in history.faults if fault.kind == "boot_without_workers"):
+        for call in calls:
+            if boot.start_time < call.start_time and call.end_time < boot.end_time:
+                yield f"{call} was acknowledged during {boot}"
+
+
+def check_forked_batches(history: History, evidence: Evidence) -> Violations:
+    """After `history carry-over`, each batch of the abandoned history is in exactly one step."""
+    step_counts = Counter(entry.batch_digest for entry in evidence.log)
+    for call in history.list_successes("forked_submit"):
+        if (step_count := step_counts[call.request["digest"]]) != 1:
+            yield f"the batch of {call} is in {step_count} steps"
+
+
 OPERATOR_CHECKS = {
+    "boots": check_boots,
+    "forked batches": check_forked_batches,
     "command replies": check_command_replies,
     "command order": check_command_order,
     "removals": check_removals,

@@ -1,5 +1,6 @@
 """Concurrent clients that record every request and response. They need only a `client.toml`."""
 
+import contextlib
 import itertools
 import random
 import secrets
@@ -20,6 +21,7 @@ from livestage.forecasting.jobs import iterate_batches
 from livestage.forecasting.options import FORECASTER_MODEL
 from livestage.protocol.batches import decode_batch, encode_batch
 from livestage.protocol.errors import LivestageError
+from livestage.protocol.job import JobConfig
 from livestage.protocol.status import ClusterStatus
 
 PRODUCER_NAMES = ("a", "b", "c", "c")
@@ -55,12 +57,26 @@ class Recorder:
         self._run_id = secrets.token_hex(4)
         self._tail = 0
         self._is_stopped = threading.Event()
+        self._suspension_lock = threading.RLock()
         self._delayed_commands = DelayedCommands(self.record_call, self._is_stopped)
         self._extra_batches: Iterator[bytes] = iter(())
         self._threads: list[threading.Thread] = []
 
     def create_client(self, timeout_s: float = REQUEST_TIMEOUT_S) -> Client:
-        return Client.from_file(self._config_path, timeout_s)
+        client = Client.from_file(self._config_path, timeout_s)
+        start_attempt = client.session._start_attempt
+
+        def start_attempt_unless_suspended(*arguments: Any) -> Any:
+            with self._suspension_lock:
+                pass
+            return start_attempt(*arguments)
+
+        client.session._start_attempt = start_attempt_unless_suspended
+        return client
+
+    def suspend_clients(self) -> contextlib.AbstractContextManager[bool]:
+        """Inside the `with` block, only the calling thread sends requests."""
+        return self._suspension_lock
 
     def record_call(self, kind: str, function: Callable[[], Any], **request: Any) -> Operation:
         operation = Operation(kind, request, time.time())
@@ -78,12 +94,12 @@ class Recorder:
         with self.create_client(FINAL_TIMEOUT_S) as client:
             job = msgspec.structs.replace(client.get_manifest().config, model=FORECASTER_MODEL)
             self.head = client.get_status().head
-        self._extra_batches = iterate_batches(job, None, self.history.seed)
+        self._extra_batches = iterate_batches(job, None, (self.history.seed + 1) * len(PRODUCER_NAMES))
         actors: list[Callable[[Client, random.Random], None]] = [
             partial(
                 self._run_producer,
                 f"audit-{self._run_id}-{name}",
-                iterate_batches(job, None, self.history.seed * len(PRODUCER_NAMES) + index),
+                _iterate_producer_batches(job, self.history.seed * len(PRODUCER_NAMES) + index),
             )
             for index, name in enumerate(PRODUCER_NAMES)
         ]
@@ -95,7 +111,7 @@ class Recorder:
             self._threads.append(threading.Thread(target=self._run_actor, args=(actor, index), daemon=True))
             self._threads[-1].start()
 
-    def submit_extra_batch(self, transform: Callable[[bytes], bytes]) -> int:
+    def submit_extra_batch(self, transform: Callable[[bytes], bytes], kind: str = "submit") -> int:
         """Submit one transformed batch under a new producer name, and return its step."""
         producer, payload = f"audit-{secrets.token_hex(4)}", transform(next(self._extra_batches))
         with self.create_client() as client:
@@ -103,7 +119,7 @@ class Recorder:
                 partial(client.submit_batch, payload, producer, 1),
                 blake3.blake3(payload).hexdigest(),
             )
-            return self._repeat_call("submit", call, producer=producer, sequence=1, digest=digest).result
+            return self._repeat_call(kind, call, producer=producer, sequence=1, digest=digest).result
 
     def stop_clients(self) -> None:
         self._is_stopped.set()
@@ -205,7 +221,8 @@ class Recorder:
             fields = ("state", "halt", "leader", "term", "head", "tail", "stages", "severity", "summary")
             live_workers = [worker.name for worker in status.workers if worker.is_live]
             return {field: getattr(status, field) for field in (*fields, "slow_stages")} | {
-                "live_workers": live_workers
+                "live_workers": live_workers,
+                "quarantined_workers": [worker.name for worker in status.workers if worker.is_quarantined],
             }
 
         while not self._is_stopped.wait(0.2):
@@ -261,6 +278,17 @@ class Recorder:
                 self._repeat_call("drain", partial(client.drain_workers, names), workers=names)
                 self.record_call("release", partial(client.wait_for_release, names, 20.0), workers=names)
                 self._repeat_call("uncordon", partial(client.uncordon_workers, names), workers=names)
+
+
+def _iterate_producer_batches(job: JobConfig, seed: int) -> Iterator[bytes]:
+    """With shards, a fifth of the batches are shortened, which leaves shards uneven or empty."""
+    generator = random.Random(seed)
+    for payload in iterate_batches(job, None, seed):
+        if job.data_parallel_size > 1 and generator.random() < 0.2:
+            row_count = generator.randint(1, job.data_parallel_size + 1)
+            yield encode_batch({name: array[:row_count] for name, array in decode_batch(payload).items()})
+        else:
+            yield payload
 
 
 def _make_non_finite(payload: bytes) -> bytes:

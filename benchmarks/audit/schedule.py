@@ -8,12 +8,13 @@ import time
 from collections.abc import Sequence
 
 from benchmarks.audit.faults import FaultEpisodes
+from benchmarks.audit.history_episodes import HistoryEpisodes
 from benchmarks.audit.injector import MAX_CRASH_STALL_S, RECOVERY_TIMEOUT_S, FaultInjector
 from benchmarks.audit.operator_episodes import OperatorEpisodes
 from benchmarks.audit.recorder import Recorder
 from livestage.testbed.cluster import LocalCluster
 
-EPISODE_GROUPS = {"faults": FaultEpisodes, "operator": OperatorEpisodes}
+EPISODE_GROUPS = {"faults": FaultEpisodes, "operator": OperatorEpisodes, "histories": HistoryEpisodes}
 
 
 def run_episodes(cluster: LocalCluster, recorder: Recorder, names: Sequence[str], duration_s: float) -> None:

@@ -7,7 +7,7 @@ import os
 import signal
 import time
 from collections import deque
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import pytest
 
@@ -29,6 +29,8 @@ LINK_MBPS = 200.0
 POLL_INTERVAL_S = 0.01
 FINAL_FEED_S = 0.5
 DRAIN_DEADLINE_S = 300.0
+DEFAULT_SHARD_COUNT = 1
+"""The option `--sharded` raises it."""
 
 
 @dataclass(frozen=True)
@@ -44,6 +46,34 @@ class Setup:
     hidden_width: int = 1024
     """With `width`, gives the first stage 1 MB of state and the others 1.6 MB."""
     link_mbps: float = LINK_MBPS
+    shard_count: int = field(default_factory=lambda: DEFAULT_SHARD_COUNT)
+    gradient_bits: int = 4
+
+    def get_replay_phase(self, phase):
+        """Return a gate that the replay of a step record reaches. A sharded record has no passes."""
+        return phase if self.shard_count == 1 else "step_end"
+
+    @property
+    def computation_count(self):
+        """A shard is computed twice, unless that would turn the test's spares into holders."""
+        return 1 if self.spare_count > 0 and self.holders_per_stage < 2 * self.shard_count else 2
+
+    @property
+    def serial_shard_count(self):
+        """The most shards that a holder computes. It multiplies the step period, which keeps the load."""
+        return -(-self.shard_count * self.computation_count // self.holders_per_stage)
+
+    def get_job_keys(self):
+        if self.shard_count == 1:
+            return {"model": f"{model.__name__}:GatedModel"}
+        return {
+            "model": f"{model.__name__}:ShardedGatedModel",
+            "data_parallel_size": self.shard_count,
+            "computations_per_shard": self.computation_count,
+            "gradient_bits": self.gradient_bits,
+            "matmul_precision": "int8",
+            "boundary_bits": 16,
+        }
 
 
 def run_fault_test(output_directory, body, **settings):
@@ -106,7 +136,7 @@ class FaultRun(ScenarioRunner):
         job = ScenarioJob(
             stage_count=setup.stage_count,
             stage_state_mb=1.0,
-            step_period_s=setup.step_period_s,
+            step_period_s=setup.step_period_s * setup.serial_shard_count,
             holders_per_stage=setup.holders_per_stage,
         )
         fleet = ScenarioFleet(server_count=server_count, link_mbps=(setup.link_mbps,))
@@ -119,15 +149,15 @@ class FaultRun(ScenarioRunner):
         setup = self.setup
         job = JobConfig(
             name="faults",
-            model=f"{model.__name__}:GatedModel",
             stage_count=setup.stage_count,
-            microbatch_count=model.MICROBATCH_COUNT,
+            microbatch_count=model.MICROBATCH_COUNT * setup.shard_count,
             holders_per_stage=setup.holders_per_stage,
             options={
                 "gate_directory": str(self._gate_directory),
                 "width": setup.width,
                 "hidden_width": setup.hidden_width,
             },
+            **setup.get_job_keys(),
         )
         return job, map(self._create_batch, itertools.count(1))
 
@@ -213,10 +243,11 @@ class FaultRun(ScenarioRunner):
 
         def is_steady():
             status, cluster = self.client.get_status(), self.cluster
+            holder_count = self.setup.holders_per_stage
             live_names = {*status.live_coordinators, *(w.name for w in status.workers if w.is_live)}
             return (
                 live_names == set(filter(cluster.is_running, cluster.node_names))
-                and all(len(s.holders) == status.holders_per_stage and not s.learners for s in status.stages)
+                and all(len(s.holders) == holder_count and not s.learners for s in status.stages)
                 and self.history.samples[-1].stages == status.stages
                 and status.tail - status.head <= 4
             )

@@ -17,6 +17,7 @@ from livestage.compute.model import PipelineModel, split_sequential
 
 WARM_UP_STEP_COUNT = 10_000
 MICROBATCH_COUNT = 2
+"""Of each shard."""
 FEATURE_COUNT = 8
 MAX_FEATURE = 1000.0
 RANGE_ERROR = f"features exceed {MAX_FEATURE}"
@@ -85,10 +86,18 @@ class GatedModel(PipelineModel):
     def create_scheduler(self, optimizer):
         def get_factor(step):
             """The scheduler runs inside the update."""
-            wait_at_gate(self.gate_directory, "update", step, optimizer.param_groups[0]["params"][0])
+            weight = optimizer.param_groups[0]["params"][0]
+            wait_at_gate(self.gate_directory, "update", step, weight)
+            if step > 0:  # The constructor calls it with 0.
+                wait_at_gate(self.gate_directory, "step_end", step, weight)
             return min(1.0, (step + 1) / WARM_UP_STEP_COUNT)
 
         return torch.optim.lr_scheduler.LambdaLR(optimizer, get_factor)
+
+
+class ShardedGatedModel(GatedModel):
+    def compute_loss_weight(self, batch):
+        return len(batch["targets"])
 
 
 def create_batch(seed, row_count):

@@ -17,6 +17,7 @@ from livestage.storage import worker_disk
 from livestage.storage.files import TEMPORARY_SUFFIX
 from tests.faults.harness import (
     DRAIN_DEADLINE_S,
+    Setup,
     flip_bit,
     prepare_empty_spare,
     run_fault_test,
@@ -58,7 +59,7 @@ def test_flipped_bit_in_the_memory_of_a_holder(tmp_path, holder_count):
             run.client.uncordon_workers([victim])
         run.wait_for_steady_state()
 
-    run_fault_test(tmp_path, run_body, holders_per_stage=holder_count)
+    run_fault_test(tmp_path, run_body, holders_per_stage=holder_count * Setup().shard_count)
 
 
 def test_flipped_bit_in_a_chunk(tmp_path):
@@ -209,6 +210,11 @@ DISK_SETTINGS = {
 """A step record is 0.26 MB, so a checkpoint is due at least every 32 steps."""
 
 
+def get_disk_settings():
+    """A sharded step's record has the gradient instead of the activations, and gets the same size."""
+    return DISK_SETTINGS | ({"hidden_width": 512, "gradient_bits": 32} if Setup().shard_count > 1 else {})
+
+
 def test_full_disk_during_a_checkpoint_and_an_export(tmp_path):
     """F11."""
 
@@ -236,7 +242,7 @@ def test_full_disk_during_a_checkpoint_and_an_export(tmp_path):
             assert {item.name for item in exports.iterdir()} == {path.name, "filler"}
         assert path.read_bytes() == contents
 
-    run_fault_test(tmp_path, run_body, **DISK_SETTINGS)
+    run_fault_test(tmp_path, run_body, **get_disk_settings())
 
 
 def test_stalled_checkpoint_delays_nothing_and_a_full_disk_stops_votes(tmp_path):
@@ -268,4 +274,4 @@ def test_stalled_checkpoint_delays_nothing_and_a_full_disk_stops_votes(tmp_path)
         run.start_nodes([name])
         run.wait_for_steady_state()
 
-    run_fault_test(tmp_path, run_body, **DISK_SETTINGS)
+    run_fault_test(tmp_path, run_body, **get_disk_settings())

@@ -44,7 +44,7 @@ def hold_migration(run, phase, leaver, other_holder, learner):
             assert count_events("copy_finished") == counts["copy_finished"]
     else:
         with contextlib.ExitStack() as stack:
-            with run.hold_at_gate([learner], "forward", should_wait=False) as (arrival,):
+            with run.hold_at_gate([learner], run.setup.get_replay_phase("forward"), False) as (arrival,):
                 with run.limit_links([learner], 2 * SLOW_LINK_MBPS):  # The head moves on during the copy.
                     start_drain()
                     run.wait_until(arrival.exists, "the learner's first step")
@@ -110,7 +110,7 @@ def test_holder_crash_in_each_phase_of_a_commit(tmp_path):
         for phase in ("forward", "backward", "update", "voted"):
             learner = prepare_empty_spare(run)
             victim = run.get_holders(STAGE)[0]
-            with run.hold_at_gate([learner], "forward", should_wait=False) as (arrival,):
+            with run.hold_at_gate([learner], run.setup.get_replay_phase("forward"), False) as (arrival,):
                 with hold_votes(run) if phase == "voted" else hold_holder(run, victim, phase) as step:
                     crash_s = run.kill_nodes([victim])
                     run.wait_until(lambda name=victim: name not in run.get_holders(STAGE), "the detection")

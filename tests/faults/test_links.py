@@ -180,9 +180,9 @@ def test_copy_that_outlasts_the_timeouts_finishes_once_or_fails_clearly(tmp_path
         assert len(run.read_events(slow_learner, "copy_finished")) == 1
         assert finished.chunk_bytes <= 2 * finished.state_bytes
 
-    run_fault_test(
-        tmp_path, run_body, holders_per_stage=holder_count, spare_count=2, stopped_count=2, row_count=512
-    )
+    # With 8 bits, a sharded step's record is as large as an unsharded one.
+    settings = {"spare_count": 2, "stopped_count": 2, "row_count": 512, "gradient_bits": 8}
+    run_fault_test(tmp_path, run_body, holders_per_stage=holder_count, **settings)
 
 
 def read_resources(run, name):

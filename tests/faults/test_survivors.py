@@ -110,7 +110,7 @@ def test_whole_fleet_restarts_twice_in_a_row(tmp_path):
         holders = run.get_holders(0) + run.get_holders(1)
         run.kill_nodes(cluster.node_names)
         run.start_nodes(cluster.worker_names)
-        with run.hold_at_gate(holders, "backward", should_wait=False) as arrivals:
+        with run.hold_at_gate(holders, run.setup.get_replay_phase("backward"), should_wait=False) as arrivals:
             run.start_nodes(cluster.coordinator_names)
             run.wait_until(lambda: all(path.exists() for path in arrivals), "the replay")
             run.kill_nodes(cluster.node_names)
