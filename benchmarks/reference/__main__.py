@@ -65,7 +65,7 @@ def create_parser() -> argparse.ArgumentParser:
         default=[],
         help="further options of `livestage feed`, as one string",
     )
-    add("--output", type=Path, help="receives the node's log, or the client's summary.json and report.json")
+    add("--output", type=Path, help="receives the node's log, or the client's results and step log")
     add("--work-directory", type=Path, help="keeps the nodes' data (default: a temporary directory)")
     add(
         "--cache-directory",
@@ -106,6 +106,7 @@ def create_parser() -> argparse.ArgumentParser:
         type=float,
         help=f"the end of the feed (default: {DEFAULT_FINAL_PHASE_S} after the last event)",
     )
+    add_number("--settling-steps", 10, "steps before the warm-up, in which the leader orders the holders")
     add_number("--warmup-timeout", 180.0, "for the holders to start, and again for the warm-up steps")
     add_number("--backlog-timeout", 30.0, "for the remaining steps and the export, after the feed ends")
     add("--replay", action="store_true", help="compare exports with a replay; the client must fit all stages")

@@ -38,6 +38,7 @@ def run_client(options: Namespace) -> int:
         feed_arguments=[str(options.data), *options.feed_options],
         step_period_s=options.period,
         duration_s=options.duration,
+        settling_step_count=options.settling_steps,
     )
     run = RecordedRun(directory / "fleet", directory, create_recorder)
     run.run_warmup(options.warmup_timeout)
@@ -69,6 +70,7 @@ def run_client(options: Namespace) -> int:
     details = {"job": manifest.config, "usages": usages}
     (options.output / "summary.json").write_bytes(msgspec.json.encode(summary | details))
     shutil.copy(directory / "report.json", options.output)
+    shutil.copytree(directory / "log", options.output / f"log-{manifest.job_id}")
     print(format_summary(summary), flush=True)
     return int(
         bool(summary["violations"] or summary["errors"] or summary["outcome"] in ("halts", "incomplete"))

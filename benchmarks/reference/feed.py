@@ -1,7 +1,7 @@
 """Runs the `livestage feed` command in this process, so that its submissions are paced and recorded."""
 
 import contextlib
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from unittest import mock
 
 import blake3
@@ -26,9 +26,20 @@ class FeedRecorder(Recorder):
         feed_arguments: Sequence[str],
         step_period_s: float,
         duration_s: float,
+        settling_step_count: int,
     ) -> None:
         super().__init__(create_client, coordinators, iter(()), step_period_s, duration_s)
         self._feed_arguments = [*feed_arguments, f"--producer={PRODUCER}", f"--steps={UNLIMITED_STEP_COUNT}"]
+        self._settling_step_count = settling_step_count
+        self.history.warmup_step_count += settling_step_count
+
+    def _iterate_due_times(self) -> Iterator[float]:
+        """Commit the settling steps first, so that the slow first step leaves no backlog in the baseline."""
+        for step in range(1, self._settling_step_count + 1):
+            yield self.get_time()
+            if not self._wait_for_step(step):
+                return
+        yield from super()._iterate_due_times()
 
     def _feed_batches(self, client: Client) -> None:
         schedule, submissions = self._iterate_due_times(), self.history.submissions

@@ -36,7 +36,7 @@ def test_trains_through_a_reclaim_and_a_return(tmp_path: Path) -> None:
     )
     assert result.returncode == 0, result.stdout + result.stderr
     summary = json.loads((tmp_path / "output" / "summary.json").read_text())
-    assert summary["committed_steps"] == 50
+    assert summary["committed_steps"] == 60
     assert summary["job"]["microbatch_count"] == 2
     assert (summary["drain_s"]["count"], summary["missed_deadlines"]) == (1, 0)
     assert summary["migration_s"]["count"] >= 1

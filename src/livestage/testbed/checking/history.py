@@ -16,6 +16,8 @@ from livestage.testbed.disks import DiskMode
 
 HISTORY_FORMAT_VERSION = 1
 HISTORY_FILE = "history.json"
+WARMUP_STEP_COUNT = 10
+"""The last steps before time 0, whose median service time is the baseline."""
 
 
 class Submission(Struct, kw_only=True):

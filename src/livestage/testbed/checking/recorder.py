@@ -14,10 +14,15 @@ import blake3
 
 from livestage.client import BackpressureError, Client, UnavailableError
 from livestage.protocol.status import ClusterStatus, Incident, MigrationStatus
-from livestage.testbed.checking.history import History, ObservedCommit, StatusSample, Submission
+from livestage.testbed.checking.history import (
+    WARMUP_STEP_COUNT,
+    History,
+    ObservedCommit,
+    StatusSample,
+    Submission,
+)
 
 PRODUCER = "scenario"
-WARMUP_STEP_COUNT = 10
 SATURATED_BACKLOG_STEPS = 4
 _LONG_POLL_S = 2.0
 _MIN_STATUS_INTERVAL_S = 0.25
@@ -123,7 +128,7 @@ class Recorder:
         submissions, period_s = self.history.submissions, self._step_period_s
         if period_s == 0:
             while self._wait_for_step(len(submissions) + 1 - SATURATED_BACKLOG_STEPS):
-                if self.head >= WARMUP_STEP_COUNT and not self.has_warmed_up.is_set():
+                if self.head >= self.history.warmup_step_count and not self.has_warmed_up.is_set():
                     self._end_warmup()
                 if self.has_warmed_up.is_set() and self.get_time() >= self.duration_s:
                     return
@@ -135,7 +140,7 @@ class Recorder:
                 return
             if index < WARMUP_STEP_COUNT:
                 yield start_s + index * period_s
-        if self._wait_for_step(WARMUP_STEP_COUNT):
+        if self._wait_for_step(self.history.warmup_step_count):
             self._end_warmup()
             for due_s in self._list_due_times():
                 if not self._sleep_until(due_s) or due_s >= self.duration_s:
@@ -149,7 +154,7 @@ class Recorder:
     def _record_unsent_batches(self) -> None:
         submissions = self.history.submissions
         if self._step_period_s > 0 and self.has_warmed_up.is_set():
-            for due_s in self._list_due_times()[len(submissions) - WARMUP_STEP_COUNT :]:
+            for due_s in self._list_due_times()[len(submissions) - self.history.warmup_step_count :]:
                 submissions.append(Submission(producer=PRODUCER, sequence=len(submissions) + 1, due_s=due_s))
 
     def _sleep_until(self, time_s: float) -> bool:

@@ -9,7 +9,7 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from livestage.protocol.status import JobState
-from livestage.testbed.checking.history import Fault, History, StatusSample
+from livestage.testbed.checking.history import WARMUP_STEP_COUNT, Fault, History, StatusSample
 
 
 class Interval(NamedTuple):
@@ -65,7 +65,7 @@ class Timeline:
                 self._faults[fault.node].append(fault)
         self.steps = self._compute_step_timings()
         warmup = [timing.service_s for timing in self.steps[: history.warmup_step_count]]
-        self.baseline_s = statistics.median(warmup) if warmup else 0.0
+        self.baseline_s = statistics.median(warmup[-WARMUP_STEP_COUNT:]) if warmup else 0.0
         self.measured_steps = self.steps[history.warmup_step_count :]
         self.no_copy_intervals = [outage.interval for outage in self.find_outages(has_all_members=False)]
 

@@ -25,8 +25,8 @@ from livestage.testbed import disks
 from livestage.testbed.checking.checker import Violation, check_history
 from livestage.testbed.checking.disk_inspection import inspect_coordinator_log, inspect_worker_disk
 from livestage.testbed.checking.evidence import collect_evidence
-from livestage.testbed.checking.history import Export, save_history
-from livestage.testbed.checking.recorder import WARMUP_STEP_COUNT, Recorder
+from livestage.testbed.checking.history import WARMUP_STEP_COUNT, Export, save_history
+from livestage.testbed.checking.recorder import Recorder
 from livestage.testbed.checking.timeline import Timeline
 from livestage.testbed.cluster import LocalCluster, StoreKind
 from livestage.testbed.scenarios import figures
