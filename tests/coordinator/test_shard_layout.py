@@ -75,7 +75,7 @@ def test_third_source_of_another_shard_takes_over_at_once() -> None:
 
 def test_other_holders_keep_their_slots_and_positions() -> None:
     indexes = {name: index for index, name in enumerate(NAMES[:6]) if name != "w0"}
-    assert fill_slots(indexes, 4) == ["w4", "w1", "w2", "w3", "w5"]
+    assert fill_slots(indexes, 4, 2) == ["w2", "w1", "w4", "w3", "w5"]
     assert retain_holders(create_assignment(NAMES[:6], [], 2, 2, 0), indexes).sources[0] == ("w4", "w2")
 
 

@@ -34,6 +34,7 @@ class Subscriber:
             members=create_holders("holder", holder_count),
             generation=0,
             is_holder=True,
+            is_compute_bound=False,
             head=STEP - 1,
             step_time_s=STEP_TIME_S,
         )

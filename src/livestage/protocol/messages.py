@@ -204,6 +204,8 @@ class View(Message, frozen=True, kw_only=True):
     """The usual time between two commits, or infinity."""
     assignments: tuple[StepAssignment, ...] = ()
     """In a job with several shards, one for each step of `pending`."""
+    is_compute_bound: bool = False
+    """The second replica then takes its streams from the first, so its slower holders form no pipeline."""
     rerun_step: int = 0
     """If not 0, a stage lacks the step records from this step on, so members supply all shards' streams."""
     revoked: tuple[str, ...] = ()

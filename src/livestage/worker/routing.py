@@ -30,8 +30,14 @@ def rank_replicas(replicas: Sequence[str], index: int) -> list[str]:
     return [own, *(name for name in reversed(replicas) if name != own)]
 
 
+def _rank_stream_sources(view: View, replicas: Sequence[str], index: int) -> list[str]:
+    if view.is_compute_bound and index == 1:
+        return [*replicas[:1], *rank_replicas(replicas[1:], 0)]
+    return rank_replicas(replicas, index)
+
+
 def rank_sources(view: View, peers: Sequence[Peer]) -> list[str]:
-    return rank_replicas(list_replicas(peers), get_replica_index(view))
+    return _rank_stream_sources(view, list_replicas(peers), get_replica_index(view))
 
 
 def get_shard_replica_index(view: View, assignment: StageAssignment) -> int:
@@ -48,5 +54,7 @@ def rank_shard_sources(
     sources = (assignment.upstream if direction is Direction.FORWARD else assignment.downstream).sources
     shard = next(iter(assignment.own.list_shards(view.recipient)), 0) if stream == MAIN_STREAM else stream
     return tuple(
-        rank_replicas(sources[shard] if sources else (), get_shard_replica_index(view, assignment.own))
+        _rank_stream_sources(
+            view, sources[shard] if sources else (), get_shard_replica_index(view, assignment.own)
+        )
     )

@@ -171,7 +171,7 @@ class Assignments:
             and worker.member.name not in self._avoided_holders
         ]
         indexes = {w.member.name: w.member.replica_index for w in _prefer_holders(staying, timely)}
-        slots = shard_layout.fill_slots(indexes, job.leading_holder_count)
+        slots = shard_layout.fill_slots(indexes, job.leading_holder_count, job.data_parallel_size)
         trailing = [worker.member.name for worker in staying if worker.member.name not in indexes]
         if (slots, trailing) != self._layout_holders.get(index):
             self._layout_holders[index] = (slots, trailing)

@@ -48,7 +48,8 @@ class ExtraHolders:
         """A slow holder also delays its replica in other stages, so only the likeliest stage is chosen."""
         now, waits_s = self._context.get_time(), self._committer.quorum_waits_s
         is_steady, share = self._is_fleet_steady(), 1 / OVERDUE_STEP_FACTOR
-        limit_s = max(TIMEOUTS.tick_s, step_time_s * (share if is_steady else 1 - share))
+        is_synchronous = is_steady and not self._fleet.is_compute_bound(step_time_s)
+        limit_s = max(TIMEOUTS.tick_s, step_time_s * (share if is_synchronous else 1 - share))
         if any(map(self._has_serial_shards, range(len(self._fleet.stages)))):
             waits_s = {}  # Commits wait for holders with several shards, which are not slow.
         self._slow_times = {

@@ -22,6 +22,7 @@ MAX_ADDRESS_LENGTH = 260
 MAX_ZONE_LENGTH = 64
 MAX_REPLACED_INCARNATIONS = 8
 BUSY_SAMPLE_COUNT = 5
+MIN_COMPUTE_SHARE = 0.25
 
 
 @dataclass(slots=True, eq=False)
@@ -114,6 +115,14 @@ class Fleet:
         return [
             index for index, stage in enumerate(self.stages) if len(stage.get_live_holders()) < QUORUM_SIZE
         ]
+
+    def is_compute_bound(self, step_time_s: float | None) -> bool:
+        """Return whether holders' speeds matter more than their links. See journal/following-replica.md."""
+        counters = (w.report.counters for stage in self.stages for w in stage.holders if w.report)
+        compute_s = max(
+            (item.compute_s / item.step_count for item in counters if item.step_count), default=0.0
+        )
+        return step_time_s is not None and compute_s > max(TIMEOUTS.lag_s, MIN_COMPUTE_SHARE * step_time_s)
 
     def compute_floor_limit(self) -> int:
         """Return the highest retention floor from which every possible survivor can continue."""

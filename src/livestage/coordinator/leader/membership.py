@@ -116,6 +116,7 @@ class Membership:
             for worker in stage.holders:
                 server = roster.servers[worker.member.name]
                 server.version = self._fleet.get_durable_version(worker)
+                server.usual_busy_s = worker.usual_busy_s
                 server.is_head_voter, server.is_late = worker.member.name in voters, worker in late_holders
             if roster.is_sharded:
                 observation.observe_shards(roster, index, stage.holders, self._assignments)
@@ -211,7 +212,7 @@ class Membership:
         else:
             roster.growing_stages = set(range(len(roster.stages)))
         retirement.retire_leavers(roster, is_mid_step)
-        if roster.is_sharded:
+        if roster.is_sharded or self._fleet.is_compute_bound(self._clock.step_time_s):
             can_exchange = now - self._exchange_time >= TIMEOUTS.trend_s
             self._exchange_time = now if can_exchange else self._exchange_time
             arrange_slots(roster, can_exchange)

@@ -46,7 +46,6 @@ def observe_shards(roster: Roster, stage: int, holders: list[WorkerState], assig
         name = worker.member.name
         server = roster.servers[name]
         server.has_shard, server.is_departing = name in needed_holders, assignments.is_departing(name)
-        server.usual_busy_s = worker.usual_busy_s
         server.is_late |= assignments.is_avoided(name)
 
 

@@ -65,6 +65,7 @@ class Views:
         self._step_assignments: dict[int, tuple[StepAssignment, ...]] = {}
         self._priority_stages: set[int] = set()
         self._sequence = 0
+        self._is_compute_bound = False
         self._stages: dict[int, _StageView] = {}
         self._learner_floors: dict[int, int] = {}
         self._specs: tuple[StepSpec, ...] = ()
@@ -113,6 +114,8 @@ class Views:
         self._assignments.add_runnable_steps()
         floor = state.progress.retention_floor
         job_view = (state.head, state.generation, floor, self._specs, self._reruns.first_step)
+        if job_view != self._job_view:
+            self._is_compute_bound = fleet.is_compute_bound(self._clock.step_time_s)
         names = dict.fromkeys(fleet.workers if state.settings.revoked != self._revoked else changed_workers)
         for index, stage in enumerate(fleet.stages):
             if index in stages or job_view != self._job_view:
@@ -169,6 +172,7 @@ class Views:
             step_time_s=self._clock.step_time_s or 0.0,
             step_period_s=self._clock.step_period_s,
             assignments=() if stage is None else self._step_assignments[stage],
+            is_compute_bound=self._is_compute_bound,
             rerun_step=self._reruns.first_step,
             revoked=self._revoked,
             is_step_slow=own.is_step_slow,

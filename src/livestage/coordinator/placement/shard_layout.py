@@ -9,11 +9,12 @@ from collections.abc import Collection, Mapping, Sequence
 from livestage.protocol.shards import StageAssignment, WorkerGroups
 
 
-def fill_slots(replica_indexes: Mapping[str, int], leading_count: int) -> list[str]:
+def fill_slots(replica_indexes: Mapping[str, int], leading_count: int, shard_count: int) -> list[str]:
     """Return the holders in slot order. A replica index is the slot where possible, so that few holders move.
 
     `replica_indexes` is in ascending order. Slots are filled without gaps, so that stages with equally many
-    holders lack, or have further, sources of the same shards.
+    holders lack, or have further, sources of the same shards. A gap in the first replica is filled from
+    the second, which is faster than the further sources.
     """
     slots: list[str | None] = [None] * min(leading_count, len(replica_indexes))
     others = []
@@ -22,6 +23,9 @@ def fill_slots(replica_indexes: Mapping[str, int], leading_count: int) -> list[s
             slots[index] = name
         else:
             others.append(name)
+    for index in range(len(slots) - shard_count):
+        if slots[index] is None:
+            slots[index], slots[index + shard_count] = slots[index + shard_count], None
     leading = [name or others.pop(0) for name in slots]
     return leading + others
 
