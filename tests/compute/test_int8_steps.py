@@ -10,6 +10,7 @@ from torch.utils.checkpoint import checkpoint
 
 from livestage.compute.numerics import _native, activate_profile
 from livestage.compute.state import adam
+from livestage.protocol.batches import encode_batch
 from tests.compute.models import Regressor, create_batch, create_job
 from tests.compute.pipeline import LocalPipeline
 
@@ -137,6 +138,16 @@ def test_non_finite_input_skips_the_update(value):
 def test_passes_after_an_update_quantize_no_weight(optimizer, monkeypatch):
     pipeline, calls = create_pipeline(optimizer=optimizer), []
     pipeline.run_step(create_batch(0))
+    monkeypatch.setattr(_native, "pack_int8_weight", lambda *arguments: calls.append(arguments))
+    compute_gradients(pipeline)
+    assert not calls
+
+
+def test_executor_that_has_run_no_pass_quantizes_its_next_version(monkeypatch):
+    pipeline, batch, calls = create_pipeline(), create_batch(0), []
+    for executor in pipeline.executors:
+        executor.begin_step(pipeline.create_spec(batch), encode_batch(batch))
+    load_version(pipeline, pipeline)
     monkeypatch.setattr(_native, "pack_int8_weight", lambda *arguments: calls.append(arguments))
     compute_gradients(pipeline)
     assert not calls

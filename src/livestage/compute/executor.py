@@ -212,7 +212,7 @@ class TorchStageExecutor:
         self.built.gradients.mode.is_exact = spec.loss_mode is not LossMode.MICROBATCH_MEAN
         self._passes = StepPasses(self.built, spec, shard, batch, self._host_inputs)
         is_int8 = spec.full_plan.matmul_precision == "int8"
-        self.built.gradients.mode.quantized_weights = self.built.state.quantized_weights if is_int8 else None
+        self.built.gradients.set_quantized_weights(self.built.state.quantized_weights if is_int8 else None)
 
     def forward(self, index: int, activation: Buffer) -> Buffer:
         return self._record_pass(activation, self.passes.forward(index, activation))

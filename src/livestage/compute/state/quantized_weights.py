@@ -8,7 +8,7 @@ from livestage.compute.numerics.int8 import QuantizedWeight
 
 
 class QuantizedWeights:
-    """A weight gets its entry at its first int8 product, so a stage that runs none pays nothing."""
+    """A weight gets its entry in the first int8 step, so a stage that runs none pays nothing."""
 
     def __init__(self) -> None:
         self.entries: dict[nn.Parameter, QuantizedWeight] = {}
@@ -32,10 +32,15 @@ class QuantizedWeights:
         for parameter, entry in self.entries.items():
             entry.quantize_stale_rows(parameter)
 
+    def reserve_entry(self, parameter: nn.Parameter) -> QuantizedWeight:
+        """Return the entry of `parameter`, which may be stale. Every later update and load fills it."""
+        if parameter not in self.entries:
+            self.entries[parameter] = QuantizedWeight(*parameter.shape)
+        return self.entries[parameter]
+
     def quantize_weight(self, parameter: nn.Parameter) -> QuantizedWeight:
         """Return the int8 form of the current values of `parameter`."""
-        if (entry := self.entries.get(parameter)) is None:
-            entry = self.entries[parameter] = QuantizedWeight(*parameter.shape)
+        entry = self.reserve_entry(parameter)
         if parameter.data_ptr() != self._image_addresses.get(parameter):
             # Only an image is immutable. A write through `parameter.data` changes no version counter.
             self._written.add(parameter)

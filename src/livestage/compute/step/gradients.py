@@ -14,6 +14,7 @@ from torch import nn
 from torch.overrides import TorchFunctionMode, redispatch_function
 
 from livestage.compute.numerics import compute_squared_norm
+from livestage.compute.state.quantized_weights import QuantizedWeights
 from livestage.compute.step.flat_gradient import FlatGradient
 from livestage.compute.step.linear import DeferredLinear, LinearMode
 
@@ -54,6 +55,16 @@ class StageGradients:
             layer.is_selected = all(
                 _is_deferrable(item) for item in (layer.weight, layer.bias) if item is not None
             )
+
+    def set_quantized_weights(self, quantized_weights: QuantizedWeights | None) -> None:
+        """Select int8 products, or float32 ones with `None`.
+
+        Entries are added here, so that a learner, which replays only updates, has them at its first pass.
+        """
+        self.mode.quantized_weights = quantized_weights
+        for layer in self._layers:
+            if layer.is_selected and layer.quantized_weights is not None:
+                layer.quantized_weights.reserve_entry(layer.weight)
 
     @contextlib.contextmanager
     def defer_weight_gradients(self) -> Iterator[None]:
