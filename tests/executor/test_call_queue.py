@@ -80,8 +80,9 @@ def run_tasks(directory, executor, tasks, on_result=lambda count: None):
             queue = call_queue.CallQueue(node)
             for index, task in enumerate(tasks):
                 queue.submit(create_queued_task(index, task))
+            assert not queue.executor_idle.is_set()
             await wait_until(lambda: node.failures or len(results) == len(tasks))
-            assert node.failures == []
+            assert node.failures == [] and queue.executor_idle.is_set()
 
     directory.mkdir()
     run_event_loop(run_queue())

@@ -1,9 +1,11 @@
 """A worker with a large state holds at most three images, however many versions are pinned."""
 
+import contextlib
 from dataclasses import replace
 
 import pytest
 
+from livestage.protocol.messages import ObjectKind, PinRelease, PinRequest, ReadRequest
 from livestage.worker import pin_source
 from livestage.worker.session import StageSession
 from livestage.worker.step_run import RunPhase
@@ -65,3 +67,42 @@ def test_no_update_waits_for_a_slow_checkpoint_during_a_copy(monkeypatch, start_
         simulation.scheduler.run_for(copy_s + 20)
         assert node in simulation.get_running_holders(0)
     assert results == {True}
+
+
+@contextlib.contextmanager
+def create_pinned_stage(monkeypatch):
+    """Yield a simulation with slow disks, and stage 0's three holders, which each pin an old version."""
+    settings = replace(SLOW_COPIES, server_count=6, holders_per_stage=3, checkpoint_interval_steps=1000)
+    monkeypatch.setattr(pin_source, "MIN_EXTRA_IMAGE_BYTES", 0)
+    with create_simulation(settings=settings) as simulation:
+        simulation.warm_up()
+        monkeypatch.setattr(node_module, "DISK_BYTES_PER_S", settings.shape.state_bytes / 7)
+        holders = simulation.cluster.get_holders(0)
+        for holder in holders:
+            holder.receive("operator/1", PinRequest(0, 0))
+        simulation.scheduler.run_for(settings.step_period_s)
+        yield simulation, holders
+
+
+def test_commits_do_not_wait_for_the_spill_of_a_version_that_is_read_elsewhere(monkeypatch):
+    with create_pinned_stage(monkeypatch) as (simulation, holders):
+        for holder in holders:
+            holder.receive("operator/2", PinRequest(0, simulation.history.head))
+        for head in range(simulation.history.head + 1, simulation.history.head + 6):
+            simulation.scheduler.run_for(simulation.settings.step_period_s)
+            assert simulation.history.head == head
+        assert [simulation.scheduler.coverage[event] for event in ("pin_dropped", "pin_spilled")] == [2, 1]
+
+
+@pytest.mark.parametrize("is_released", [False, True])
+def test_version_that_is_read_is_spilled_unless_the_other_pin_ends(monkeypatch, is_released):
+    with create_pinned_stage(monkeypatch) as (simulation, holders):
+        head = simulation.history.head
+        for holder in holders:
+            holder.receive("operator/1", ReadRequest(1, 0, ObjectKind.STATE, head - 1, 0, 64))
+            holder.receive("operator/2", PinRequest(0, head))
+            if is_released:
+                holder.receive("operator/2", PinRelease())
+        simulation.scheduler.run_for(10)
+        assert simulation.scheduler.coverage["pin_dropped"] == 0
+        assert simulation.scheduler.coverage["pin_spilled"] == (0 if is_released else 3)

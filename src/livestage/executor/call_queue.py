@@ -8,6 +8,7 @@ such sequences. journal/critical-path.md has the measurements.
 import asyncio
 import contextlib
 import os
+import threading
 import time
 from collections import deque
 from collections.abc import Callable
@@ -28,6 +29,8 @@ class CallQueue:
     """Create and use it on the event loop's thread."""
 
     def __init__(self, environment: AsyncioEnvironment) -> None:
+        self.executor_idle = threading.Event()
+        self.executor_idle.set()
         self._environment = environment
         self._loop = asyncio.get_running_loop()
         self._waiting: deque[QueuedTask] = deque()
@@ -38,10 +41,13 @@ class CallQueue:
         self._last_end_time = 0.0
 
     def submit(self, task: QueuedTask) -> None:
+        self.executor_idle.clear()
         self._waiting.append(task)
         self._start_tasks()
 
     def _start_tasks(self) -> None:
+        if not (self._waiting or self._sent or self._lane_task_count):
+            self.executor_idle.set()
         while self._waiting and len(self._sent) < SLOT_COUNT:
             task = self._waiting[0]
             call, executor = task.call, task.executor

@@ -2,7 +2,8 @@
 
 The receiver's window bounds the queue that a copy adds, but a shared queue still gives the copy part of
 the link, and several readers each get one. Only the sender knows when its tensors need all of it. A single
-reader is not held, since it adds little stall and holding it slows a saturated job's migration.
+reader is held only during a gradient exchange, which fills the link. Beside other tensors it adds little
+stall, and holding it slows a saturated job's migration.
 """
 
 import asyncio
@@ -19,7 +20,9 @@ MAX_HOLD_S = 0.1
 _SHARED_S = 1.0
 """The gate acts for this long after two readers took turns."""
 _MIN_OPEN_S = 0.003
-_POLL_INTERVAL_S = 0.002
+_MIN_POLL_INTERVAL_S = 0.002
+_MAX_POLL_INTERVAL_S = 0.01
+"""The interval grows during a hold, since each poll can preempt a thread of the executor."""
 _MAX_BURST_S = 0.3
 """A connection that has not drained this long after its last tensor leads to a slow or frozen peer."""
 
@@ -35,6 +38,9 @@ class BulkGate:
 
     def record_tensor(self, live_socket: socket.socket) -> None:
         self._tensor_times[live_socket] = time.monotonic()
+
+    def record_exchange(self) -> None:
+        self._shared_until_time = max(self._shared_until_time, time.monotonic() + _MAX_BURST_S)
 
     def forget_socket(self, live_socket: socket.socket) -> None:
         self._tensor_times.pop(live_socket, None)
@@ -56,13 +62,14 @@ class BulkGate:
                 write()
                 return
             self._hold_time = now
-            self._loop.call_later(_POLL_INTERVAL_S, self._run_callback, self._release_writes)
+            self._loop.call_later(_MIN_POLL_INTERVAL_S, self._run_callback, self._release_writes)
         self._held_writes.append(write)
 
     def _release_writes(self) -> None:
         now = time.monotonic()
         if now - self._hold_time < MAX_HOLD_S and self._has_tensor_in_flight(now):
-            self._loop.call_later(_POLL_INTERVAL_S, self._run_callback, self._release_writes)
+            interval_s = min(_MAX_POLL_INTERVAL_S, max(_MIN_POLL_INTERVAL_S, (now - self._hold_time) / 2))
+            self._loop.call_later(interval_s, self._run_callback, self._release_writes)
             return
         self._open_until_time = now + _MIN_OPEN_S
         writes, self._held_writes = self._held_writes, []

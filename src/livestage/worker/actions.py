@@ -26,6 +26,8 @@ class Task(abc.ABC):
 
 class DiskTask(Task):
     lane = Lane.BULK_DISK
+    is_background: ClassVar[bool] = False
+    """Its writes slow down while the executor is busy."""
 
     @abc.abstractmethod
     def run(self, file_system: FileSystem) -> object: ...

@@ -39,6 +39,7 @@ class CheckpointPhase(enum.Enum):
 
 @dataclass(eq=False)
 class WriteCheckpoint(DiskTask):
+    is_background = True
     header: CheckpointHeader
     image: StateImage
     previous_path: str

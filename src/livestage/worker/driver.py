@@ -31,6 +31,7 @@ class Worker:
         create_executor: Callable[[int], SupervisedExecutor],
         refusal: str | None = None,
         queue_task: Callable[[QueuedTask], None] | None = None,
+        background_file_system: FileSystem | None = None,
     ) -> None:
         """`create_executor(stage)` must be quick. `refusal` says why this server cannot run the job.
 
@@ -40,6 +41,7 @@ class Worker:
         self.incarnation = self.machine.incarnation
         self._environment = environment
         self._file_system = file_system
+        self._background_file_system = background_file_system or file_system
         self._job_id = manifest.job_id
         self._create_executor = create_executor
         self._executor: SupervisedExecutor | None = None
@@ -124,11 +126,10 @@ class Worker:
             )
 
     def _submit_disk_task(self, task: DiskTask) -> None:
+        file_system = self._background_file_system if task.is_background else self._file_system
         environment = self._environment
         trace_event = self._trace.create_task_event(task, environment.get_time())
-        run_task = partial(
-            _run_task, task, partial(task.run, self._file_system), trace_event, environment.get_time
-        )
+        run_task = partial(_run_task, task, partial(task.run, file_system), trace_event, environment.get_time)
         handle_result = partial(self._handle_result, trace_event)
         environment.submit(task.lane, run_task, handle_result, partial(self._handle_error, task))
 

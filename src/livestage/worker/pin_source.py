@@ -3,7 +3,8 @@
 A step needs the settled image and the next one. Pins and a checkpoint in progress may hold one more, or
 as many as fit `MIN_EXTRA_IMAGE_BYTES`. Further pinned images are *spilled* to disk and served from there. An
 update that would exceed the bound waits for that write, or for the checkpoint. To avoid that wait, a
-checkpoint shares a pin's image where it can, and otherwise starts after the pinned image is spilled.
+checkpoint shares a pin's image where it can, and otherwise starts after the pinned image is spilled. A leading
+holder gives up a pin that its peer reads from other holders, and a spill stops when it is no longer needed.
 """
 
 import math
@@ -14,14 +15,17 @@ from livestage.protocol.digests import compute_digest
 from livestage.protocol.environment import FileSystem, Lane, is_operator
 from livestage.protocol.errors import CorruptDataError
 from livestage.protocol.messages import PinRelease, PinRequest, ReadRequest, ReadResponse, View
+from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.protocol.state import StateDescriptor, StateImage
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.storage.worker_disk import get_spill_path
 from livestage.transfer.pins import MAX_PINNED_VERSIONS, PinServer, ReplayCost, create_refusal, is_range_valid
 from livestage.worker.actions import DeleteFiles, DiskTask, TaskFinished
 from livestage.worker.context import StageContext
+from livestage.worker.routing import get_replica_index
 
 MIN_EXTRA_IMAGE_BYTES = 256 << 20
+_SPILL_WRITE_SIZE = 8 << 20
 
 
 class SpillTask(DiskTask):
@@ -35,9 +39,14 @@ class _WriteSpill(SpillTask):
     stage: int
     version: int
     image: StateImage
+    should_stop: bool = False
+    """Unlike after a cancellation, the task's result tells when the image is free."""
 
     def run(self, file_system: FileSystem) -> None:
-        file_system.write(get_spill_path(self.stage, self.version), 0, [self.image.data])
+        path, data = get_spill_path(self.stage, self.version), self.image.data
+        for offset in range(0, len(data), _SPILL_WRITE_SIZE):
+            if not (self.should_stop or self.is_cancelled):
+                file_system.write(path, offset, [data[offset : offset + _SPILL_WRITE_SIZE]])
 
 
 @dataclass(eq=False)
@@ -66,11 +75,18 @@ class PinSource:
         self._corrupt_chunks = corrupt_chunks
         self._server = PinServer(context.outbox, context.stage, lambda *chunk: corrupt_chunks.append(chunk))
         self._max_extra_count = max(1, MIN_EXTRA_IMAGE_BYTES // context.state_bytes)
-        self._spilling_version: int | None = None
+        self._spill: _WriteSpill | None = None
         self._spilled_versions: list[int] = []
         self._awaited_version: int | None = None
         """The version whose spill a checkpoint waits for."""
         self._member_read_time = -math.inf
+        self._read_versions: set[int] = set()
+        self._is_backup_source = False
+        """Readers prefer other holders to this one."""
+
+    @property
+    def _spilling_version(self) -> int | None:
+        return None if self._spill is None else self._spill.version
 
     @property
     def has_leases(self) -> bool:
@@ -96,7 +112,10 @@ class PinSource:
         steps are delayed for its deadline.
         """
         now, is_only_holder = self._context.outbox.now, not view.get_other_holders()
+        self._is_backup_source = get_replica_index(view) < QUORUM_SIZE <= len(view.get_other_holders())
         if isinstance(message, ReadRequest):
+            if message.version not in self._read_versions:
+                self._read_versions = {*self._read_versions, message.version} & {*self.get_pinned_versions()}
             if not is_operator(sender):
                 self._member_read_time = now
             elif view.has_learner_priority or (
@@ -122,8 +141,12 @@ class PinSource:
     def handle_task(self, event: TaskFinished) -> None:
         outbox = self._context.outbox
         match event.task, event.result:
+            case _WriteSpill(stage, version, should_stop=True), _:
+                self._spill = None
+                outbox.start_task(DeleteFiles([get_spill_path(stage, version)]))
+                self._update_spills()
             case _WriteSpill(version=version), result:
-                self._spilling_version = None
+                self._spill = None
                 self._spilled_versions.append(version)
                 if isinstance(result, Exception):
                     self._drop_version(version, str(result))
@@ -176,6 +199,9 @@ class PinSource:
         is_over_limit = self.has_leases and len(self._server.get_pinned_images()) > self._max_extra_count
         if is_over_limit and self._spilling_version is None:
             self._spill_oldest_image()
+        elif self._spill is not None:
+            is_needed = is_over_limit or self._spill.version == self._awaited_version
+            self._spill.should_stop |= not is_needed or self._spill.version not in self.get_pinned_versions()
 
     def _has_disk_space(self) -> bool:
         """Step records keep the space of one state."""
@@ -184,9 +210,11 @@ class PinSource:
     def _spill_oldest_image(self) -> None:
         images = self._server.get_pinned_images()
         version = min(images)
-        if self._has_disk_space():
-            self._spilling_version = version
-            self._context.outbox.start_task(_WriteSpill(self._context.stage, version, images[version]))
+        if self._is_backup_source and len(images) > 1 and version not in self._read_versions:
+            self._drop_version(version, "the version is read from other holders")
+        elif self._has_disk_space():
+            self._spill = _WriteSpill(self._context.stage, version, images[version])
+            self._context.outbox.start_task(self._spill)
         else:
             self._drop_version(version, "max_disk_mb is reached")
 

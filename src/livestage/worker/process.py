@@ -15,6 +15,7 @@ from livestage.executor.template import ExecutorTemplate
 from livestage.protocol.config_files import load_manifest
 from livestage.protocol.job import JobManifest
 from livestage.protocol.nodes import WorkerConfig
+from livestage.storage.background_files import BackgroundFileSystem
 from livestage.storage.files import LocalFileSystem, lock_directory
 from livestage.storage.memory import release_freed_memory, retain_freed_memory
 from livestage.transport.environment import AsyncioEnvironment, run_event_loop
@@ -68,8 +69,10 @@ async def _serve(
         config.name, config.tls, manifest.job_id, max_bandwidth_mbps=config.max_bandwidth_mbps
     )
     create_executor = partial(_SessionExecutor, template)
+    queue = CallQueue(environment)
+    background_files = BackgroundFileSystem(Path(config.data_directory), queue.executor_idle)
     worker = Worker(
-        environment, file_system, manifest, config, create_executor, refusal, CallQueue(environment).submit
+        environment, file_system, manifest, config, create_executor, refusal, queue.submit, background_files
     )
     signal_received = asyncio.Event()
 

@@ -104,17 +104,25 @@ def summarize_path(step: int, path: Sequence[Segment]) -> StepAccount:
 
 
 def _iterate_segments(timeline: Timeline, span: Span) -> Iterator[Segment]:
-    """Go back in time from `span`. The last segment has no start."""
+    """Go back in time from the vote `span`, until the first stage begins its step or works on an earlier one.
+
+    If the trace ends before that, the last segment has no start.
+    """
+    step = span.event.step
     visited: set[Span] = set()
     while True:
         visited.add(span)
         event, previous, location = span.event, span.predecessor, (span.worker, span.stage)
         category = _CATEGORIES.get(event.name)
         if event.kind is EventKind.TASK:
+            if span.stage == 0 and event.step < step:
+                return
             default = Category.OTHER_CALLS if event.track == Lane.COMPUTE.value else Category.DISK
             call_time = span.start_time + event.ipc_s
             yield Segment(category or default, event.name, call_time, span.end_time, *location)
             yield Segment(Category.OVERHEAD, "IPC", span.start_time, call_time, *location)
+            if span.stage == 0 and event.name == "BeginStep":
+                return
         if previous is None:  # The cause is a timer, or a message of a node without a trace.
             previous = span.last_call
             while previous is not None and previous.end_time > span.start_time:

@@ -1,0 +1,27 @@
+"""A file system for checkpoints, which prefers to write while the executor is idle.
+
+A checkpoint takes memory bandwidth and CPU time from the passes. See journal/critical-path.md.
+"""
+
+import threading
+import time
+from collections.abc import Sequence
+from pathlib import Path
+
+from livestage.protocol.digests import Buffer
+from livestage.storage.files import LocalFileSystem
+
+MIN_BYTES_PER_S = 250e6
+"""The rate while the executor is busy. A slower disk never waits."""
+
+
+class BackgroundFileSystem(LocalFileSystem):
+    def __init__(self, root: Path, executor_idle: threading.Event) -> None:
+        super().__init__(root)
+        self._executor_idle = executor_idle
+        self._next_write_time = 0.0
+
+    def write(self, path: str, offset: int, parts: Sequence[Buffer]) -> None:
+        self._executor_idle.wait(self._next_write_time - time.monotonic())
+        self._next_write_time = time.monotonic() + sum(map(len, parts)) / MIN_BYTES_PER_S
+        super().write(path, offset, parts)
