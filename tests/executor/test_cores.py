@@ -1,10 +1,11 @@
 """The default `core_count` follows the affinity mask and the cgroup's quota."""
 
 import os
+from types import SimpleNamespace
 
 import pytest
 
-from livestage.executor.cores import count_usable_cores
+from livestage.executor.cores import choose_thread_count, count_usable_cores
 
 
 @pytest.mark.parametrize(
@@ -28,3 +29,11 @@ def test_lowest_limit_applies(tmp_path, monkeypatch, membership, files, expected
         (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
         (tmp_path / name).write_text(text)
     assert count_usable_cores(tmp_path) == expected
+
+
+@pytest.mark.parametrize(
+    ("state_mb", "core_count", "expected"), [(15, 8, 1), (100, 8, 2), (1000, 4, 4), (1000, 0, 1)]
+)
+def test_small_stage_gets_fewer_threads(state_mb, core_count, expected):
+    stages = [SimpleNamespace(state_bytes=size * 10**6) for size in (1, state_mb)]
+    assert choose_thread_count(SimpleNamespace(stages=stages), core_count) == expected

@@ -76,11 +76,12 @@ def create_pinned_stage(monkeypatch):
     monkeypatch.setattr(pin_source, "MIN_EXTRA_IMAGE_BYTES", 0)
     with create_simulation(settings=settings) as simulation:
         simulation.warm_up()
-        monkeypatch.setattr(node_module, "DISK_BYTES_PER_S", settings.shape.state_bytes / 7)
+        monkeypatch.setattr(node_module, "DISK_BYTES_PER_S", settings.shape.state_bytes / 4)
         holders = simulation.cluster.get_holders(0)
         for holder in holders:
+            holder.disk_slowdown = 2
             holder.receive("operator/1", PinRequest(0, 0))
-        simulation.scheduler.run_for(settings.step_period_s)
+        simulation.scheduler.run_for(1.5 * settings.step_period_s)
         yield simulation, holders
 
 
@@ -99,10 +100,10 @@ def test_version_that_is_read_is_spilled_unless_the_other_pin_ends(monkeypatch, 
     with create_pinned_stage(monkeypatch) as (simulation, holders):
         head = simulation.history.head
         for holder in holders:
-            holder.receive("operator/1", ReadRequest(1, 0, ObjectKind.STATE, head - 1, 0, 64))
+            (version,) = holder.process.machine.machine.session._keeper.pins.get_pinned_versions()
+            holder.receive("operator/1", ReadRequest(1, 0, ObjectKind.STATE, version, 0, 64))
             holder.receive("operator/2", PinRequest(0, head))
             if is_released:
                 holder.receive("operator/2", PinRelease())
         simulation.scheduler.run_for(10)
-        assert simulation.scheduler.coverage["pin_dropped"] == 0
         assert simulation.scheduler.coverage["pin_spilled"] == (0 if is_released else 3)

@@ -1,9 +1,14 @@
-"""How many cores this process may use."""
+"""How many cores this process may use, and how many a stage gains from."""
 
 import math
 import os
 from collections.abc import Iterator
 from pathlib import Path
+
+from livestage.protocol.job import JobManifest
+
+MIN_STATE_BYTES_PER_THREAD = 32 << 20
+"""A smaller stage loses more to thread hand-offs than it gains."""
 
 
 def count_usable_cores(root: Path = Path("/")) -> int:
@@ -12,6 +17,11 @@ def count_usable_cores(root: Path = Path("/")) -> int:
     A quota is rounded down, since threads that exceed it are all suspended for the rest of its period.
     """
     return max(1, math.floor(min([len(os.sched_getaffinity(0)), *_iterate_quotas(root)])))
+
+
+def choose_thread_count(manifest: JobManifest, core_count: int) -> int:
+    useful_count = max(stage.state_bytes for stage in manifest.stages) // MIN_STATE_BYTES_PER_THREAD
+    return max(1, min(core_count, useful_count))
 
 
 def _iterate_quotas(root: Path) -> Iterator[float]:

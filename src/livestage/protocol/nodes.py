@@ -80,7 +80,7 @@ class WorkerConfig(NodeConfig, frozen=True, kw_only=True):
     drain_timeout_s: Annotated[float, Meta(ge=0)] = 60.0
     """The deadline of the drain that SIGTERM starts."""
     core_count: Annotated[int, Meta(ge=1)] | None = None
-    """Threads for tensor math. By default, the cores that the process may use over `host_worker_count`."""
+    """Threads for tensor math. By default, up to the usable cores divided by `host_worker_count`."""
     host_worker_count: Annotated[int, Meta(ge=1)] = 1
     """The workers that share this host."""
     max_bandwidth_mbps: Annotated[float, Meta(gt=0)] | None = None

@@ -13,6 +13,7 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 
 from livestage.compute.manifest import find_fingerprint_differences
+from livestage.executor.cores import choose_thread_count, count_usable_cores
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.job import JobManifest
 from livestage.protocol.state import StateDescriptor, StateImage
@@ -28,8 +29,6 @@ from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE, write_snapshot
 ProgressCallback = Callable[[int, int], None]
 """Receives each verified step and the last step."""
 
-MIN_STATE_BYTES_PER_THREAD = 32 << 20
-"""A smaller stage loses more to thread hand-offs than it gains."""
 MAX_STAGE_IMBALANCE = 1.25
 """The most stages of a process over the mean, up to which one process per core beats one per stage."""
 
@@ -95,12 +94,11 @@ def replay_states(
     last_step = log.last_step if until_step is None else until_step
     if not origin.step <= last_step <= log.last_step:
         raise InvalidInputError(f"until_step is {last_step}; expected {origin.step} to {log.last_step}")
-    core_count = len(os.sched_getaffinity(0)) if core_count is None else core_count
+    core_count = count_usable_cores() if core_count is None else core_count
     if core_count < 1:
         raise InvalidInputError(f"core_count is {core_count}; expected at least 1")
     stages = log.manifest.stages
     process_count = choose_process_count(len(stages), core_count)
-    useful_thread_count = max(stage.state_bytes for stage in stages) // MIN_STATE_BYTES_PER_THREAD
     with _explain_failure_by_fingerprint(log.manifest), contextlib.ExitStack() as stack:
         files = [stack.enter_context(open(create_memory_file("image"), "rb")) for _ in stages]
         plan = ReplayPlan(
@@ -109,7 +107,7 @@ def replay_states(
             last_step,
             channels=Channels.open(stack, process_count),
             image_descriptors=[file.fileno() for file in files],
-            thread_count=max(1, min(core_count // process_count, useful_thread_count)),
+            thread_count=choose_thread_count(log.manifest, core_count // process_count),
             parent_pid=os.getpid(),
         )
         collector = _ReportCollector([_start_process(stack, plan, index) for index in range(process_count)])

@@ -3,8 +3,9 @@
 A step needs the settled image and the next one. Pins and a checkpoint in progress may hold one more, or
 as many as fit `MIN_EXTRA_IMAGE_BYTES`. Further pinned images are *spilled* to disk and served from there. An
 update that would exceed the bound waits for that write, or for the checkpoint. To avoid that wait, a
-checkpoint shares a pin's image where it can, and otherwise starts after the pinned image is spilled. A leading
-holder gives up a pin that its peer reads from other holders, and a spill stops when it is no longer needed.
+checkpoint shares a pin's image where it can, and otherwise starts after the pinned image is spilled.
+
+A leading holder gives up a pin that is read from other holders, and a spill stops once it is not needed.
 """
 
 import math

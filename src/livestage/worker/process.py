@@ -9,7 +9,7 @@ from functools import partial
 from pathlib import Path
 
 from livestage.executor.call_queue import CallQueue
-from livestage.executor.cores import count_usable_cores
+from livestage.executor.cores import choose_thread_count, count_usable_cores
 from livestage.executor.handle import ProcessExecutor
 from livestage.executor.template import ExecutorTemplate
 from livestage.protocol.config_files import load_manifest
@@ -42,7 +42,9 @@ def run_worker(config: WorkerConfig) -> int:
     sys.setswitchinterval(_GIL_SWITCH_INTERVAL_S)
     data_directory = Path(config.data_directory)
     file_system = LocalFileSystem(data_directory)
-    core_count = config.core_count or max(1, count_usable_cores() // config.host_worker_count)
+    core_count = config.core_count or choose_thread_count(
+        manifest, count_usable_cores() // config.host_worker_count
+    )
     template = ExecutorTemplate(manifest, core_count, should_fork=True)
     with contextlib.closing(template), lock_directory(data_directory):
         refusal = template.wait_for_refusal() or _check_disk_limit(config, manifest)
