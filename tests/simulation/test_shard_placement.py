@@ -214,3 +214,15 @@ def test_step_commits_if_the_only_sources_of_two_shards_supply_nothing(slot: int
             )
         )
         simulation.require_progress("link_drop")
+
+
+@pytest.mark.parametrize("slots", [(0, 0), (0, 1), (2, 1)])
+def test_no_server_moves_for_hung_holders_that_their_stages_can_replace(slots: tuple[int, int]) -> None:
+    trace: list[str] = []
+    with create_simulation(settings=replace(SHARDED, server_count=9), trace=trace.append) as simulation:
+        simulation.warm_up()
+        for stage, slot in enumerate(slots):
+            simulation.cluster.executors[get_slots(simulation, stage)[slot].name].should_hang = True
+        simulation.require_progress("hangs")
+        assert sum(time_s > 4.0 for time_s in simulation.service_times_s[3:]) == 1
+        assert not [line for line in trace if "member_moving" in line]

@@ -30,6 +30,8 @@ class _StageWork:
     current: StageAssignment
     cut_off_holders: set[str] = field(default_factory=set)
     """Those that have reported in this step that their inputs do not arrive."""
+    is_overdue: bool = False
+    """It then keeps its further holders, also once their votes have confirmed every shard."""
 
 
 class Assignments:
@@ -107,6 +109,11 @@ class Assignments:
 
     def is_avoided(self, name: str) -> bool:
         return name in self._avoided_holders
+
+    def can_vote(self, worker: WorkerState) -> bool:
+        """Return false for a holder that fails, is avoided, or still computes a step that is stuck."""
+        is_hung = self._is_blocked and worker.report is not None and worker.report.is_computing
+        return self._is_working(worker) and not (is_hung or self.is_avoided(worker.member.name))
 
     def add_runnable_steps(self) -> None:
         for step in range(self._state.head + 1, self._clock.runnable_step + 1) if self._layouts else ():
@@ -194,14 +201,17 @@ class Assignments:
             )
             for shard in self._committer.find_unconfirmed_groups(index) if self._overdue_count else ():
                 counts[shard] += self._overdue_count
+                work.is_overdue = True
             for shard, undecided_count in self._committer.undecided_counts.get(index, {}).items():
                 counts[shard] = max(counts[shard], QUORUM_SIZE + undecided_count)
-        excluded = work.cut_off_holders | self._avoided_holders.keys()
-        connected = _prefer_holders(holders, [w for w in holders if w.member.name not in excluded])
+        connected = holders
+        for excluded in (self._avoided_holders, work.cut_off_holders):
+            connected = _prefer_holders(connected, [w for w in connected if w.member.name not in excluded])
         names = [worker.member.name for worker in connected]
         retained = {w.member.name for w in stage.holders if not w.is_responsive or w in holders}
         planned = work.planned
-        if max(counts) == job.computations_per_shard and _is_complete(planned, set(names), max(counts)):
+        is_usual = max(counts) == job.computations_per_shard and not work.is_overdue
+        if is_usual and _is_complete(planned, set(names), max(counts)):
             work.current = planned
         else:
             current = shard_layout.retain_holders(work.current, retained)

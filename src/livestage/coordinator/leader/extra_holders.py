@@ -92,10 +92,7 @@ class ExtraHolders:
             holders = self._fleet.stages[halt.stages[0]].get_live_holders()
             if len(halt.last_holders) < len(holders) and self._committer.get_counted_votes()[halt.stages[0]]:
                 self._add_holder(halt.stages[0], 1, cause)  # The fault is the server's, not the batch's.
-        elif (
-            self._health.get_stuck_time() is not None
-            and now - self._added_time > self._health.get_stuck_timeout()
-        ):
+        elif self._is_step_stuck() and now - self._added_time > self._health.get_stuck_timeout():
             self._added_time = now
             if (stuck_stage := self._find_stuck_stage()) is not None:
                 self._add_holder(stuck_stage, MAX_EXTRA_HOLDERS, cause)
@@ -103,6 +100,13 @@ class ExtraHolders:
             self._needed_time = now
         elif now - self._needed_time > TIMEOUTS.trend_s:
             self.counts = {}
+
+    def _is_step_stuck(self) -> bool:
+        """With shards, a stuck step's work is first repeated within each stage, which needs no copy."""
+        timeout_s = self._health.get_stuck_timeout()
+        if self._context.job.data_parallel_size > 1:
+            timeout_s += min(timeout_s, TIMEOUTS.deadline_margin_s)
+        return (self._health.get_stuck_time() or 0.0) > timeout_s
 
     def _is_fleet_steady(self) -> bool:
         """Otherwise a healthy holder can be half as fast, because it serves a further member."""

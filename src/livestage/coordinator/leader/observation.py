@@ -46,6 +46,7 @@ def observe_shards(roster: Roster, stage: int, holders: list[WorkerState], assig
         name = worker.member.name
         server = roster.servers[name]
         server.has_shard, server.is_departing = name in needed_holders, assignments.is_departing(name)
+        server.can_vote = assignments.can_vote(worker)
         server.is_late |= assignments.is_avoided(name)
 
 

@@ -176,10 +176,10 @@ def _take_from_largest_stage(plan: _StagePlan, plans: list[_StagePlan], roster: 
     ):
         if not roster.has_state_to_keep(roster.stages[source.index]):
             servers = source.learners + source.holders
-        elif len(source.holders) < QUORUM_SIZE:
+        elif sum(server.can_vote or is_short for server in source.holders) < QUORUM_SIZE:
             continue
         else:
-            current = [server for server in source.holders if server.version >= roster.head]
+            current = [s for s in source.holders if s.version >= roster.head and (s.can_vote or is_short)]
             servers = source.learners + [
                 s for s in source.holders if len(current) - (s in current) >= QUORUM_SIZE
             ]

@@ -35,6 +35,8 @@ class Server:
     is_late: bool = False
     usual_busy_s: float = 0.0
     """A holder's time for one shard and the update, or 0 before it is known."""
+    can_vote: bool = True
+    """False for a holder in a job with shards that is live but completes no step."""
     has_shard: bool = False
     """The holder has a shard in a step that views list."""
     is_departing: bool = False
