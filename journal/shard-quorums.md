@@ -30,13 +30,14 @@ and its output is not.
 ## Cost
 
 A stage's votes are grouped once, and again only when they change. CPU time of the leader's handlers in the simulator, for
-each 2 s step, with ten holders a stage and 36 slices. One run each, on a host with a load average of 20 to 45:
+each 2 s step, with ten holders a stage and 36 slices. One run each, on a host with a load average of 20 to 70:
 
 | Servers | Shards | Votes and commit | Assignments | Views | Whole leader, with the simulated network |
 |---|---|---|---|---|---|
 | 240 | 1 | 6 ms | 0 | 16 ms | 0.23 s |
 | 240 | 4 | 27 ms | 15 ms | 23 ms | 0.26 s |
 | 1,000 | 1 | 33 ms | 0 | 99 ms | 1.31 s |
-ROW1000
+| 1,000 | 4 | 271 ms | 144 ms | 177 ms | 2.30 s |
 
-Heartbeats are the largest part in every row.
+Heartbeats are the largest timed part in every row. They do not depend on shards, yet took 0.38 s and 0.52 s in the last two
+rows, which shows the noise. At 1,000 servers, the leader may need a whole core; that needs a measurement on real machines.
