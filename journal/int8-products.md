@@ -39,6 +39,11 @@ skips the same steps. The integers are stored in both orientations, so one kerne
 **Blocks of 1,024 terms.** 1,024 x 127² is below 2^24, so a block's sum is exact even as a float32. That one rule prevents
 overflow, confines an outlier to its block, and is the cache blocking.
 
+**Output gradients are dithered for the weight gradient.** The first version rounded them to the nearest integer, and cost
+0.81% of validation loss on text in one seed. An exact weight gradient in the output layer alone gave 0.03%, and stochastic rounding
+there 0.08%: a softmax has a few large gradients and many small ones of the other sign, which became zero. The dither is a hash
+of the value's bits, so it needs no seed. It trades that bias for noise. See `learning-tests.md`.
+
 **AVX2.** `vpmaddubsw` on |b| and a x sign(b) cannot saturate. It takes four instructions for 32 products, and reached 126 to
 136 GOP/s beside a float32 peak of 93. Seven-bit weights would save one instruction, but all forms must share the bits.
 

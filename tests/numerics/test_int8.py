@@ -48,16 +48,17 @@ def compute_products(inputs, weight, gradients, bias=None) -> list[torch.Tensor]
     ]
 
 
-def quantize_rows(values: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor]:
+def quantize_rows(values: torch.Tensor, is_dithered: bool = False) -> tuple[torch.Tensor, torch.Tensor]:
     maxima = values.abs().amax(1, keepdim=True)
     limits = torch.full_like(maxima, 127)
-    return (values * (limits / maxima)).round(), maxima / limits
+    hashes = values.view(torch.int32).long() * 0x9E3779B1 % 2**32 >> 20
+    return (values * (limits / maxima) + is_dithered * (hashes - 2047.5) / 4096).round(), maxima / limits
 
 
-def multiply_blocks(a: torch.Tensor, b_blocks, addend: torch.Tensor) -> torch.Tensor:
+def multiply_blocks(a: torch.Tensor, b_blocks, addend: torch.Tensor, is_dithered=False) -> torch.Tensor:
     """Return `a @ b.T + addend`, given the integers and scales of each block of `b`."""
     for block, (b_integers, b_scales) in zip(a.split(BLOCK_DEPTH, 1), b_blocks, strict=True):
-        a_integers, a_scales = quantize_rows(block)
+        a_integers, a_scales = quantize_rows(block, is_dithered)
         sums = (a_integers.long() @ b_integers.long().T).float()
         addend = ((sums * b_scales.T).double() * a_scales + addend).float()
     return addend
@@ -73,12 +74,14 @@ def test_products_have_the_bits_of_their_definition(shape) -> None:
         multiply_blocks(
             gradients * scales.T, [(block.T, one) for block in integers.split(BLOCK_DEPTH)], zero
         ),
-        multiply_blocks(gradients.T, map(quantize_rows, inputs.T.split(BLOCK_DEPTH, 1)), zero),
+        multiply_blocks(
+            gradients.T, map(quantize_rows, inputs.T.split(BLOCK_DEPTH, 1)), zero, is_dithered=True
+        ),
     ]
     unquantized = [inputs @ weight.T + bias, gradients @ weight, gradients.T @ inputs]
     for index, actual in enumerate(compute_products(inputs, weight, gradients, bias)):
         assert torch.equal(actual, expected[index])
-        assert (actual - unquantized[index]).norm() < 0.05 * unquantized[index].norm()
+        assert (actual - unquantized[index]).norm() < 0.07 * unquantized[index].norm()
 
 
 def test_weight_gradient_accumulates_and_bias_gradient_is_unquantized() -> None:
@@ -86,9 +89,17 @@ def test_weight_gradient_accumulates_and_bias_gradient_is_unquantized() -> None:
     actual = initial.clone()
     bias_gradient = compute_parameter_gradients([gradients], [inputs], actual, accumulate=True)
     blocks = map(quantize_rows, inputs.T.split(BLOCK_DEPTH, 1))
-    assert torch.equal(actual, multiply_blocks(gradients.T, blocks, initial))
+    assert torch.equal(actual, multiply_blocks(gradients.T, blocks, initial, is_dithered=True))
     sums = [block.numpy().cumsum(0)[-1] for block in gradients.split(BLOCK_DEPTH)]
     assert np.array_equal(bias_gradient.numpy(), sum(sums))
+
+
+def test_weight_gradient_keeps_the_sum_of_small_output_gradients() -> None:
+    torch.manual_seed(0)
+    gradients, actual = torch.rand(1024, 64) / 512, torch.empty(64, 1)
+    gradients[0] = -1  # As for the target class of a softmax.
+    compute_parameter_gradients([gradients], [torch.ones(1024, 1)], actual, accumulate=False)
+    assert (actual[:, 0] - gradients.sum(0)).mean().abs() < 0.05
 
 
 @pytest.mark.parametrize("signs", [(1, 1, 1), (-1, -1, -1), (1, -1, 1), (-1, 1, 1)], ids=str)

@@ -41,8 +41,8 @@ struct Int8Kernels {
   // Includes one row in each column's maximum magnitude and sum.
   void (*scan_columns)(const float* values, int64_t count, uint32_t* magnitudes, float* sums);
   // Like `round_row`, with a factor and a running sum for each column.
-  void (*round_columns)(const float* values, int64_t count, const float* factors, int offset, uint8_t* target,
-                        uint32_t* sums);
+  void (*round_columns)(const float* values, int64_t count, const float* factors, int offset,
+                        bool is_dithered, uint8_t* target, uint32_t* sums);
 };
 
 Int8Kernels create_vnni_int8_kernels();

@@ -125,7 +125,8 @@ void pack_column_strip(const float* const* rows, int offset, int64_t block, int6
   for (int64_t k = 0; k < depth; k += PANEL_ROWS) {
     for (int64_t i = 0; i < PANEL_ROWS; ++i) {
       const int64_t count = k + i < depth ? width : 0;
-      if (count > 0) kernels.round_columns(read_row(k + i), count, factors, offset, integers[i], sums);
+      if (count > 0)
+        kernels.round_columns(read_row(k + i), count, factors, offset, offset == 0, integers[i], sums);
       std::fill(integers[i] + count, integers[i] + padded_width, offset);
     }
     interleave_columns(&integers[0][0], STRIP_COLUMNS, block * BLOCK_DEPTH + k, first_column / PANEL_ROWS,

@@ -49,11 +49,18 @@ KERNEL_TARGET void scan_columns(const float* values, int64_t count, uint32_t* __
   }
 }
 
+// A pseudorandom function of `value`, uniform between -0.5 and 0.5. Its margin keeps 127 from rounding to
+// 128.
+KERNEL_TARGET inline float compute_dither(float value) {
+  return (static_cast<int32_t>(get_bits(value) * 0x9E3779B1u >> 20) - 2047.5f) * 0x1p-12f;
+}
+
 KERNEL_TARGET void round_columns(const float* values, int64_t count, const float* factors, int offset,
-                                 uint8_t* __restrict target, uint32_t* __restrict sums) {
+                                 bool is_dithered, uint8_t* __restrict target, uint32_t* __restrict sums) {
   const float addend = ROUNDING_ADDEND + offset;
   for (int64_t i = 0; i < count; ++i) {
-    const uint32_t bits = get_bits(values[i] * factors[i] + addend);
+    const uint32_t bits =
+        get_bits(values[i] * factors[i] + (is_dithered ? compute_dither(values[i]) : 0) + addend);
     target[i] = bits;
     sums[i] += bits - get_bits(addend);
   }
