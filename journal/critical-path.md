@@ -7,7 +7,7 @@ ones are from a shared 32-core host at load averages of 35 to 100, and are noisy
 
 The worker's machine is synchronous, so the driver knows the cause of every action: the event being handled. It records that
 with each task and message, and the client walks back from the last vote. No rule about the step's structure is needed, so
-shards, recoveries and backlogs work alike. Recording is always on, because a stall is noticed only afterward.
+shards, recoveries and backlogs work alike. Recording is always on, because a stall is noticed only afterward. An event costs 3 µs (local).
 
 - The client takes each clock from the fastest of eight round trips. An error moves time between two hops, and changes no sum.
 - **Failed:** ending the walk at an event without a cause. One timer-driven request turned 89% of a step into "waiting". The walk
@@ -52,16 +52,31 @@ BBR stays in its startup phase on these bursts, so three flows raised the round 
 | Pacing capped at BBR's own estimate while the link has a queue | 205 / 308 | 263 / 441 |
 
 The last needs no link rate. Repeated at a load average of 100 with queues of 50, 20 and 8 ms, its means were 355, 385 and 495 against
-355, 455 and 516. That is too little evidence to change every connection, so the transport is unchanged.
+355, 455 and 516.
+
+The same traffic on separate machines, as the mean of 11 steps for each group of four:
+
+| Variant | ms | Unchanged, on the same groups |
+|---|---|---|
+| Cubic | 310, 251, 507 | 171, 207, 269 |
+| BBR restarted every 0.1 s | 181, 220, 198 | 171, 207, 269 |
+| `max_bandwidth_mbps = 980` | 198, 171, 264 | 171, 207, 269 |
+
+Two of nine groups took up to 3 s under several variants, with few retransmissions, which suggests a shared physical link. The capped
+pacing did not run there, because of a bug in my script. No variant is clearly better, so the transport is unchanged.
 
 ## Background work
 
 | Seen | Change | Gain |
 |---|---|---|
-| A forward pass beside a checkpoint takes 1.2 times as long (median of 17 checkpoints, 0.9 to 1.5) | A checkpoint slows from about 1,500 to 250 MB/s while the executor is busy | Not measured |
+| A forward pass beside a checkpoint takes 1.14 times as long (median of 17 checkpoints, 0.9 to 1.5) | A checkpoint slows from about 1,500 to 250 MB/s while the executor is busy | Not measured |
 | All holders of a stage spill the same version, although copies and exports avoid the leading ones | A leading holder drops a version that nobody has read. Its reader loses a spare source | In the simulator, commits no longer wait for an 8 s spill |
 | A pin that ends at once, as in a copy's comparison, costs a whole spill | A spill stops once it is not needed | Not measured |
-| A single reader shares the link with the exchange | The bulk gate holds it then | 319 against 337 ms, within the noise, and a copy 15% slower (local) |
+
+Before these changes, an export's pins started 20 checkpoints at once, and that step stalled 0.48 s.
+
+**Failed:** holding a single reader back during the exchange (`7832db2`). On separate machines the exchange took 217 and 165 ms instead of
+177 and 187, and the copy fell from 52 and 45 MB/s to 27 and 17. It helped only in one of the two slow groups, with 551 against 1,485 ms.
 
 Spills are not slowed, because an update can wait for one. Lowering the disk thread's priority was not tried: it could be preempted
 while it holds the GIL.

@@ -84,19 +84,6 @@ async def test_single_reader_is_not_held(sender: Sender) -> None:
 
 
 @run_with_sender
-async def test_single_reader_is_held_only_during_a_gradient_exchange(sender: Sender) -> None:
-    sender.gate.record_exchange()
-    sender.send_tensor()
-    sender.request_writes("first")
-    assert sender.writes == []
-    await sender.advance_time(0.5)
-    sender.send_tensor()
-    await sender.advance_time(0.1)
-    sender.request_writes("first")
-    assert sender.writes == ["first", "first"]
-
-
-@run_with_sender
 async def test_held_writes_resume_in_order_when_the_tensor_is_acknowledged(sender: Sender) -> None:
     await sender.hold_writes()
     sender.receive_tensor()

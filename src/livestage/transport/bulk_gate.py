@@ -2,8 +2,7 @@
 
 The receiver's window bounds the queue that a copy adds, but a shared queue still gives the copy part of
 the link, and several readers each get one. Only the sender knows when its tensors need all of it. A single
-reader is held only during a gradient exchange, which fills the link. Beside other tensors it adds little
-stall, and holding it slows a saturated job's migration.
+reader is not held, since it adds little stall and holding it slows a saturated job's migration.
 """
 
 import asyncio
@@ -38,9 +37,6 @@ class BulkGate:
 
     def record_tensor(self, live_socket: socket.socket) -> None:
         self._tensor_times[live_socket] = time.monotonic()
-
-    def record_exchange(self) -> None:
-        self._shared_until_time = max(self._shared_until_time, time.monotonic() + _MAX_BURST_S)
 
     def forget_socket(self, live_socket: socket.socket) -> None:
         self._tensor_times.pop(live_socket, None)

@@ -15,7 +15,7 @@ from functools import partial
 from typing import Any
 
 from livestage.protocol.errors import InvalidInputError
-from livestage.protocol.messages import PROTOCOL_VERSION, BulkMessage, GradientPayload, Message
+from livestage.protocol.messages import PROTOCOL_VERSION, BulkMessage, Message
 from livestage.protocol.nodes import TlsConfig
 from livestage.transport import sockets, stripes
 from livestage.transport.bulk_gate import BulkGate
@@ -136,8 +136,6 @@ class Network:
         except InvalidInputError as error:
             self._log_problem("message_too_large", peer, f"{type(message).__name__}: {error}")
             return
-        if type(message) is GradientPayload:
-            self.bulk_gate.record_exchange()
         link = self._get_link(peer, Channel.BULK if isinstance(message, BulkMessage) else Channel.LIVE)
         if link.connections:
             if not self._send_frame(link.connections[0], frame):
