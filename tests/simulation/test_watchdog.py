@@ -47,7 +47,8 @@ def test_shard_that_is_slow_on_each_of_its_holders_is_left_running(monkeypatch: 
         for node in cluster.workers:
             node.compute_slowdown = 1.001
         resume_feed(simulation)
-        simulation.wait_until(lambda: cluster.get_status().slow_stages == (1,), 15, "test", "a report")
+        simulation.scheduler.run_for(6)
+        assert not simulation.scheduler.run_until(lambda: cluster.get_status().slow_stages != (1,), 18, 0.1)
         simulation.wait_until(lambda: simulation.history.head >= step, 45, "test", "a commit")
         assert (coverage["step_failed"], coverage["halted"]) == (0, 0)
 

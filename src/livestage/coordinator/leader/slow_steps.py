@@ -6,14 +6,16 @@ from livestage.protocol.shards import StageAssignment
 
 
 def is_step_slow(stage: StageWorkers, head: int, assignment: StageAssignment) -> bool:
-    """Return whether all live holders of a shard that have `head`, and at least two, are in a slow call."""
-    is_slow_by_name = {
-        worker.member.name: worker.report is not None and worker.report.slow_step == head + 1
-        for worker in stage.get_live_holders()
-        if worker.version >= head
-    }
-    groups = (
-        [is_slow_by_name[name] for name in names if name in is_slow_by_name]
-        for names in assignment.list_shard_holders() or [tuple(is_slow_by_name)]
+    """Return whether all live holders of a shard that have `head`, and at least two, are in a slow call.
+
+    An overdue shard gets further holders, whose calls are not slow yet. They must compute, until one is slow.
+    """
+    reports = {w.member.name: w.report for w in stage.get_live_holders() if w.version >= head}
+    slow = {name for name, report in reports.items() if report and report.slow_step == head + 1}
+    if len(slow) < QUORUM_SIZE:
+        return False
+    idle = {name for name, report in reports.items() if not (report and report.is_computing)}
+    return len(slow) == len(reports) or any(
+        len(slow.intersection(names)) >= QUORUM_SIZE + (not idle.isdisjoint(names))
+        for names in assignment.list_shard_holders()
     )
-    return any(len(group) >= QUORUM_SIZE and all(group) for group in groups)
