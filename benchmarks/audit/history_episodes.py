@@ -53,6 +53,7 @@ class HistoryEpisodes(OperatorEpisodes):
             self._require_command(False, "log", "verify", "--timeout", "2")
             self._require_command(True, "history", "show")
             self._require_command(True, "history", "choose", intact, "--yes")
+            self._wait_until(lambda: all(map(self._is_abandoned, forked)), "the advice to rename directories")
             with self._hold_fault("kill", forked, "empty"):
                 directories = [
                     str(cluster.get_data_directory(name).rename(cluster.directory / secrets.token_hex(4)))
@@ -91,6 +92,9 @@ class HistoryEpisodes(OperatorEpisodes):
 
     def _has_conflict(self, name: str) -> bool:
         return self._cluster.client.get_history_summary(name).has_conflict
+
+    def _is_abandoned(self, name: str) -> bool:
+        return "carry-over" in (self._cluster.client.get_history_summary(name).problem or "")
 
     def _record_boot_without_workers(self) -> None:
         with self._record_fault("boot_without_workers", []):

@@ -1,0 +1,75 @@
+# Audit of shards, int8 and the history commands
+
+Written by a model that wrote none of livestage. Shards had run mostly in the simulator. The
+[first](promise-audit.md) and [second](operator-audit.md) audits list the older promises, whose checks all apply here too.
+
+## Promises and checks
+
+| Promise | Check |
+|---|---|
+| The weights depend on the job file, never on the fleet | step plans: each step has the job's shards and number formats. P2 replay: the audit's own loop, which runs the shards in reverse order, gives every state digest and every sum's digest. `tests/faults/test_shards.py` compares three fleets and a replay |
+| The update is the whole batch's, and few bits add noise but no bias | gradients: every 16th step runs again, unsharded in float32, and is compared with the decoded sums |
+| Uneven and empty shards work | A fifth of the batches have 1 to K + 1 rows |
+| Two disks rebuild each committed step, from records that have only sums | P1 two copies, removals |
+| Any one holder suffices, also lagging and after a power loss | `keep_one_holder`, `tests/faults/test_shards.py` |
+| Only a worker that miscomputes is blamed | quarantines: none, since the audit flips no bit in memory |
+| A slow batch is reported, left running and skippable | faulty batches. false halts now rejects a halt at a hung batch |
+| No timeout lets coordinators count without workers | boots: nothing is acknowledged in 12 s, on current, old and empty disks |
+| `start` overrides that | `start_without_workers` |
+| Two histories are reported, the chosen one loses nothing, and `carry-over` adds each other batch once | `fork_from_old_images`, `fork_from_empty_disks`, on etcd: exit codes, P1, P6, forked batches |
+
+The audit shares the executor and the codec's decoder with the product. Not audited: the speed targets, validation loss,
+`check`'s recommendations, the feed, and flipped bits in pieces and sums, which only the simulator injects. SIGKILL keeps unsynced writes.
+
+With 2 bits, int8 and 16-bit boundaries, 54 comparisons gave losses within 0.05%, projections on the exact gradient of
+0.989 to 1.011, and a median relative error of 0.50.
+
+## Faults found
+
+None lost data or gave a wrong result.
+
+| Fault | Found by | Cause |
+|---|---|---|
+| A batch that is slow in one shard was interrupted after 20 s, and halted the job | `hang_batch`, seed 3 | A stage was slow only if all holders were. Spares that the stuck step brought in were idle. Now one shard's holders suffice |
+| One hung executor stalled step after step, 4 s each | `each_holder_is_the_only_survivor_in_turn` | The leader restored the planned assignment once the further votes had arrived, before the commit, and so avoided nobody. 14 of 24 simulated cases had it, and 1 after the fix |
+| Hung executors in two adjacent stages, without spares, stopped commits for over 30 s, with a false `model_error` | `lagging_survivors_in_adjacent_stages` | The two stuck stages took each other's working holders, 101 times in 25 s |
+
+My first guess for the second, a fallback to all holders when too few are preferred, changed none of the 24 cases.
+
+Two etcd members that are created anew beside a third with the old data can leave no majority, with the message "etcd has no
+majority". The manual has all three emptied, and `fork_from_empty_disks` now does that.
+
+`history choose` returns before the choice is in the store. Seed 4 emptied the other coordinators 0.4 s later, without waiting
+for `history show` to name them as the manual says. They read the abandoned history from etcd again, and no leader started.
+Nothing was lost. The episode now waits; the command is unchanged.
+
+## The fault tests with shards
+
+`--sharded` keeps every assertion and limit. These parts of the setup differ, because the tests' preconditions did not hold otherwise:
+
+| Difference | Reason |
+|---|---|
+| One computation a shard where a test has a spare and under four holders | Two would make the spare a holder. The tests of flipped bits get twice the holders instead |
+| Twice the step period where a holder computes both shards | It keeps the load |
+| A replay is stopped at its update, not in a pass | A sharded record has no passes |
+| 32 bits and a wider layer in the disk tests, 8 bits in the test of a slow copy | They need step records as large as the unsharded ones |
+
+## Changed tests since ac6e081
+
+I read every modified or deleted line of `git diff ac6e081 1e8730e -- tests benchmarks/audit`, and of the history checker.
+
+| Change | As strict? |
+|---|---|
+| A hung batch expects `slow_stages`, not a halt (simulator, executor test, audit) | Yes, for the new requirement. The 30 s stay, and both tests forbid a halt. The audit still accepted a later halt; now it does not, which is how it reported the first fault. The hung call's traceback is no longer reported or asserted |
+| Four cases of a second id 72 hours later, and `lane` as 36 ones and 36 twos, are removed | **No.** These files were refused, and now load as one series. The new rule requires it ("a column divides series only if it is plainly an id, or grid slots repeat without it"). I ran all five: no value is averaged or lost, and the printed roles show it. `test_column_roles.py` asserts the new reading |
+| The `dots` date has a four-digit year | Yes. The old file is refused as ambiguous, with the option to pass |
+| `LocalCluster(stopped_nodes)` leaves those workers out of the coordinators' list | Yes. It changes only the first start, before any fault |
+| `test_version_1.py` starts all nodes, not only the coordinator | Yes. A coordinator now waits for workers, and the assertion is the same |
+| Three mutation targets in `test_rollbacks.py` | Yes. Same scenarios and violations, for code that moved. One mutation is new |
+| 5 s instead of 20 s in `test_events.py` | Yes for the events: 20 s is now an outage, which has its own test. `"after 5"` also matches 50 s |
+| The simulator's and the history's checkers for shards | Unchanged for one shard. With shards, a vote is compared without `forward_output`, and each piece and sum must have its computations. The history checker cannot compare adjacent stages' tensors, which the log lacks; its replay does |
+| `two_faults` from 60 s to 30 s, a cut link from 1.0 s to 0.2 s, the coordinators' invariants | Stricter |
+| `test_subscription.py`: a broken link is left within 160 or 400 ms | Stricter. The lower bound moved to a test with a long round trip |
+| The estimates' test moved to `test_estimates.py` | It lost one assertion, that a saturated job has no migration time. It is no fault test |
+| Seeds below 1,000,000 and the simulator's fault draws | Unchanged for one shard |
+| One row format in `test_feed.py`; imports, renames and further parameters | Yes. The row now repeats a slot, as the new rule requires |
