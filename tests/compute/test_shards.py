@@ -201,6 +201,16 @@ def test_trial_and_running_job_refuse_by_name(model, action, message):
         )
 
 
+def test_global_cache_is_refused_again_after_a_load():
+    process_state.STATISTICS.clear()
+    pipeline = LocalPipeline(create_job(ProcessModel, action="cache_input_mean"))
+    for _ in range(2):
+        with pytest.raises(InvalidInputError, match="fills the global cache"):
+            pipeline.run_step(create_triggering_batch(9))
+        for executor in pipeline.executors:
+            executor.load(executor.capture())
+
+
 def test_trial_refuses_a_global_cache_that_splitting_the_module_has_filled():
     process_state.TABLES.clear()
     with pytest.raises(InvalidInputError, match="fills the global cache"):

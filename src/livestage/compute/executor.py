@@ -167,6 +167,8 @@ class TorchStageExecutor:
     def load(self, image: StateImage) -> None:
         if not self._is_built:
             self._build()
+        if self._passes is not None and self._passes.spec.loss_mode is LossMode.WHOLE_BATCH:
+            self.built.state.global_variables.discard_changes()  # `begin_step` would accept them unchecked.
         self._end_step()
         self._host_attributes = None
         self.built.state.load(image)
@@ -298,6 +300,7 @@ class TorchStageExecutor:
             variables.discard_changes()
             with contextlib.suppress(Exception), suppress_output():  # The model may reject the variant.
                 self._repeat_passes(transcript.create_variant())
+            self._end_step()  # The load must keep the variant's entries.
             self.load(self.capture())
             paths = list(dict.fromkeys(path for path, _ in entries))
             self._repeat_step(transcript, parent, total, create_cache_error(paths))
