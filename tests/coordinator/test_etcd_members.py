@@ -23,6 +23,20 @@ def test_probe_names_dead_members_and_one_without_a_majority(tmp_path):
         assert asyncio.run(probe_states(etcd.store_config)) == ["down", "down", "lagging"]
 
 
+def test_probe_names_the_members_without_a_peer_connection(tmp_path):
+    async def wait_for_unreachable_members(config, expected):
+        prober = EtcdMemberProber(config, "job")
+        async with asyncio.timeout(30):
+            while [member.unreachable_members for member in await prober.probe_members()] != expected:
+                await asyncio.sleep(0.1)
+        await prober.close()
+
+    with LocalEtcd(tmp_path) as etcd:
+        asyncio.run(wait_for_unreachable_members(etcd.store_config, [(), (), ()]))
+        etcd.kill_member(0)
+        asyncio.run(wait_for_unreachable_members(etcd.store_config, [(), ("etcd-0",), ("etcd-0",)]))
+
+
 def test_alarm_without_a_member_id_is_reported_for_every_member(tmp_path):
     async def raise_and_probe_alarm(config):
         gateway, prober = EtcdGateway(config), EtcdMemberProber(config, "job")

@@ -95,6 +95,11 @@ def create_follower_facts(**fields):
         (LOST_STAGE, ["w6"], ["w0", "w3"]),
         (create_facts(members={"c1": DOWN}), ["c1", "coordinator/c0"], ["c0", "etcd/c2"]),
         (create_facts(members={"c1": LAGGING}), ["c1"], ["c0"]),
+        (
+            create_facts(members={"c1": {"unreachable_members": ("c2",)}}),
+            ["c1", "c2", "coordinator/c0"],
+            ["c0", "etcd/c0"],
+        ),
         (create_facts(coordinators={"c1": OFFLINE}), ["c1", "etcd/c0"], ["c0"]),
         (create_facts(coordinators={"c1": {"is_refilling": True}}), ["c1"], ["coordinator/c2"]),
         (create_facts(coordinators={"c1": {"damaged_step_count": 1}}), ["c1"], ["c0"]),

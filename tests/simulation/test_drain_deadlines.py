@@ -101,6 +101,17 @@ def test_short_notice_keeps_the_stage_with_a_long_stall_that_is_forecast(setting
         assert max(simulation.service_times_s) > STALL_LIMIT_S
 
 
+def test_forecast_names_the_assumed_rate_until_a_copy_has_measured_a_link() -> None:
+    with create_simulation(settings=LARGE_STATE) as simulation:
+        simulation.warm_up()
+        names = [simulation.cluster.get_holders(1)[0].name]
+        (status,) = call_method(simulation, "drain_workers", names, 8.0, False)
+        assert (status.assumed_link_mbps, status.risk) == (1000, None)
+        simulation.scheduler.run_for(2)
+        (status,) = call_method(simulation, "drain_workers", names, 8.0, True)
+        assert status.assumed_link_mbps is None and "notice is too short" in status.risk
+
+
 def test_stall_limit_holds_if_a_holder_stays() -> None:
     with create_simulation(settings=LARGE_STATE) as simulation:
         assert reclaim_holders(simulation, 1, 14.5).max_stall_s <= STALL_LIMIT_S

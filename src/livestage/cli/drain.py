@@ -93,8 +93,16 @@ def _wait_for_release(client: Client, forecast: list[DrainStatus], deadline: flo
 
 
 def _format_statuses(statuses: list[DrainStatus]) -> str:
-    rows = [(status.worker, _describe_release(status), status.risk or "-") for status in statuses]
+    rows = [(status.worker, _describe_release(status), _describe_risk(status)) for status in statuses]
     return format_table(("WORKER", "RELEASE", "RISK"), rows)
+
+
+def _describe_risk(status: DrainStatus) -> str:
+    if status.risk is None and status.assumed_link_mbps is not None:
+        return (
+            f"unknown: no link has been measured, and the forecast assumes {status.assumed_link_mbps:g} Mbps"
+        )
+    return status.risk or "-"
 
 
 def _describe_release(status: DrainStatus) -> str:

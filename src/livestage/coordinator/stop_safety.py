@@ -7,7 +7,7 @@ from livestage.coordinator.links import describe_missing_links
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.health import StopAssessment
 from livestage.protocol.quorum import QUORUM_SIZE
-from livestage.protocol.status import ClusterFacts, CoordinatorStatus, StoreMemberState
+from livestage.protocol.status import ClusterFacts, CoordinatorStatus, StoreMemberState, StoreMemberStatus
 from livestage.protocol.text import format_names, format_stages
 
 COORDINATOR_PREFIX = "coordinator/"
@@ -92,6 +92,19 @@ def _check_store(facts: ClusterFacts, stopped: set[str]) -> Iterator[str]:
     advice = f" Replace the diverged etcd member of {format_names(diverged)}." if diverged else ""
     for reason in _check_majority("healthy etcd members", len(facts.store_members), stopped, unfit):
         yield reason + advice
+    remaining = [item for item in facts.store_members if item.name not in stopped | unfit]
+    majority = get_majority(len(facts.store_members))
+    if stopped and len(remaining) >= majority > max(_count_connected(item, remaining) for item in remaining):
+        names = format_names([item.name for item in remaining])
+        yield f"The etcd members of {names} lack the links to elect a leader. Restore their peer ports first."
+
+
+def _count_connected(member: StoreMemberStatus, members: list[StoreMemberStatus]) -> int:
+    """The count includes `member`."""
+    return sum(
+        other.name not in member.unreachable_members and member.name not in other.unreachable_members
+        for other in members
+    )
 
 
 def _check_majority(description: str, count: int, stopped: set[str], unfit: set[str]) -> Iterator[str]:

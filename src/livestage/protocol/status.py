@@ -127,6 +127,8 @@ class DrainStatus(Struct, frozen=True, kw_only=True):
     expected_release_s: float
     risk: str | None
     """Set if the deadline is too short for a needed copy, or no server can take the stage."""
+    assumed_link_mbps: float | None = None
+    """Set if the forecast needs a copy, and no copy has measured a link yet. Slower links take longer."""
 
 
 class StoreMemberState(enum.Enum):
@@ -143,6 +145,8 @@ class StoreMemberStatus(Struct, frozen=True):
     state: StoreMemberState
     problem: str | None = None
     alarms: tuple[str, ...] = ()
+    unreachable_members: tuple[str, ...] = ()
+    """Of a healthy member, those to which it has no peer connection."""
 
 
 class CoordinatorFacts(Struct, frozen=True, kw_only=True):

@@ -68,10 +68,9 @@ class DrainForecast:
         self._has_spares = any(
             s.member.role is Role.SPARE and s.is_staying and not s.is_refused for s in servers
         )
-        self._link_mbps = min(
-            (s.member.link_mbps for s in servers if s.member.link_mbps),
-            default=ASSUMED_LINK_BYTES_PER_S * 8e-6,
-        )
+        measured_mbps = [s.member.link_mbps for s in servers if s.member.link_mbps]
+        self._link_mbps = min(measured_mbps, default=ASSUMED_LINK_BYTES_PER_S * 8e-6)
+        self._has_measured_link = bool(measured_mbps)
 
     def get_statuses(self, names: Sequence[str]) -> list[DrainStatus]:
         return [
@@ -91,8 +90,16 @@ class DrainForecast:
                 expected_s, risk = self._forecast_stage(member.stage, time_left_s)
         is_released = member.role is Role.RELEASED
         return DrainStatus(
-            worker=member.name, is_released=is_released, expected_release_s=expected_s, risk=risk
+            worker=member.name,
+            is_released=is_released,
+            expected_release_s=expected_s,
+            risk=risk,
+            assumed_link_mbps=self._link_mbps if expected_s and self._is_rate_assumed(member) else None,
         )
+
+    def _is_rate_assumed(self, member: Member) -> bool:
+        learners = [] if member.stage is None else self._roster.stages[member.stage].learners
+        return not (self._has_measured_link or any(s.member.name in self._times_to_head_s for s in learners))
 
     def _forecast_stage(self, index: int, time_left_s: float) -> tuple[float, str | None]:
         stage, state_bytes = self._roster.stages[index], self._manifest.stages[index].state_bytes

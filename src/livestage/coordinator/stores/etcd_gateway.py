@@ -34,16 +34,30 @@ class EtcdGateway:
         self, endpoint: str, path: str, request: object, response_type: type[T], timeout_s: float
     ) -> T:
         """Raise `StoreUnavailableError` for every failure. Bytes are sent as base64."""
-        url, data = f"{endpoint}/v3/{path}", msgspec.json.encode(request)
+        body = await self._send_request(
+            endpoint, "POST", f"v3/{path}", msgspec.json.encode(request), timeout_s
+        )
+        try:
+            return msgspec.json.decode(body, type=response_type)
+        except msgspec.DecodeError as error:
+            raise StoreUnavailableError(f"{endpoint}: {error}") from None
+
+    async def read_metrics(self, endpoint: str, timeout_s: float) -> bytes:
+        return await self._send_request(endpoint, "GET", "metrics", None, timeout_s)
+
+    async def _send_request(
+        self, endpoint: str, method: str, path: str, data: bytes | None, timeout_s: float
+    ) -> bytes:
+        url = f"{endpoint}/{path}"
         try:
             async with (
                 asyncio.timeout(timeout_s),
-                self._session.post(url, data=data, allow_redirects=False) as response,
+                self._session.request(method, url, data=data, allow_redirects=False) as response,
             ):
                 body = await response.read()
             if response.status != 200:
                 raise StoreUnavailableError(f"{url}: status {response.status}: {body[:200]!r}")
-            return msgspec.json.decode(body, type=response_type)
+            return body
         except TimeoutError:
             raise StoreUnavailableError(f"{endpoint}: timeout") from None
         except aiohttp.ClientConnectorError as error:
@@ -51,7 +65,7 @@ class EtcdGateway:
             raise StoreUnavailableError(
                 f"{endpoint}: {'connection refused' if is_refused else error.__cause__}"
             ) from None
-        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+        except (aiohttp.ClientError, OSError) as error:
             raise StoreUnavailableError(f"{endpoint}: {error}") from None
 
 

@@ -21,6 +21,7 @@ T = TypeVar("T")
 
 _ALARM_PATTERN = re.compile(r"(?:memberID:(\d+)\s+)?alarm:(\w+)")
 """etcd omits member id 0, with which it reports corruption that it cannot attribute to one member."""
+_ACTIVE_PEER_PATTERN = re.compile(rb'\netcd_network_active_peers\{Local="\w+",Remote="([0-9a-f]+)"\} [1-9]')
 
 
 class _Header(Struct):
@@ -41,6 +42,9 @@ class _Member(Struct):
     peer_urls: list[str] = field(name="peerURLs", default_factory=list)
     client_urls: list[str] = field(name="clientURLs", default_factory=list)
 
+    def get_name(self) -> str:
+        return self.name or ",".join(self.peer_urls)
+
 
 class _MemberList(Struct):
     members: list[_Member]
@@ -53,6 +57,8 @@ class _Endpoint:
     state: StoreMemberState = StoreMemberState.DOWN
     problem: str | None = "no answer yet"
     alarms: tuple[tuple[str, str], ...] = ()
+    active_peer_ids: set[str] | None = None
+    """`None` until the member has served its metrics."""
 
 
 class EtcdMemberProber:
@@ -88,12 +94,23 @@ class EtcdMemberProber:
                 if await comparison.verify_member(endpoint.url):
                     state, problem = StoreMemberState.HEALTHY, None
                     self._members = await self._list_members(endpoint)
+                    endpoint.active_peer_ids = await self._read_active_peer_ids(endpoint)
                 else:
                     state, problem = StoreMemberState.DIVERGED, "its contents differ from the majority's"
         except (StoreUnavailableError, TimeoutError) as error:
             if state is StoreMemberState.DOWN:
                 problem, endpoint.alarms = str(error) or problem, ()
         endpoint.state, endpoint.problem = state, problem
+
+    async def _read_active_peer_ids(self, endpoint: _Endpoint) -> set[str]:
+        metrics = await self._gateway.read_metrics(endpoint.url, PROBE_TIMEOUT_S)
+        return {str(int(peer_id, 16)) for peer_id in _ACTIVE_PEER_PATTERN.findall(metrics)}
+
+    def _list_unreachable_members(self, endpoint: _Endpoint) -> tuple[str, ...]:
+        if endpoint.active_peer_ids is None or endpoint.state is not StoreMemberState.HEALTHY:
+            return ()
+        reachable_ids = {endpoint.member_id, *endpoint.active_peer_ids}
+        return tuple(sorted(item.get_name() for item in self._members if item.member_id not in reachable_ids))
 
     async def _list_members(self, endpoint: _Endpoint) -> list[_Member]:
         return (await self._post_request(endpoint, "cluster/member/list", {}, _MemberList)).members
@@ -117,9 +134,14 @@ class EtcdMemberProber:
             own_alarms = {
                 name for owner, name in alarms if owner == member.member_id or owner not in member_ids
             }
-            name = member.name or ",".join(member.peer_urls)
             statuses.append(
-                StoreMemberStatus(name, endpoint.state, endpoint.problem, tuple(sorted(own_alarms)))
+                StoreMemberStatus(
+                    member.get_name(),
+                    endpoint.state,
+                    endpoint.problem,
+                    tuple(sorted(own_alarms)),
+                    self._list_unreachable_members(endpoint),
+                )
             )
         for endpoint in unmatched[: max(0, len(self._endpoints) - len(statuses))]:
             problem = "it is not in etcd's member list" if self._members else endpoint.problem
