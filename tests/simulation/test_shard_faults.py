@@ -5,6 +5,7 @@ from dataclasses import replace
 import pytest
 
 from livestage.coordinator import shard_votes
+from livestage.coordinator.leader.committer import VotePhase
 from livestage.protocol import messages
 from livestage.protocol.messages import SUM_SHARD, Direction, GradientPayload, Message, StreamPayload, Vote
 from livestage.worker.session import StageSession
@@ -17,7 +18,7 @@ from tests.simulation.profiles import destroy_all_but, heal_and_require_progress
 from tests.simulation.scenarios import resume_feed, stop_feed, wait_for_setup
 from tests.simulation.scheduler import Violation
 from tests.simulation.settings import Settings
-from tests.simulation.simulation import STALL_LIMIT_S, create_simulation
+from tests.simulation.simulation import STALL_LIMIT_S, Simulation, create_simulation
 
 SHARDED = Settings(
     shape=ModelShape(3, 3, False, 64, 0.05, 0),
@@ -26,6 +27,9 @@ SHARDED = Settings(
     data_parallel_size=2,
     microbatch_count=4,
     row_counts=(8,),
+)
+SINGLE_COMPUTATION = replace(
+    SHARDED, data_parallel_size=3, computations_per_shard=1, holders_per_stage=3, server_count=9
 )
 PHASES = {
     "forward": (
@@ -100,23 +104,74 @@ def test_bit_that_flips_in_transit_never_commits_and_blames_nobody(phase: str) -
         assert not coverage["quarantine"]
 
 
+def leave_lagging_survivor(
+    simulation: Simulation, stage: int, holder_index: int, has_power_loss: bool
+) -> None:
+    """Destroy all but one holder of each stage. That of `stage` lacks the last two steps."""
+    cluster, history = simulation.cluster, simulation.history
+    simulation.warm_up()
+    stop_feed(simulation)
+    survivors, head = [cluster.get_holders(index)[holder_index] for index in range(3)], history.head
+    cluster.network.add_fault(LinkFault(None, frozenset([survivors[stage].name]), loss_probability=1.0))
+    cluster.network.add_fault(LinkFault(frozenset([survivors[stage].name]), None, loss_probability=1.0))
+    resume_feed(simulation)
+    wait_for_setup(simulation, lambda: history.head >= head + 2, "two commits without the survivor")
+    assert survivors[stage] in cluster.get_holders(stage)
+    destroy_all_but(simulation, survivors, has_power_loss)
+    cluster.network.remove_all_faults()
+
+
 @pytest.mark.parametrize("has_power_loss", [False, True])
 @pytest.mark.parametrize("holder_index", range(4))
 @pytest.mark.parametrize("stage", range(3))
 def test_lagging_survivor_reaches_the_head(stage: int, holder_index: int, has_power_loss: bool) -> None:
     with create_simulation(settings=SHARDED) as simulation:
-        cluster, history = simulation.cluster, simulation.history
+        leave_lagging_survivor(simulation, stage, holder_index, has_power_loss)
+        heal_and_require_progress(simulation, "one_survivor")
+
+
+@pytest.mark.parametrize("stage", range(3))
+def test_rerun_continues_in_a_new_generation(stage: int) -> None:
+    with create_simulation(settings=SHARDED) as simulation:
+        cluster = simulation.cluster
+        leave_lagging_survivor(simulation, stage, 0, has_power_loss=True)
+        cluster.start_stopped_nodes()
+        wait_for_setup(simulation, lambda: simulation.scheduler.coverage["state_rewound"], "a rerun")
+        cluster.network.add_fault(LinkFault(None, None, lambda m: isinstance(m, StreamPayload), 1.0))
+        simulation.scheduler.run_for(1)
+        cluster.get_leader().process.machine.node.leader.committer.phase = VotePhase.RERUN_DUE
+        wait_for_setup(simulation, lambda: simulation.scheduler.coverage["votes_disagree"], "a generation")
+        simulation.scheduler.run_for(0.2)
+        cluster.network.remove_all_faults()
+        heal_and_require_progress(simulation, "new_generation")
+
+
+@pytest.mark.parametrize("holder_index", range(3))
+def test_only_computation_of_a_shard_does_not_commit_from_a_damaged_state(holder_index: int) -> None:
+    with create_simulation(settings=SINGLE_COMPUTATION) as simulation:
+        cluster = simulation.cluster
         simulation.warm_up()
         stop_feed(simulation)
-        survivors, head = [cluster.get_holders(index)[holder_index] for index in range(3)], history.head
-        cluster.network.add_fault(LinkFault(None, frozenset([survivors[stage].name]), loss_probability=1.0))
-        cluster.network.add_fault(LinkFault(frozenset([survivors[stage].name]), None, loss_probability=1.0))
+        cluster.executors[cluster.get_holders(1)[holder_index].name].flip_memory_bit(simulation.random)
         resume_feed(simulation)
-        wait_for_setup(simulation, lambda: history.head >= head + 2, "two commits without the survivor")
-        assert survivors[stage] in cluster.get_holders(stage)
-        destroy_all_but(simulation, survivors, has_power_loss)
-        cluster.network.remove_all_faults()
-        heal_and_require_progress(simulation, "one_survivor")
+        simulation.require_progress("damaged_state")
+
+
+def test_step_that_resumes_from_a_damaged_parent_does_not_commit() -> None:
+    with create_simulation(settings=SINGLE_COMPUTATION) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        crashing, *others = cluster.get_holders(1)
+        steppers = [node.process.machine.machine.session.stepper for node in others]
+        cluster.network.add_fault(
+            LinkFault(frozenset([crashing.name]), None, lambda message: isinstance(message, Vote), 1.0)
+        )
+        simulation.scheduler.run_for(1.5)
+        for stepper in steppers:
+            assert stepper.applied is not None
+            stepper.image.data[0] ^= 1
+        cluster.kill_node(crashing)
+        simulation.require_progress("damaged_parent")
 
 
 def test_fewer_holders_than_shards_compute_all_of_them() -> None:
@@ -182,6 +237,11 @@ MUTATIONS = {
         [Substitution(StageSession._update_parts, "if can_rerun and ", "if False and ")],
         lambda: test_lagging_survivor_reaches_the_head(1, 0, has_power_loss=True),
         "P4: a commit after one_survivor",
+    ),
+    "restart_in_a_new_generation": (
+        [Substitution(Stepper.handle_new_generation, " and run.shards is None", "")],
+        lambda: test_rerun_continues_in_a_new_generation(1),
+        "P4: a commit after new_generation",
     ),
     "resumed_step": (
         [Substitution(Stepper.set_work, "if is_resumable and ", "if False and ")],

@@ -184,6 +184,7 @@ class Stepper:
             self._discard_steps(self.next_step)
             self._is_resumed = True
             shards.forget_started_calls()
+            # A damaged parent gives other pieces than those in the applied sums, so it cannot commit.
             self._context.outbox.start_task(_LoadImage(self.image, is_checked=True))
             self._context.outbox.start_task(BeginStep(run.spec, b""))
         if run is self.active_run:
@@ -222,9 +223,12 @@ class Stepper:
             del self.outputs[step]
 
     def handle_new_generation(self, generation: int, head: int) -> None:
-        """Discard uncommitted work. The commit record decides about a step that has all its inputs."""
+        """Discard uncommitted work. The commit record decides about a step that has all its inputs.
+
+        A sharded one starts again, since a rerun exchanges its streams, which needs the current generation.
+        """
         self._generation, self.failure, self._retry_time = generation, None, -math.inf
-        if self.run is not None and self.run.step <= head and self.run.has_all_inputs:
+        if (run := self.run) is not None and run.step <= head and run.has_all_inputs and run.shards is None:
             self._discard_inputs()
         elif self.phase is not StepperPhase.EMPTY:
             self._roll_back(first_step=max(self.version, min(head, self.next_step - 1)) + 1)
