@@ -26,7 +26,7 @@ With 2 bits, int8 and 16-bit boundaries, 54 comparisons gave losses within 0.05%
 
 ## Faults found
 
-None lost data or gave a wrong result.
+None lost data or gave wrong weights. These three are fixed:
 
 | Fault | Found by | Cause |
 |---|---|---|
@@ -42,6 +42,29 @@ majority". The manual has all three emptied, and `fork_from_empty_disks` now doe
 `history choose` returns before the choice is in the store. Seed 4 emptied the other coordinators 0.4 s later, without waiting
 for `history show` to name them as the manual says. They read the abandoned history from etcd again, and no leader started.
 Nothing was lost. The episode now waits; the command is unchanged.
+
+Open:
+
+- Two histories can use the same term, and so the same tickets. In seed 4, a pause that waited through the fork was refused
+  with "it was used for a different command". Its resume then had no effect, which `command replies` reports.
+- With shards and four holders, `copy_that_outlasts_the_timeouts` twice finished a copy whose records had expired, and then a
+  second one. F1 expects one. The learner was promoted.
+- A rerun that the leader ended after 0.13 s made four holders of other stages reload their checkpoints.
+
+## Runs
+
+The host's load average was 40 to 135 on 32 cores, so steps often took longer than their period.
+
+| Run | Result |
+|---|---|
+| Two shards, int8: seed 1 `histories` (4 bits), seed 2 `faults` (2 bits) | No violation in 375 and 298 steps |
+| Seed 3 `operator` (4 bits) | Only the slow shard, in 686 steps. `hang_batch` passed after the fix. The first fix let the report lapse, so the skip was refused |
+| One shard: seed 4, `histories` and four other episodes | Only the refused pause, in 595 steps |
+| `quick`, `lost_stage` and `last_holder` with two shards, int8, 4 and 16 bits | No violation |
+| `tests/faults --sharded` | 29 of 42 at first. Eleven more passed, in up to five runs, after the fixes, the setup changes below, and with free cores |
+
+Besides the slow copy, `each_holder_is_the_only_survivor_in_turn[lagging]` never passed: it last timed out waiting for the steady
+state, at about one step a second. A migration test once failed because the copy's first source was not the leaver.
 
 ## The fault tests with shards
 
