@@ -5,6 +5,7 @@ Run the same command on every machine, each with its own --index:
     python -m benchmarks.reference --data TRAFFIC --output OUTPUT --index INDEX --hosts HOST...
 
 The first host is the client, which prints the figures. The next three are coordinators, and the rest workers.
+A host can occur several times, with one command for each of its indexes.
 Without --hosts, all of them run on this host. Times are seconds after the ten warm-up steps.
 
 Set link limits from outside, and synchronize the clocks. Use a private network: the client serves the nodes'
@@ -78,6 +79,12 @@ def create_parser() -> argparse.ArgumentParser:
     add_number("--stages", 24, "the stage count, with one block each")
     add_number("--width", 2624, "the blocks' width")
     add_number("--tokens", 128, "tokens a step, a multiple of 16")
+    add_number(
+        "--scale",
+        0.0,
+        "if not 0, replaces --width and --tokens: it divides 1.5 GB a stage, 16 MB a boundary, and "
+        "links of 1 Gbit/s, which the workers limit themselves",
+    )
     add_number("--period", 2.0, "seconds between batches; 0 saturates the pipeline")
     add(
         "--job",

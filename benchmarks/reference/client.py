@@ -65,7 +65,7 @@ def run_client(options: Namespace) -> int:
     wait_until(lambda: not list_missing_reports(), DISK_REPORT_TIMEOUT_S)
     observer.close_file()
     usages = [report for report in observer.reports if report["kind"] == "usage"]
-    summary = compute_summary(options, directory, outages, usages)
+    summary = compute_summary(options, manifest, directory, outages, usages)
     summary["errors"] += [f"{name} did not report its disk" for name in list_missing_reports()]
     details = {"job": manifest.config, "usages": usages}
     (options.output / "summary.json").write_bytes(msgspec.json.encode(summary | details))

@@ -10,19 +10,25 @@ import msgspec
 from msgspec.structs import replace
 
 import livestage
-from livestage.forecasting.jobs import create_dense_job
+from livestage.forecasting.jobs import create_dense_job, create_sized_job
 from livestage.protocol.config_files import convert_document, load_manifest, save_manifest
 from livestage.protocol.job import JobConfig, JobManifest
 
 TOKENS_PER_ROW = 16
 DEFAULT_MAX_MICROBATCH_COUNT = 24
 TRIAL_WIDTH = 64
+UNSCALED_STATE_BYTES, UNSCALED_ACTIVATION_BYTES = 1.5e9, 16e6
 
 
 def create_job(options: Namespace, width: int) -> JobConfig:
-    job = create_dense_job(options.stages, width, options.tokens, 1, 5, tokens_per_row=TOKENS_PER_ROW)
+    if scale := options.scale:
+        state_bytes, activation_bytes = UNSCALED_STATE_BYTES / scale, UNSCALED_ACTIVATION_BYTES / scale
+        job = create_sized_job(options.stages, round(state_bytes), round(activation_bytes), options.period)
+    else:
+        job = create_dense_job(options.stages, width, options.tokens, 1, 5, tokens_per_row=TOKENS_PER_ROW)
+        row_count = options.tokens // TOKENS_PER_ROW
+        job = replace(job, microbatch_count=min(DEFAULT_MAX_MICROBATCH_COUNT, row_count))
     document = msgspec.to_builtins(job)
-    document["microbatch_count"] = min(DEFAULT_MAX_MICROBATCH_COUNT, options.tokens // TOKENS_PER_ROW)
     for key, value in options.job:
         table = document["options"] if key.startswith("options.") else document
         table[key.removeprefix("options.")] = value
@@ -46,6 +52,8 @@ def _derive_manifest(options: Namespace) -> JobManifest:
     from livestage.compute.manifest import build_manifest
 
     job = create_job(options, options.width)
+    if options.scale:
+        return build_manifest(job)
     trial = build_manifest(create_job(options, TRIAL_WIDTH))
     one_row_job = create_dense_job(job.stage_count, options.width, TOKENS_PER_ROW, 1, seed=job.seed)
     one_row_job = replace(one_row_job, options=job.options | {"batch_rows": 1})

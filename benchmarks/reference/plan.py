@@ -12,6 +12,7 @@ COORDINATOR_COUNT = 3
 FIRST_WORKER_INDEX = 1 + COORDINATOR_COUNT
 """The machine with index 0 is the client."""
 PORTS_PER_MACHINE = 4
+UNSCALED_LINK_MBPS = 1000
 START_KEY, END_KEY = "start", "end"
 """The observer's keys for the `RunStart` and for the end of the run. A node's files are under its name."""
 
@@ -60,7 +61,11 @@ def create_fleet_config(options: Namespace) -> FleetConfig:
     return FleetConfig(
         coordinators=tuple(coordinators),
         workers=tuple(workers),
-        worker_defaults=WorkerSettings(listen_host=options.listen_host, core_count=options.cores),
+        worker_defaults=WorkerSettings(
+            listen_host=options.listen_host,
+            core_count=options.cores,
+            max_bandwidth_mbps=UNSCALED_LINK_MBPS / options.scale if options.scale else None,
+        ),
     )
 
 

@@ -9,7 +9,9 @@ from typing import Any
 
 from benchmarks.machines.observation import MAX_HEARTBEAT_GAP_S
 from benchmarks.machines.recorded_run import check_run, load_run
-from benchmarks.reference.plan import Outage
+from benchmarks.reference.plan import UNSCALED_LINK_MBPS, Outage
+from livestage.forecasting.options import get_forecaster_options
+from livestage.protocol.job import JobManifest
 from livestage.testbed.checking.history import Fault
 from livestage.testbed.checking.timeline import Timeline
 from livestage.testbed.scenarios.schema import Scenario, ScenarioFleet, ScenarioJob
@@ -18,7 +20,11 @@ LOSS_INTERVAL_COUNT = 5
 
 
 def compute_summary(
-    options: Namespace, directory: Path, outages: dict[str, Outage], usages: list[dict[str, Any]]
+    options: Namespace,
+    manifest: JobManifest,
+    directory: Path,
+    outages: dict[str, Outage],
+    usages: list[dict[str, Any]],
 ) -> dict[str, Any]:
     timeline, results = load_run(directory)
     history, drains, migrations = timeline.history, results["drains"], results["migrations"]
@@ -41,12 +47,16 @@ def compute_summary(
     workers = [usage for usage in usages if usage["node"] not in history.coordinators]
     completed = [migration for migration in migrations if migration["completed"]]
     last_due_s = history.submissions[-1].due_s
+    model_options = get_forecaster_options(manifest.config)
     return {
         "workers": options.workers,
         "holders_per_stage": describe_values(timeline.count_holders(0.0)),
-        "tokens_per_step": options.tokens,
+        "tokens_per_step": model_options.batch_rows * model_options.patch_count,
         "committed_steps": report["committed_step_count"],
         "baseline_step_s": report["baseline_step_s"],
+        "link_bound_s": compute_link_bound(manifest, UNSCALED_LINK_MBPS / options.scale)
+        if options.scale
+        else None,
         "step_s": describe_values(item.service_s for item in timeline.measured_steps if item.is_committed),
         "max_backlog_steps": report["max_backlog_steps"],
         "final_backlog_steps": len(history.submissions)
@@ -68,6 +78,7 @@ def compute_summary(
         "total_disk_write_gb": sum(item["disk_write_bytes"] for item in workers) / 1e9,
         "worker_peak_memory_gb": describe_values(item["peak_memory_bytes"] / 1e9 for item in workers),
         "worker_cpu_cores": describe_values(item["cpu_s"] / item["duration_s"] for item in workers),
+        "coordinator_cpu_cores": compute_coordinator_cpu(timeline, usages),
         "loss_trend": compute_loss_trend(timeline),
         "outcome": report["outcome"],
         "snapshots_match_replay": report["snapshots_match_replay"] if options.replay else "not replayed",
@@ -82,6 +93,25 @@ def compute_summary(
             ),
         ],
     }
+
+
+def compute_link_bound(manifest: JobManifest, link_mbps: float) -> float:
+    """Return the time for one shard's microbatches to cross all boundaries and return, without latency."""
+    job = manifest.config
+    sizes = [stage.activation_bytes * job.boundary_bits / 32 for stage in manifest.stages[:-1]]
+    times_s = [8 * size / job.microbatch_count / (link_mbps * 1e6) for size in sizes]
+    return 2 * sum(times_s) + (job.microbatch_count / job.data_parallel_size - 1) * max(times_s, default=0.0)
+
+
+def compute_coordinator_cpu(timeline: Timeline, usages: list[dict[str, Any]]) -> dict[str, list[float]]:
+    """Return the cores that each coordinator used with its etcd member, for each time that it ran."""
+    leaders = {sample.leader for sample in timeline.history.samples}
+    cores: dict[str, list[float]] = {}
+    for item in usages:
+        if (name := item["node"]) in timeline.history.coordinators:
+            label = f"{name} (led)" if name in leaders else name
+            cores.setdefault(label, []).append(item["cpu_s"] / item["duration_s"])
+    return cores
 
 
 def describe_values(values: Iterable[float]) -> dict[str, float]:
