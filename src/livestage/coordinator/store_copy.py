@@ -66,6 +66,8 @@ class StoreCopy:
         """Whether the store's contents say that the operator chose another history."""
         self.write_problem: str | None = None
         self._state: StoredState | None = None
+        self._contained_witnesses: set[Witness] = set()
+        """Those that `lineage` has verified and contains. Thousands of heartbeats repeat each."""
         self._early_updates: dict[Position, StoreUpdate] = {}
         """Those that follow a position which the copy has not reached."""
         self._durable: CopyContents | None = None
@@ -93,9 +95,12 @@ class StoreCopy:
 
     def add_witness(self, witness: Witness) -> Verdict:
         """Keep `witness` if it is valid."""
+        if self.missing is None and witness in self._contained_witnesses:
+            return Verdict.VALID
         verdict = self._classify_witness(witness)
         if verdict is Verdict.VALID and self.lineage.contains(witness.position):
             self.confirmed = max(self.confirmed, witness)
+            self._contained_witnesses.add(witness)
             self._review_missing_witness()
         elif verdict is Verdict.VALID:
             self.missing = max(self.missing or witness, witness, key=Witness.get_rank)
@@ -188,6 +193,7 @@ class StoreCopy:
                 self._context.report_incident("history_yielded", message)
                 self.confirmed = NO_WITNESS
             self.values, self.leadership, self.lineage, self._state = values, leadership, lineage, None
+            self._contained_witnesses = set()
             self.pending_abandoned_terms = tuple(
                 term for term in self.pending_abandoned_terms if term not in lineage.abandoned_terms
             )

@@ -45,27 +45,30 @@ class WorkerState:
     busy_samples_s: tuple[float, ...] = (0.0,) * BUSY_SAMPLE_COUNT
     usual_busy_s: float = 0.0
     """The median `step_busy_s` of the last steps in this slot, or 0 until most of them are reported."""
+    # Every tick reads these several times for each worker, so they are stored when their inputs change.
+    is_live: bool = field(init=False)
+    is_responsive: bool = field(init=False)
+    is_member: bool = field(init=False)
+    version: int = field(init=False)
+    """The durable version, as far as this leader has evidence of it."""
 
-    @property
-    def is_live(self) -> bool:
-        return self.liveness.phase is not LivenessPhase.SILENT
+    def __post_init__(self) -> None:
+        self.update_derived_fields()
 
-    @property
-    def is_responsive(self) -> bool:
-        return self.liveness.phase is LivenessPhase.RESPONSIVE
+    def compute_derived_fields(self) -> tuple[bool, bool, bool, int]:
+        return (
+            self.liveness.phase is not LivenessPhase.SILENT,
+            self.liveness.phase is LivenessPhase.RESPONSIVE,
+            self.member.role in (Role.HOLDER, Role.LEARNER),
+            max(self.voted_version, NO_VERSION if self.report is None else self.report.durable_version),
+        )
 
-    @property
-    def version(self) -> int:
-        """The durable version, as far as this leader has evidence of it."""
-        return max(self.voted_version, NO_VERSION if self.report is None else self.report.durable_version)
+    def update_derived_fields(self) -> None:
+        self.is_live, self.is_responsive, self.is_member, self.version = self.compute_derived_fields()
 
     @property
     def step_busy_s(self) -> float:
         return 0.0 if self.report is None else self.report.step_busy_s
-
-    @property
-    def is_member(self) -> bool:
-        return self.member.role in (Role.HOLDER, Role.LEARNER)
 
     @property
     def has_lost_state(self) -> bool:
@@ -198,6 +201,7 @@ class Fleet:
         worker = self.workers[name]
         if step > worker.voted_version:
             worker.voted_version, worker.was_vote_late = step, is_late
+            worker.update_derived_fields()
 
     def update_liveness(self) -> bool:
         """Return whether a worker has fallen silent."""
@@ -234,6 +238,9 @@ class Fleet:
         for member in members:
             has_stage = member.stage is not None or member.role in (Role.SPARE, Role.RELEASED)
             check_invariant(has_stage and member.epoch <= self._state.membership_version, "a member is valid")
+        for worker in self.workers.values():
+            fields = (worker.is_live, worker.is_responsive, worker.is_member, worker.version)
+            check_invariant(fields == worker.compute_derived_fields(), "derived fields are current")
 
     def _add_worker(self, member: Member, liveness: Liveness) -> None:
         self.workers[member.name] = WorkerState(
@@ -262,6 +269,7 @@ class Fleet:
                 worker.needed_version, worker.voted_version = member.last_version, NO_VERSION
             elif old.role is not Role.LEARNER:
                 worker.liveness.allow_slow_heartbeat(self._context.get_time())
+        worker.update_derived_fields()
 
     def _record_report(self, worker: WorkerState, heartbeat: Heartbeat) -> None:
         is_new_step = worker.report is None or heartbeat.durable_version > worker.report.durable_version
@@ -271,6 +279,8 @@ class Fleet:
         worker.report = heartbeat
         if heartbeat.durable_version == NO_VERSION:
             worker.voted_version = NO_VERSION
+        if heartbeat.durable_version != worker.version:
+            worker.update_derived_fields()
         if heartbeat.progress is not None and heartbeat.progress.needed_version != NO_VERSION:
             worker.needed_version = heartbeat.progress.needed_version
 
@@ -312,6 +322,7 @@ class Fleet:
         old_phase = worker.liveness.phase
         worker.liveness.update_phase(now, worker.is_member)
         if worker.liveness.phase is not old_phase:
+            worker.update_derived_fields()
             event = f"worker_{worker.liveness.phase.name.lower()}"
             self._context.environment.log_event(event, worker=worker.member.name)
         return not worker.is_live

@@ -8,12 +8,13 @@ from livestage.protocol.timeouts import TIMEOUTS
 def find_late_holders(stage: StageWorkers, recent_head: int) -> list[WorkerState]:
     """Return the holders that would delay a commit."""
     fastest_s = min((worker.step_busy_s for worker in stage.holders if worker.step_busy_s), default=0.0)
+    max_busy_s = fastest_s + max(fastest_s, TIMEOUTS.lag_s)
     return [
         worker
         for worker in stage.holders
         if worker.was_vote_late
         or NO_VERSION < worker.version < recent_head
-        or worker.step_busy_s > fastest_s + max(fastest_s, TIMEOUTS.lag_s)
+        or worker.step_busy_s > max_busy_s
     ]
 
 

@@ -131,7 +131,11 @@ class Leader:
         is_promotable = member.role is Role.LEARNER and worker.version >= self.state.progress.retention_floor
         is_new_drain = heartbeat.drain_remaining_s is not None and member.drain is None
         former_members = () if member.stage is None else self.fleet.stages[member.stage].former_members
-        if is_promotable or is_new_drain or any(other.member.is_retiring for other in former_members):
+        if (
+            is_promotable
+            or is_new_drain
+            or (former_members and any(w.member.is_retiring for w in former_members))
+        ):
             self._request_pass()
 
     def handle_vote(self, sender: str, vote: Vote) -> None:

@@ -144,9 +144,11 @@ class Throttle:
 
     def _list_times_left(self, stage: StageWorkers) -> list[float]:
         """Return the seconds to each future deadline of a live holder, in ascending order."""
+        deadlines = [w.member.drain_deadline for w in stage.holders if w.member.drain_deadline and w.is_live]
+        if not deadlines:
+            return []
         unix_time = self._context.environment.get_unix_time()
-        deadlines = (worker.member.drain_deadline for worker in stage.get_live_holders())
-        return sorted(deadline - unix_time for deadline in deadlines if deadline and deadline > unix_time)
+        return sorted(deadline - unix_time for deadline in deadlines if deadline > unix_time)
 
     def _list_estimates(self, stage: StageWorkers) -> list[CatchUpEstimate]:
         learners = filter(self._is_catching_up, stage.learners)
