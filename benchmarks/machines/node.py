@@ -26,12 +26,14 @@ class Node:
         data_directory: Path,
         observer: observation.Address,
         log_file: BinaryIO | None = None,
+        heartbeat_interval_s: float = observation.HEARTBEAT_INTERVAL_S,
     ) -> None:
         self._name = name
         self._config_directory = config_directory
         self._data_directory = data_directory
         self._observer = observer
         self._log_file = log_file
+        self._heartbeat_interval_s = heartbeat_interval_s
         self._kind = "worker" if (config_directory / "worker.toml").exists() else "coordinator"
         self._processes: list[subprocess.Popen[bytes]] = []
 
@@ -51,7 +53,8 @@ class Node:
             [sys.executable, "-m", "livestage", self._kind, f"--config={config_path}"]
         )
         arguments = (observer, name, boot_id, "keep" if has_data else "empty", lambda: process.poll() is None)
-        threading.Thread(target=observation.send_heartbeats, args=arguments, daemon=True).start()
+        send_heartbeats = partial(observation.send_heartbeats, interval_s=self._heartbeat_interval_s)
+        threading.Thread(target=send_heartbeats, args=arguments, daemon=True).start()
         return process
 
     def kill_processes(self) -> list[int]:

@@ -22,7 +22,9 @@ from livestage.testbed.checking.history import Fault, History, WorkerDisk
 
 PORT = 7600
 HEARTBEAT_INTERVAL_S = 0.1
+MAX_HEARTBEAT_INTERVAL_S = 0.25
 MAX_HEARTBEAT_GAP_S = 0.8
+TARGET_HEARTBEATS_PER_S = 3000
 REPORT_TIMEOUT_S = 600.0
 LONG_POLL_S = 5.0
 OBSERVATIONS_FILE = "observations.jsonl"
@@ -31,13 +33,20 @@ T = TypeVar("T")
 Address = tuple[str, int]
 
 
-def send_heartbeats(observer: Address, node: str, boot_id: str, disk: str, is_up: Callable[[], bool]) -> None:
+def compute_heartbeat_interval(node_count: int) -> float:
+    """A large fleet sends fewer each, because datagrams that the observer drops count as faults."""
+    return min(max(HEARTBEAT_INTERVAL_S, node_count / TARGET_HEARTBEATS_PER_S), MAX_HEARTBEAT_INTERVAL_S)
+
+
+def send_heartbeats(
+    observer: Address, node: str, boot_id: str, disk: str, is_up: Callable[[], bool], interval_s: float
+) -> None:
     payload = json.dumps({"node": node, "boot_id": boot_id, "disk": disk}).encode()
     with socket.socket(type=socket.SOCK_DGRAM) as sender:
         while is_up():
             with contextlib.suppress(OSError):
                 sender.sendto(payload, observer)
-            time.sleep(HEARTBEAT_INTERVAL_S)
+            time.sleep(interval_s)
 
 
 def send_report(observer: Address, report: dict[str, Any]) -> bytes:

@@ -21,7 +21,8 @@ def run_server(options: Namespace) -> None:
         replace_file(directory / file_name, content, 0o600)
 
     with (options.output / f"{name}.log").open("ab") as log_file, ThreadPoolExecutor(1) as pool:
-        node = Node(name, directory, directory / "data", observer, log_file)
+        interval_s = observation.compute_heartbeat_interval(len(options.hosts))
+        node = Node(name, directory, directory / "data", observer, log_file, interval_s)
         node.start_processes()
         start = observation.wait_for_value(observer, plan.START_KEY, plan.RunStart)
         end = pool.submit(observation.wait_for_value, observer, plan.END_KEY, bool)
