@@ -35,6 +35,7 @@ class Subscriber:
             generation=0,
             is_holder=True,
             is_compute_bound=False,
+            get_assignment=lambda step: None,
             head=STEP - 1,
             step_time_s=STEP_TIME_S,
         )

@@ -205,7 +205,7 @@ class View(Message, frozen=True, kw_only=True):
     assignments: tuple[StepAssignment, ...] = ()
     """In a job with several shards, one for each step of `pending`."""
     is_compute_bound: bool = False
-    """The second replica then takes its streams from the first, so its slower holders form no pipeline."""
+    """The leading holders then take each stream from both leading sources, and the first payload wins."""
     rerun_step: int = 0
     """If not 0, a stage lacks the step records from this step on, so members supply all shards' streams."""
     revoked: tuple[str, ...] = ()

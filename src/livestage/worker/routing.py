@@ -8,6 +8,7 @@ assignment orders each shard's holders instead.
 from collections.abc import Sequence
 
 from livestage.protocol.messages import MAIN_STREAM, Direction, Peer, View
+from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.protocol.shards import StageAssignment, StepAssignment
 
 
@@ -31,9 +32,17 @@ def rank_replicas(replicas: Sequence[str], index: int) -> list[str]:
 
 
 def _rank_stream_sources(view: View, replicas: Sequence[str], index: int) -> list[str]:
-    if view.is_compute_bound and index == 1:
-        return [*replicas[:1], *rank_replicas(replicas[1:], 0)]
-    return rank_replicas(replicas, index)
+    ranked = rank_replicas(replicas, index)
+    if view.is_compute_bound and index < QUORUM_SIZE:
+        ranked.sort(key=lambda name: name not in replicas[:QUORUM_SIZE])
+    return ranked
+
+
+def count_parallel_sources(view: View, step: int) -> int:
+    """Return from how many sources the worker takes each stream of `step`. See journal/racing-replicas.md."""
+    assignment = view.get_assignment(step)
+    index = get_replica_index(view) if assignment is None else get_shard_replica_index(view, assignment.own)
+    return QUORUM_SIZE if view.is_compute_bound and index < QUORUM_SIZE and step > view.head else 1
 
 
 def rank_sources(view: View, peers: Sequence[Peer]) -> list[str]:

@@ -30,7 +30,7 @@ from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.protocol.timeouts import TIMEOUTS, compute_backoff
 from livestage.worker.context import StageContext
 from livestage.worker.link_probes import PROBE_INTERVAL_S, TRAILING_PROBE_INTERVAL_S, LinkProbes
-from livestage.worker.routing import get_replica_index, rank_sources
+from livestage.worker.routing import count_parallel_sources, get_replica_index, rank_sources
 
 
 class SubscriptionPhase(enum.Enum):
@@ -61,6 +61,8 @@ class Subscription:
         self._direction = direction
         self._stream = stream
         self._position = StreamPosition()
+        self._senders: list[str] = []
+        """The members that have a subscription: `source`, and any that races with it."""
         self._members: list[str] = []
         self._replicas: list[str] = []
         self._ranked_sources: list[str] = []
@@ -146,8 +148,7 @@ class Subscription:
             self._await_stream(view)
 
     def stop(self) -> None:
-        if self.source is not None:
-            self._outbox.send(self.source, Unsubscribe(self._direction, self._stream))
+        self._replace_senders([])
         self.phase, self.source = SubscriptionPhase.STOPPED, None
         self._position, self._deadline = StreamPosition(), math.inf
         self._is_link_broken = False
@@ -245,22 +246,30 @@ class Subscription:
         self._context.report.add_counts(source_switch_count=1)
 
     def _subscribe(self, view: View, source: str | None, is_restart: bool = True) -> None:
-        if self.source not in (None, source):
-            self._outbox.send(str(self.source), Unsubscribe(self._direction, self._stream))
-        if source is not None:
+        old_senders, count = self._senders, count_parallel_sources(view, self._position.step)
+        self._replace_senders(
+            [] if source is None else list(dict.fromkeys([source, *self._ranked_sources]))[:count]
+        )
+        for sender in self._senders:
             message = Subscribe(
                 self._source_stage,
                 self._direction,
                 view.generation,
                 self._position.step,
                 self._position.payload_count,
-                is_restart=is_restart or source != self.source,
+                is_restart=is_restart or sender not in old_senders,
                 is_overdue=self._retry_count > 0,
                 stream=self._stream,
             )
-            self._outbox.send(source, message)
+            self._outbox.send(sender, message)
         self.source = source
         self._await_stream(view)
+
+    def _replace_senders(self, senders: list[str]) -> None:
+        for name in self._senders:
+            if name not in senders:
+                self._outbox.send(name, Unsubscribe(self._direction, self._stream))
+        self._senders = senders
 
     def _await_stream(self, view: View) -> None:
         timeout_s = compute_backoff(

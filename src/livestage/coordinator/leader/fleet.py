@@ -120,7 +120,7 @@ class Fleet:
         ]
 
     def is_compute_bound(self, step_time_s: float | None) -> bool:
-        """Return whether holders' speeds matter more than their links. See journal/following-replica.md."""
+        """Return whether holders' speeds matter more than their links. See journal/racing-replicas.md."""
         counters = (w.report.counters for stage in self.stages for w in stage.holders if w.report)
         compute_s = max(
             (item.compute_s / item.step_count for item in counters if item.step_count), default=0.0
