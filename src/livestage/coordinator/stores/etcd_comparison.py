@@ -23,6 +23,7 @@ from livestage.coordinator.stores.etcd_gateway import EtcdGateway, ResponseHeade
 PROBE_TIMEOUT_S = 2.5
 """Longer than an election inside etcd."""
 RETRY_DELAY_S = 0.05
+_CURRENT_REVISION = 0
 _FUTURE_REVISION_ERROR = "required revision is a future revision"
 
 
@@ -41,12 +42,13 @@ class MemberComparison:
         self._guard_range = get_prefix_range(get_job_prefix(job_id) + GUARD_PREFIX.encode())
         self._request_timeout_s = request_timeout_s
         self._pair_tasks: dict[frozenset[str], asyncio.Task[bool]] = {}
+        self._first_reads: dict[str, asyncio.Task[_RangeResponse]] = {}
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *exception_info: object) -> None:
-        for task in self._pair_tasks.values():
+        for task in (*self._pair_tasks.values(), *self._first_reads.values()):
             task.cancel()
 
     async def verify_member(self, endpoint: str) -> bool:
@@ -62,11 +64,17 @@ class MemberComparison:
             vote_counts.update(task.result() for task in done)
         return vote_counts[True] >= majority
 
-    async def read_revision(self, endpoint: str) -> int:
+    async def wait_for_read(self, endpoint: str) -> _RangeResponse:
+        """Return the member's first linearizable read, which all of its pairs share."""
+        if endpoint not in self._first_reads:
+            self._first_reads[endpoint] = asyncio.create_task(self._read_current_guards(endpoint))
+        return await asyncio.shield(self._first_reads[endpoint])
+
+    async def _read_current_guards(self, endpoint: str) -> _RangeResponse:
         """Repeat a linearizable read until it succeeds. One fails if etcd changes its leader meanwhile."""
         while True:
             with contextlib.suppress(StoreUnavailableError):
-                return int((await self._read_range(endpoint, {"key": self._guard_range[0]})).header.revision)
+                return await self._read_range(endpoint, _CURRENT_REVISION)
             await asyncio.sleep(RETRY_DELAY_S)
 
     def _start_comparison(self, *endpoints: str) -> asyncio.Task[bool]:
@@ -76,8 +84,11 @@ class MemberComparison:
         return self._pair_tasks[pair]
 
     async def _compare_pair(self, pair: list[str]) -> bool:
+        responses = await asyncio.gather(*map(self.wait_for_read, pair))
         while True:
-            revisions = await asyncio.gather(*map(self.read_revision, pair))
+            revisions = [int(response.header.revision) for response in responses]
+            if revisions[0] == revisions[1] and responses[0].kvs == responses[1].kvs:
+                return True
             revision = max(revisions)
             with contextlib.suppress(StoreUnavailableError):
                 guards = await asyncio.gather(*(self._read_guards(endpoint, revision) for endpoint in pair))
@@ -85,19 +96,20 @@ class MemberComparison:
                 if guards[revisions.index(revision)] is not None:
                     return guards[0] == guards[1]
             await asyncio.sleep(RETRY_DELAY_S)
+            responses = await asyncio.gather(*map(self._read_current_guards, pair))
 
     async def _read_guards(self, endpoint: str, revision: int) -> list[dict[str, str]] | None:
         """Return `None` if the member has applied all committed entries without reaching `revision`."""
-        start, end = self._guard_range
-        request = {"key": start, "range_end": end, "revision": str(revision)}
         try:
-            return (await self._read_range(endpoint, request)).kvs
+            return (await self._read_range(endpoint, revision)).kvs
         except StoreUnavailableError as error:
             if _FUTURE_REVISION_ERROR in str(error):
                 return None
             raise
 
-    async def _read_range(self, endpoint: str, request: object) -> _RangeResponse:
+    async def _read_range(self, endpoint: str, revision: int) -> _RangeResponse:
+        start, end = self._guard_range
+        request = {"key": start, "range_end": end, "revision": str(revision)}
         try:
             return await self._gateway.post_request(
                 endpoint, "kv/range", request, _RangeResponse, self._request_timeout_s

@@ -89,7 +89,7 @@ class EtcdMemberProber:
                 state = StoreMemberState.LAGGING
                 problem = "it serves no current read" if status.leader else "it has no leader"
                 self._members = self._members or await self._list_members(endpoint)
-                await comparison.read_revision(endpoint.url)
+                await comparison.wait_for_read(endpoint.url)
                 problem = "no majority confirms its contents"
                 if await comparison.verify_member(endpoint.url):
                     state, problem = StoreMemberState.HEALTHY, None
