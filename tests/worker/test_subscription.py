@@ -125,6 +125,13 @@ def test_trailing_holder_replaces_a_source_behind_a_broken_link_within_400_ms() 
     assert subscriber.subscription.source == "source1"
 
 
+def test_source_has_longer_to_answer_during_a_handoff() -> None:
+    subscriber = Subscriber(0, 3, 2)
+    source, leaver = subscriber.view.upstream
+    subscriber.set_sources(source, replace(leaver, is_draining=True))
+    assert TIMEOUTS.lag_s < subscriber.measure_switch_time({leaver.name: announce(1)}) <= 0.4
+
+
 def test_source_with_a_long_round_trip_stays_until_the_step_is_overdue() -> None:
     subscriber = Subscriber(0, 3, 3)
     subscriber.measure_switch_time({"source0": announce(0)}, 1.0, round_trip_s=0.2)

@@ -165,6 +165,7 @@ class Peer(Struct, frozen=True, array_like=True):
     is_responsive: bool
     has_outputs: bool
     """Its version is at least the retention floor, so it has or will have the outputs of all later steps."""
+    is_draining: bool = False
 
 
 class View(Message, frozen=True, kw_only=True):

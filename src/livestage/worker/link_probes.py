@@ -8,7 +8,7 @@ from livestage.protocol.timeouts import TIMEOUTS
 PROBE_INTERVAL_S = 0.075
 """Two intervals detect a broken link. See journal/one-failure-detector.md."""
 TRAILING_PROBE_INTERVAL_S = 0.19
-"""For holders outside the leading replicas, which commits do not wait for."""
+"""For holders outside the leading replicas, which commits do not wait for, and during handoffs."""
 _DELAY_DECAY = 0.9
 """For each step, since the queue that delays answers recurs in each step, however long it is."""
 

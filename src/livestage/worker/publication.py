@@ -47,6 +47,8 @@ class Publication:
         """The members of the adjacent stage, in order of priority."""
         self._leading_peers: list[str] = []
         """Empty unless this worker is leading too."""
+        self._successors: list[str] = []
+        """The holders that a retirement needs at the head, if deferral would keep them a step behind it."""
         self._voted_step = 0
         """No commit waits for this worker's streams up to this step."""
 
@@ -59,6 +61,9 @@ class Publication:
                 self._subscribers.pop(name, None)
         is_leading = get_replica_index(view) < QUORUM_SIZE
         self._peers, self._leading_peers = names, list_replicas(peers)[:QUORUM_SIZE] if is_leading else []
+        has_time_for_deferred_step = view.step_period_s >= 2 * view.step_time_s
+        staying_holders = list_replicas([peer for peer in peers if not peer.is_draining])
+        self._successors = [] if has_time_for_deferred_step else staying_holders[:QUORUM_SIZE]
 
     def handle_message(
         self, sender: str, message: Subscribe | Unsubscribe | AnnounceRequest, outputs: Outputs
@@ -118,7 +123,7 @@ class Publication:
             subscriber.step, subscriber.index = step + 1, 0
 
     def _is_deferred(self, name: str, step: int) -> bool:
-        if name in self._leading_peers or step <= self._voted_step:
+        if name in self._leading_peers or name in self._successors or step <= self._voted_step:
             return False
         leading = (self._subscribers[peer] for peer in self._leading_peers if peer in self._subscribers)
         return any(item.request.step + 1 >= step for item in leading)

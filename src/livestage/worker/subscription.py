@@ -21,6 +21,7 @@ from livestage.protocol.messages import (
     Announce,
     AnnounceRequest,
     Direction,
+    Peer,
     StreamPayload,
     Subscribe,
     Unsubscribe,
@@ -101,7 +102,9 @@ class Subscription:
         is_leading = self._stream != MAIN_STREAM or (
             get_replica_index(view) < QUORUM_SIZE and not self._position.assigned_sources
         )
-        self._probe_interval_s = PROBE_INTERVAL_S if is_leading else TRAILING_PROBE_INTERVAL_S
+        # During a handoff, a source's answer can be queued behind a copy or a further holder's streams.
+        is_steady = not any(peer.is_draining for peer in view.members + self._get_peers(view))
+        self._probe_interval_s = PROBE_INTERVAL_S if is_leading and is_steady else TRAILING_PROBE_INTERVAL_S
         self._schedule_probe()
         if not set(self._ranked_sources) <= set(old_sources):
             self._poll_time = -math.inf
@@ -173,8 +176,11 @@ class Subscription:
         check_invariant(self.source is None or self.source in self._members, "a source is a member")
         check_invariant(self._position.is_awaited == (self._deadline < math.inf), "every wait has a deadline")
 
+    def _get_peers(self, view: View) -> tuple[Peer, ...]:
+        return view.upstream if self._direction is Direction.FORWARD else view.downstream
+
     def _rank_sources(self, view: View) -> None:
-        peers = view.upstream if self._direction is Direction.FORWARD else view.downstream
+        peers = self._get_peers(view)
         self._members, self._replicas = [peer.name for peer in peers], rank_sources(view, peers)
         self._ranked_sources = [
             name for name in self._position.assigned_sources if name in self._replicas

@@ -34,7 +34,8 @@ class _StageView(NamedTuple):
 def _create_peer(worker: WorkerState, retention_floor: int) -> Peer:
     member, is_holder = worker.member, worker.member.role is Role.HOLDER
     has_outputs = is_holder or worker.version >= retention_floor
-    return Peer(member.name, member.address, is_holder, worker.is_responsive, has_outputs)
+    is_draining = member.drain is not None
+    return Peer(member.name, member.address, is_holder, worker.is_responsive, has_outputs, is_draining)
 
 
 def _is_retiring_with_state(worker: WorkerState) -> bool:
