@@ -68,7 +68,7 @@ Simulator, 3 stages of 3 holders, one shard, links cut in two replicas, worst of
 
 An answer can be queued behind payloads, so the timeout is twice the longest recent answer time, and each payload restarts it.
 That estimate decays with each step, because the queue recurs with each step. One of the 20 runs had one switch without a fault.
-The CPU cost of the probes on real machines was not measured.
+The CPU cost of the probes on real machines was not measured. [Handoffs caused false switches](release-comparison.md).
 
 Wrong guess: a stall of 0.47 s was blamed on payloads that inflated the timeout. Most of it was drawn row counts again.
 

@@ -1,4 +1,4 @@
-# Comparing fleet changes with torchrun and torchft
+# Comparing with torchrun, torchft and PyTorch's pipeline
 
 ## Problem
 
@@ -44,3 +44,25 @@ two steps within 180 s. Its logs were not kept, so the cause is unknown and may 
 
 Collective timeouts above 7 s were not repeated with the corrected join timeout. One above the copy time could
 shorten the join to about 17 s, and would lengthen the gap after SIGSTOP.
+
+## The pipeline peer at its best
+
+The first comparison of step times used PyTorch's default, MKL in float32. Two stages of width 2,624 with 256 tokens, one core
+each on a loaded Zen 5 host, one step per setting:
+
+| Precision, with zero-bubble and 64 tokens a microbatch | MKL | oneDNN | Autocast | bfloat16 modules |
+|---|---|---|---|---|
+| Step, s | 3.10 | 1.54 | 1.44 | 1.16 |
+
+Autocast converts every microbatch's weight gradients to float32 and sends float32 tensors. bfloat16 modules do neither, so
+the separate machines ran those. The peer also keeps freed memory, and runs four all-reduce rings at once. Neither was measured alone.
+
+| Stages x pipelines, tokens | Zero-bubble: tokens a microbatch, seconds | GPipe |
+|---|---|---|
+| 24 x 1, 2,048 | 64: 5.93 | 64: 8.14; 32: 9.49 |
+| 24 x 1, 384 | | 16: 4.21 |
+| 4 x 8, 8,192 | 128: 7.41 | 128: 7.46; 256: 13.7 |
+
+The all-reduce took at least 3.6 s, against a wire time of 2.3 s. The 13.7 s is unexplained: its warm-up step took 6.9 s. The time
+limit ended the run before zero-bubble with other microbatch sizes, 1F1B, oneDNN and autocast, so the peer may have a faster setting.
+The targets of 3 and 6 times were set when the peer's only figure was 124 tokens a second, with autocast.
