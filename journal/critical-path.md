@@ -85,3 +85,6 @@ while it holds the GIL.
 
 All usable cores made small stages slower. A 15 MB stage took 45, 51 and 66 ms with 1, 2 and 5 threads, and 41, 62 and 110 ms of CPU
 (local). So the default has replay's limit of one thread for each 32 MiB of state.
+
+On 240 machines, the pins of an export and of 40 drains started about 170 checkpoints and 46 spills within 5 s, and that step stalled 4.4 s.
+A leading holder whose pin nobody reads therefore writes no early checkpoint, and drops that pin when a checkpoint is due.

@@ -41,3 +41,10 @@ each 2 s step, with ten holders a stage and 36 slices. One run each, on a host w
 
 Heartbeats are the largest timed part in every row. They do not depend on shards, yet took 0.38 s and 0.52 s in the last two
 rows, which shows the noise. At 1,000 servers, the leader may need a whole core; that needs a measurement on real machines.
+
+## Found by an independent review
+
+- With `computations_per_shard = 1`, a shard that came from a damaged state committed, although its worker's new state differed. That
+  worker must now be in the state's quorum. A faulty processor still goes undetected with one computation: 3 of 322 seeds.
+- A new generation during a rerun left the step on the old generation, and the job halted. A sharded step now starts again.
+- After `load`, a retry accepted a global cache that the first attempt had refused.
