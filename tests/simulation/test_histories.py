@@ -5,9 +5,12 @@ from collections.abc import Iterator, Sequence
 
 import pytest
 
+from livestage.coordinator.errors import UnavailableError
 from livestage.coordinator.machine import Coordinator
+from livestage.protocol.commands import TICKETS_PER_TERM, CommandOrder
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.health import Severity
+from livestage.protocol.records import ControlKind, ControlRecord
 from livestage.protocol.status import ClusterStatus
 from tests.coordinator.calls import call_method, get_followers, wait_until
 from tests.simulation import rollbacks
@@ -78,6 +81,22 @@ class StoppedFleet:
         step = self.submit_batch(producer)
         wait_until(self.simulation, lambda: (status := self.get_status()) and status.head == step)
         return step
+
+    def get_leader(self) -> Node:
+        wait_until(self.simulation, self.get_status)
+        return self.cluster.get_node(self.get_status().leader)
+
+    def fork_history(self, image: str) -> Node:
+        """Start a second history from `image`, then all other nodes. Return the first one's coordinator."""
+        *second_hosts, first_host = self.cluster.coordinators
+        second_holders, first_holders = map(list, zip(*self.holders, strict=True))
+        self.boot_nodes(second_hosts + second_holders + self.spares, image, True)
+        self.override_start()
+        self.commit_batch("second")
+        self.simulation.scheduler.run_for(3)
+        self.boot_nodes([first_host, *first_holders], "current")
+        self.simulation.scheduler.run_for(10)
+        return first_host
 
     def assert_one_history(self, expected_step: int) -> None:
         def is_whole() -> bool:
@@ -184,6 +203,63 @@ def test_two_histories_stop_until_the_operator_chooses(
     for node in () if is_first_chosen else first_holders:
         (directory,) = (name for name in node.disk.list_directory("") if name.startswith("abandoned-"))
         assert any(name.endswith(".checkpoint") for name in node.disk.list_directory(directory))
+
+
+@pytest.mark.parametrize("image", ["old", "empty"])
+def test_acknowledged_choice_survives_an_immediate_power_loss(fleet: StoppedFleet, image: str) -> None:
+    chosen = fleet.fork_history(image)
+    assert call_method(fleet.simulation, "choose_own_history", node=chosen) is None
+    fleet.stop_nodes(fleet.cluster.coordinators)
+    fleet.cluster.start_node(chosen)
+    fleet.boot_nodes([node for node in fleet.cluster.coordinators if node is not chosen], "empty")
+    fleet.assert_one_history(fleet.head + 1)
+
+
+def test_choice_fails_until_the_store_is_reachable(fleet: StoppedFleet) -> None:
+    chosen = fleet.fork_history("old")
+    fleet.cluster.store.unreachable_from.append(chosen.name)
+    for _ in range(2):
+        assert isinstance(call_method(fleet.simulation, "choose_own_history", node=chosen), UnavailableError)
+    fleet.cluster.store.unreachable_from.clear()
+    for _ in range(2):
+        assert call_method(fleet.simulation, "choose_own_history", node=chosen) is None
+
+
+def test_idle_leader_stores_a_choice(fleet: StoppedFleet) -> None:
+    fleet.boot_nodes(fleet.cluster.coordinators + fleet.spares, "empty", True)
+    fleet.override_start()
+    fleet.commit_batch("second")
+    fleet.boot_nodes(fleet.holders[0], "current")
+    fleet.stop_nodes(fleet.holders[0])
+    fleet.simulation.scheduler.run_for(30)
+    assert call_method(fleet.simulation, "choose_own_history", node=fleet.get_leader()) is None
+    assert all(machine.node.copy.lineage.abandoned_terms for machine in fleet.list_machines())
+
+
+@pytest.mark.parametrize("expected_scale", [2.0, 3.0])
+def test_ticket_of_another_history_matches_no_receipt(fleet: StoppedFleet, expected_scale: float) -> None:
+    simulation, nodes = fleet.simulation, fleet.cluster.coordinators + fleet.cluster.workers
+    fleet.boot_nodes(nodes, "old", True)
+    other_ticket = call_method(simulation, "issue_ticket", node=fleet.get_leader())
+    fleet.stop_nodes(nodes)
+    fleet.boot_nodes(nodes, "current", True)
+    own_ticket = call_method(simulation, "issue_ticket", node=fleet.get_leader())
+    assert own_ticket // TICKETS_PER_TERM == other_ticket // TICKETS_PER_TERM
+
+    def send_scale(scale: float, ticket: int) -> object:
+        results: list[object] = []
+        machine, order = fleet.get_leader().process.machine, CommandOrder(ticket=ticket)
+        machine.apply_control(ControlKind.SCALE_LEARNING_RATE, scale, results.append, order=order)
+        wait_until(simulation, lambda: results)
+        return results[0]
+
+    assert isinstance(send_scale(2.0, own_ticket), ControlRecord)
+    send_scale(5.0, call_method(simulation, "issue_ticket", node=fleet.get_leader()))
+    reply = send_scale(expected_scale, other_ticket)
+    assert "different command" not in str(reply)
+    fleet.commit_batch("next")
+    is_applied = fleet.get_status().learning_rate_scale == expected_scale
+    assert is_applied == isinstance(reply, ControlRecord)
 
 
 def test_holders_of_another_history_are_a_critical_condition_and_keep_their_state(

@@ -46,6 +46,7 @@ MAX_WAITING_REQUESTS = 8192
 MAX_NAME_LENGTH = 128
 OPEN_RETRY_DELAY_S = 1.0
 RESIGN_DURATION_S = 0.15
+CHOICE_TIMEOUT_S = 4.0
 MAX_HALT_CONFIRMATION_AGE_S = 0.9
 """A leader that is cut off hears no workers. It reports a halt only while the store confirms its term."""
 _ARRIVAL_ORDER = CommandOrder()
@@ -204,6 +205,29 @@ class Coordinator:
             )
 
         self._run_request(confirm_term, callback)
+
+    def choose_own_history(self, callback: ResultCallback[None]) -> None:
+        """Abandon what this coordinator lacks. Answer once the store and its disk have that choice."""
+        deadline = self._context.get_time() + CHOICE_TIMEOUT_S
+
+        def poll_choice() -> None:
+            if self.get_node().copy.is_choice_stored:
+                callback(None)
+            elif self._context.get_time() < deadline:
+                self._environment.call_later(TICK_INTERVAL_S, poll_choice)
+            else:
+                message = (
+                    f"{self._context.name} has not stored the choice yet. Keep the coordinators and the "
+                    "metadata store running with their disks, and repeat the command"
+                )
+                callback(UnavailableError(message))
+
+        try:
+            self.get_node().choose_own_history()
+        except LivestageError as error:
+            callback(error)
+        else:
+            poll_choice()
 
     def get_last_ticket(self) -> int:
         """Return a ticket below that of every command that is given after this call, to any leader."""
@@ -441,7 +465,9 @@ class Coordinator:
         self._step_due_time = self._context.get_time()
 
     def _create_ticket(self) -> int:
-        self._issued_ticket = self.get_last_ticket() + 1
+        # Two histories can have the same term, so its tickets start at an offset that is random per process.
+        offset = self._context.incarnation % (TICKETS_PER_TERM // 2)
+        self._issued_ticket = max(self._issued_ticket, self.get_term() * TICKETS_PER_TERM + offset) + 1
         return self._issued_ticket
 
     def _create_request(

@@ -100,6 +100,8 @@ class Node:
         self._check_caught_up()
         self.election.handle_tick()
         if self.leader is not None:
+            if self.copy.pending_abandoned_terms:  # Any write stores them, but an idle job has none.
+                self.leader.writer.force_write()
             self.leader.handle_tick()
             self._yield_if_isolated(self.leader)
         self._local_log.handle_tick(self.has_caught_up)
@@ -207,8 +209,8 @@ class Node:
                 f"coordinator = {name!r}: {other} leads or has more of its history; choose it"
             )
         if witnesses := self.witnesses.list_conflicting_witnesses():
-            self.copy.abandon_witnesses(witnesses)
             self.start_gate.is_overridden = True
+        if self.copy.abandon_witnesses(witnesses):
             newest = describe_witness(max(witnesses, key=Witness.get_rank))
             message = f"an operator chose the history of {name}, and abandoned that of {newest}"
             self._context.report_incident("history_chosen", message)

@@ -84,6 +84,12 @@ class StoreCopy:
     def is_durable(self) -> bool:
         return self._durable is not None and self._durable.values is self.values
 
+    @property
+    def is_choice_stored(self) -> bool:
+        """Whether the store has held every abandoned term, and this coordinator's disk has them."""
+        durable = Lineage() if self._durable is None else schema.decode_lineage(self._durable.values)
+        return not self.pending_abandoned_terms and durable.abandoned_terms == self.lineage.abandoned_terms
+
     def get_witnesses(self) -> tuple[Witness, ...]:
         return (self.confirmed,) if self.missing is None else (self.confirmed, self.missing)
 
@@ -106,9 +112,14 @@ class StoreCopy:
             self.missing = max(self.missing or witness, witness, key=Witness.get_rank)
         return verdict
 
-    def abandon_witnesses(self, witnesses: Iterable[Witness]) -> None:
-        self.pending_abandoned_terms += tuple(map(self.lineage.identify_term, witnesses))
+    def abandon_witnesses(self, witnesses: Iterable[Witness]) -> bool:
+        """Return whether any of `witnesses` is of a term that was not yet abandoned."""
+        known_terms = self.lineage.abandoned_terms + self.pending_abandoned_terms
+        terms = dict.fromkeys(map(self.lineage.identify_term, witnesses))
+        new_terms = tuple(term for term in terms if term not in known_terms)
+        self.pending_abandoned_terms += new_terms
         self._review_missing_witness()
+        return bool(new_terms)
 
     def check_invariants(self) -> None:
         lineage, missing = self.lineage, self.missing

@@ -46,6 +46,7 @@ class TransactionWriter:
         self._transaction_count = 0
         self._is_busy = False
         self._is_stopped = False
+        self._is_write_forced = False
         self._confirmations: list[Callable[[], None]] = []
 
     def stop(self) -> None:
@@ -56,6 +57,11 @@ class TransactionWriter:
         if not self._is_busy:
             self._is_busy = True
             self._context.environment.call_later(0, self._start_transaction)
+
+    def force_write(self) -> None:
+        """Like `request_write`, but write even if the draft changes nothing."""
+        self._is_write_forced = True
+        self.request_write()
 
     def confirm_term(self, callback: Callable[[], None]) -> None:
         """Call `callback` once a read that starts after this call has found the term.
@@ -71,6 +77,10 @@ class TransactionWriter:
             return
         draft = Draft()
         self._build(draft)
+        if self._is_write_forced and not draft.counters:
+            key = schema.SETTINGS_VERSION_KEY
+            draft.counters[key] = self._state.counters[key] + 1
+        self._is_write_forced = False
         if not (draft.counters or draft.on_applied):
             self._is_busy = False
             return

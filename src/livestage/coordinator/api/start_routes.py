@@ -2,7 +2,7 @@
 
 from aiohttp import web
 
-from livestage.coordinator.api.http import create_json_response
+from livestage.coordinator.api.http import await_callback, create_json_response
 from livestage.coordinator.machine import Coordinator
 
 START_PATHS = ("/v1/history", "/v1/history/start", "/v1/history/choose")
@@ -28,5 +28,5 @@ class StartRoutes:
         return await self._get_summary(request)
 
     async def _choose_history(self, request: web.Request) -> web.Response:
-        self._coordinator.get_node().choose_own_history()
+        await await_callback(self._coordinator.choose_own_history)
         return await self._get_summary(request)
