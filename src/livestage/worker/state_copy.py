@@ -149,7 +149,7 @@ class StateCopy:
             self.partial.add_chunk(index, data)
             self.chunk_bytes += len(data)
         if self.phase is CopyPhase.DOWNLOADING and self.get_remaining_bytes() == 0:
-            self._finish_round(view.head)
+            self._finish_round(view)
         if self.phase is CopyPhase.COMPARING and self._outbox.now >= self._deadline:
             self._finish_comparison(view.head)
         is_replaceable = not has_checkpoint or self.version <= view.retention_floor
@@ -229,10 +229,12 @@ class StateCopy:
         for source in sources:
             self._download.add_source(source)
 
-    def _finish_round(self, head: int) -> None:
+    def _finish_round(self, view: View) -> None:
         self.phase, self._are_records_missing = CopyPhase.COMPLETE, False
-        if head - self.version > _MAX_LAG_WITHOUT_ROUND and self._round_count < MAX_ROUND_COUNT:
-            self.phase, self._deadline = CopyPhase.COMPARING, self._outbox.now + TIMEOUTS.retry_s
+        if view.head - self.version > _MAX_LAG_WITHOUT_ROUND and self._round_count < MAX_ROUND_COUNT:
+            # The first offer can take seconds on a link that the round has congested.
+            timeout_s = TIMEOUTS.retry_s if view.is_urgent else TIMEOUTS.demotion_s
+            self.phase, self._deadline = CopyPhase.COMPARING, self._outbox.now + timeout_s
             self._request_times = dict.fromkeys(self._request_times, -math.inf)
 
     def _compare_offer(self, partial: PartialCopy, offer: PinResponse, bytes_per_s: float) -> bool:
@@ -246,6 +248,7 @@ class StateCopy:
             self.phase = CopyPhase.COMPLETE
         else:
             self._are_records_missing = True  # Another source may still have them.
+            self._deadline = min(self._deadline, self._outbox.now + TIMEOUTS.retry_s)
         return False
 
     def _finish_comparison(self, head: int) -> None:
