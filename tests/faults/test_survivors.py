@@ -22,6 +22,8 @@ def keep_only(run, survivors, *, lagging=(), should_restart=False):
     with run.hold_at_gate(lagging, "forward") as arrivals:
         if lagging:
             step = max(map(read_blocked_step, arrivals)) - 1 + LAG_STEP_COUNT
+            # With shards, a blocked holder can store the blocked step's record, which has only peers' sums.
+            step += run.setup.shard_count > 1
             run.wait_until(lambda: run.recorder.head >= step, "the lag")
         crash_s = run.kill_nodes(victims + restarted)
         for stage, name in survivors.items():
