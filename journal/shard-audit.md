@@ -39,16 +39,18 @@ My first guess for the second, a fallback to all holders when too few are prefer
 Two etcd members that are created anew beside a third with the old data can leave no majority, with the message "etcd has no
 majority". The manual has all three emptied, and `fork_from_empty_disks` now does that.
 
-`history choose` returns before the choice is in the store. Seed 4 emptied the other coordinators 0.4 s later, without waiting
-for `history show` to name them as the manual says. They read the abandoned history from etcd again, and no leader started.
-Nothing was lost. The episode now waits; the command is unchanged.
+Three more were fixed after the audit, not by its author:
+
+| Fault | Cause | Fix |
+|---|---|---|
+| Seed 4 emptied the other coordinators 0.4 s after `history choose`, and no leader started | The choice was only in memory until the next takeover or write | The reply waits for the store and the coordinator's disk. An idle leader writes for it |
+| In seed 4, a pause that waited through the fork was refused with "it was used for a different command" | Both histories had the term, and counted its tickets from 0. An equal command would have got the other's receipt | A term's tickets start at a random 31-bit offset. A higher term after the choice would not help, since both tickets precede it |
+| `copy_that_outlasts_the_timeouts[4]` published a copy whose records had expired, and then a second one | The comparison after a round took 0.5 s without an offer to mean that the records exist. This is inferred: in the one traced run, they came at once and the test passed, but earlier offers were up to 2 s late | Unless the copy is urgent, it waits up to 3 s for the first offer |
 
 Open:
 
-- Two histories can use the same term, and so the same tickets. In seed 4, a pause that waited through the fork was refused
-  with "it was used for a different command". Its resume then had no effect, which `command replies` reports.
-- With shards and four holders, `copy_that_outlasts_the_timeouts` twice finished a copy whose records had expired, and then a
-  second one. F1 expects one. The learner was promoted.
+- Tickets of two histories have no meaningful order. A command that waits through a fork can be refused, or undo a later
+  command of the other history. The manual says to check it.
 - A rerun that the leader ended after 0.13 s made four holders of other stages reload their checkpoints.
 
 ## Runs
@@ -63,8 +65,10 @@ The host's load average was 40 to 135 on 32 cores, so steps often took longer th
 | `quick`, `lost_stage` and `last_holder` with two shards, int8, 4 and 16 bits | No violation |
 | `tests/faults --sharded` | 29 of 42 at first. Eleven more passed, in up to five runs, after the fixes, the setup changes below, and with free cores |
 
-Besides the slow copy, `each_holder_is_the_only_survivor_in_turn[lagging]` never passed: it last timed out waiting for the steady
-state, at about one step a second. A migration test once failed because the copy's first source was not the leaver.
+Besides the slow copy, `each_holder_is_the_only_survivor_in_turn[lagging]` did not pass in the audit: it timed out at about one step
+a second. With less load, it failed on its own precondition: the survivor had the record of the blocked step, and
+so lagged by two steps, not three. It passed with the longer block below.
+A migration test once failed because the copy's first source was not the leaver.
 
 ## The fault tests with shards
 
@@ -74,6 +78,7 @@ state, at about one step a second. A migration test once failed because the copy
 |---|---|
 | One computation a shard where a test has a spare and under four holders | Two would make the spare a holder. The tests of flipped bits get twice the holders instead |
 | Twice the step period where a holder computes both shards | It keeps the load |
+| A lagging survivor is blocked for one more step | It can store the blocked step's record, which needs only the sums |
 | A replay is stopped at its update, not in a pass | A sharded record has no passes |
 | 32 bits and a wider layer in the disk tests, 8 bits in the test of a slow copy | They need step records as large as the unsharded ones |
 
