@@ -35,6 +35,10 @@ class JobConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     gradient_bits: GradientBits = 32
     matmul_precision: MatmulPrecision = "float32"
     boundary_bits: BoundaryBits = 32
+    """These three approximations save link time and compute, and are off because they change the update.
+
+    Turn them on if steps take longer than the feed's period. See journal/learning-tests.md.
+    """
     training_mode: bool | UnsetType = UNSET
     """Whether to call `train()` on the built modules. `build_manifest` sets it, unless the job file does."""
     holders_per_stage: Annotated[int, Meta(ge=2, le=MAX_HOLDER_COUNT)] = 5
