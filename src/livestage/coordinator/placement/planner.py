@@ -149,8 +149,9 @@ def _choose_spare(plan: _StagePlan, returning: list[Server], spares: dict[str, S
     # A spare that was heard since the stage's other holders fell silent has survived their crash.
     max_silent_s = TIMEOUTS.silence_s - TIMEOUTS.lag_s if plan.source_count == 1 else math.inf
     best, best_cost = None, (True, True, math.inf)
+    blocks_commits = plan.source_count < QUORUM_SIZE or (plan.is_stuck and plan.source_count == QUORUM_SIZE)
     for server in itertools.chain(returning, spares.values()):
-        if server.is_cooling_down and (plan.source_count >= QUORUM_SIZE or plan.learners):
+        if server.is_cooling_down and (plan.learners or not blocks_commits):
             continue
         cost = (
             server.has_disk_error or server.is_cooling_down,
