@@ -113,9 +113,7 @@ class PinSource:
         steps are delayed for its deadline.
         """
         now, is_only_holder = self._context.outbox.now, not view.get_other_holders()
-        other_count = len(view.get_other_holders())
-        backup_count = min(self._context.manifest.config.leading_holder_count, other_count)
-        self._is_backup_source = other_count >= QUORUM_SIZE and get_replica_index(view) < backup_count
+        self._is_backup_source = get_replica_index(view) < QUORUM_SIZE <= len(view.get_other_holders())
         if isinstance(message, ReadRequest):
             if message.version not in self._read_versions:
                 self._read_versions = {*self._read_versions, message.version} & {*self.get_pinned_versions()}
@@ -178,10 +176,6 @@ class PinSource:
         """Return whether `version` can stay in memory beside the pins. `None` is any unpinned version."""
         return len(self._list_held_versions() - {None} | {version}) <= self._max_extra_count
 
-    def is_dispensable(self, version: int) -> bool:
-        """Return whether the pin of `version` is dropped, and not spilled, when its memory is needed."""
-        return self._is_backup_source and version not in self._read_versions
-
     def reserve_checkpoint_memory(self, version: int) -> bool:
         """Return whether a checkpoint of `version` can start. It waits for at most one spill."""
         has_waited = self._awaited_version not in (None, self._spilling_version)
@@ -217,7 +211,7 @@ class PinSource:
     def _spill_oldest_image(self) -> None:
         images = self._server.get_pinned_images()
         version = min(images)
-        if self.is_dispensable(version):
+        if self._is_backup_source and len(images) > 1 and version not in self._read_versions:
             self._drop_version(version, "the version is read from other holders")
         elif self._has_disk_space():
             self._spill = _WriteSpill(self._context.stage, version, images[version])

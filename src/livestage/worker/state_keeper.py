@@ -69,8 +69,7 @@ class StateKeeper:
             return False
         if max(self._due_version, self.records.last_lost_step) > versions[0]:
             return True
-        is_pin_needed = pins.has_leases and not pins.is_dispensable(self._version)
-        is_last_shared = is_pin_needed and pins.can_hold(self._version) and not pins.can_hold(None)
+        is_last_shared = pins.has_leases and pins.can_hold(self._version) and not pins.can_hold(None)
         return self._schedule.is_due(
             view, self._version, self._version - versions[0], pins.has_leases, is_last_shared
         )
