@@ -87,4 +87,9 @@ All usable cores made small stages slower. A 15 MB stage took 45, 51 and 66 ms w
 (local). So the default has replay's limit of one thread for each 32 MiB of state.
 
 On 240 machines, the pins of an export and of 40 drains started about 170 checkpoints and 46 spills within 5 s, and that step stalled 4.4 s.
-A leading holder whose pin nobody reads therefore writes no early checkpoint, and drops that pin when a checkpoint is due.
+I let a leading holder whose pin nobody reads skip its early checkpoint, and drop the pin instead. Two runs still had 107 to 120 checkpoints
+within 8 s (155 before), the same 2.5 s stall, and slower exports and migrations, so that is reverted.
+
+The same runs had steps of 2.8 to 3.0 s during the return, against 1.6 to 1.9 s after it. The leader's log showed a delay of up to 0.32 s for the learners.
+A delayed step starts only after the previous commit, so it also loses the overlap with that. Sharded steps are now delayed only for a stage
+that lacks two staying holders.

@@ -226,3 +226,15 @@ def test_no_server_moves_for_hung_holders_that_their_stages_can_replace(slots: t
         simulation.require_progress("hangs")
         assert sum(time_s > 4.0 for time_s in simulation.service_times_s[3:]) == 1
         assert not [line for line in trace if "member_moving" in line]
+
+
+def test_slow_copy_to_a_stage_with_enough_holders_delays_no_step() -> None:
+    settings = replace(BACKLOG, shape=replace(BACKLOG.shape, chunk_count=73), link_bytes_per_s=(2.5e4,))
+    with create_simulation(settings=settings) as simulation:
+        simulation.warm_up()
+        node = get_slots(simulation, 1)[-1]
+        simulation.cluster.replace_disk(node)
+        simulation.cluster.start_node(node)
+        simulation.require_full_stages()
+        assert simulation.scheduler.coverage["copy_finished"] == 1
+        assert not simulation.scheduler.coverage["throttle_changed"]

@@ -133,6 +133,8 @@ class Throttle:
             time_left_s = min(self._list_times_left(stage), default=None)
             delays_s = sorted(compute_delay(estimate, step_time_s, time_left_s) for estimate in estimates)
             return delays_s[:missing_count][-1] if len(holders) >= QUORUM_SIZE else 0.0
+        if self._context.job.data_parallel_size > 1:
+            return 0.0  # Its replay is short, and any delay ends the overlap of a step with the last commit.
         # A learner that could not keep up as a holder is helped only as a stage's new third holder.
         return max(
             compute_delay(estimate, step_time_s, None)
