@@ -83,7 +83,8 @@ class Observer:
         self._output_lock = threading.Lock()
         self._first_boot_ids: dict[str, str] = {}
         self._values: dict[str, bytes] = {}
-        self._values_changed = threading.Condition()
+        self._publications: dict[str, threading.Event] = {}
+        """One for each key: waking all waiting queries for each value takes minutes with 1,000 nodes."""
         handle_report = self._handle_report
 
         class ReportHandler(socketserver.StreamRequestHandler):
@@ -100,11 +101,12 @@ class Observer:
         threading.Thread(target=self._receive_heartbeats, args=(receiver,), daemon=True).start()
 
     def publish_value(self, key: str, value: object) -> None:
-        with self._values_changed:
-            self._values[key] = msgspec.json.encode(value)
-            self._values_changed.notify_all()
+        self._values[key] = msgspec.json.encode(value)
+        self._publications.setdefault(key, threading.Event()).set()
 
     def clear_values(self) -> None:
+        for key in self._values:
+            del self._publications[key]
         self._values.clear()
 
     def close_file(self) -> None:
@@ -115,10 +117,8 @@ class Observer:
         if report["kind"] == "boot":
             return self._first_boot_ids.setdefault(report["node"], report["boot_id"]).encode()
         if report["kind"] == "query":
-            with self._values_changed:
-                return self._values_changed.wait_for(
-                    lambda: self._values.get(report["key"], b""), LONG_POLL_S
-                )
+            self._publications.setdefault(report["key"], threading.Event()).wait(LONG_POLL_S)
+            return self._values.get(report["key"], b"")
         self._append_observation(report)
         self.reports.append(report)
         return b""
