@@ -1,0 +1,58 @@
+# The reference job on separate machines
+
+## Problem
+
+The 2-billion-parameter job had run only on synthetic series, through several manual commands. Tuning needs one command whose
+start-up is short, because 240 machines cost 16 core-hours a minute. `docs/performance.md` has the command and the final figures.
+
+## The command
+
+- **Manifest.** A trial of a full stage takes about 3 s. The stages' digests do not depend on tokens, precision or shards, so they are
+  cached once, and each job is tried at width 64 (10 s, also cached). Workers verify the digests, so a stale cache cannot start.
+- **Feed.** As a subprocess, `livestage feed` reveals neither its due times nor its bytes, which the checker needs. It runs in the client's
+  process instead, with `submit_batch` wrapped. It uses `--steps`, so that windows are drawn from all the data and the loss trend is comparable.
+- **Baseline.** The first step takes 8 to 17 s, and its backlog lasted through the ten warm-up steps. Ten settling steps now precede them.
+  When a commit takes longer than the period but steps overlap, the service time is the commit interval, so the baseline equals the period.
+- **Mistakes.** Machines that finished early joined the finished run again. One condition variable woke every waiting node for each
+  published file, and 1,000 nodes took over two minutes to start.
+
+## Runs
+
+Each is one run on four-core Zen 5 machines, at 1 Gbps with 10 ms round trips. Machines differ between the groups of rows, so only large
+differences count. K is the shard count. Shards use int8 products, 2-bit gradients and 16-bit boundary tensors.
+
+| Commit | Workers | Job | Step, s | Longest stall, s |
+|---|---|---|---|---|
+| `be71175` | 54 | float32, 128 tokens, six reclaimed, three seeds | 1.96, 2.19, 2.18 | 1.41, 0.88, 1.09 |
+| `08fad95` | 48 | int8: 1,024 tokens; 1,536 in microbatches of 64 | 2.64; 2.91 | |
+| About `5bc2511` | 48 | int8, 768 tokens: before; after the leader orders the holders by speed | 2.3 to 2.9; 1.73 | |
+| `6c78bf6` | 240 | K = 4, 3,072 tokens, 40 reclaimed | 2.67 | 1.34, undisturbed |
+| `6c78bf6` | 240 | K = 8 computed once, 6,144 tokens | 2.69 | |
+| `4db0a0f` | 240 | K = 1, 1,024 tokens, 40 reclaimed | 2.07 | 4.36, during the export |
+
+The steps before the ordering ran one at a time, so about 0.3 s of that difference is commit latency. On two stages, 48-token microbatches
+took 1.23 s against 1.35 s for 32, and three threads 1.48 s. With 32-bit gradients, about eight steps committed in 80 s.
+
+After a power loss at `be71175`, training resumed in 18.5 s at 128 tokens and 37.5 s at 1,536. Start-up and loading took 5 to 8 s. The
+rest was replay from the older of two checkpoints, on the slowest machine, and one step. `restart-time.md` has the fix.
+
+## Why 2 s hold about 1,000 tokens and not 9,500
+
+1. **Passes take twice the estimate.** An int8 pass of 32 tokens took 5 ms on the best of 48 machines, 9 ms on the median and 17 ms on
+   the worst, against an estimated 2.7 to 5.5 ms. The pipeline pays for one 46 times.
+2. **The slowest machine sets the rate.** Of 240, one always had an episode of 20 to 47 ms a pass, or needed 0.2 to 0.9 s for one gradient piece.
+3. **So the fixed cost is about 1.6 s.** In one 2,048-token step, the path to the last vote had 226 ms of latency, 260 of wire, 796 of
+   passes, 281 of Python and IPC, 163 of weight gradients, 106 of exchange and sums, 151 for the norm, and 353 of updates.
+   A token then costs 0.3 ms: a 4 s period holds eight times the tokens of a 2 s one.
+
+Wrong guesses: checkpoints hardly slow the passes beside them (0 to 35%), and the exchange does not lose half the link. A late
+holder sends its pieces and sums alone, at line rate.
+
+## Open
+
+- All three 1,024-token runs stalled 2.5 s in step 33, four or five steps after the drains and the export made 107 to 155 holders write
+  a checkpoint within 8 s. The deletion of their older checkpoints, or the shared hosts' writeback, may delay the records' fsync. No trace covers it.
+- The return makes 230 to 390 pins spill 1 GB each. Writing no early checkpoint for a pin (`b29f96b`) did not reduce the stall, and
+  exports and the longest migrations got slower, so it was reverted.
+- In the two runs that fell behind, the leader delayed steps by 0.32 s for learners during the return, and steps took 2.8 to 3.2 s.
+  `234c454` limits that delay.
