@@ -1,5 +1,6 @@
 """The processes of a worker in a cluster."""
 
+import math
 import os
 import signal
 import subprocess
@@ -80,3 +81,22 @@ def test_batch_that_ends_or_hangs_the_executor_is_reported_until_skip_step(tmp_p
         run_command("skip-step", cluster=cluster)
         train_step(cluster, 3)
         assert [cluster.get_holders(stage) for stage in range(2)] == holders
+
+
+def test_export_of_a_head_that_applied_no_update(tmp_path):
+    """The executor returns the parent version's image for that step."""
+    with LocalCluster(tmp_path / "cluster", create_job(), 4) as cluster:
+        train_step(cluster, 1)
+        cluster.client.submit_batch(create_batch(2, Fault.KILL), "test", 2)
+        cluster.wait_for_status(lambda status: status.halt)
+        cluster.client.skip_step(2)
+        cluster.wait_for_step(2, 30)
+        assert cluster.client.export_snapshot(tmp_path / "skipped.safetensors", timeout_s=5) == 2
+        train_step(cluster, 3)
+        arrays = create_batch(4)
+        arrays = {
+            name: array + math.inf if array.dtype.kind == "f" else array for name, array in arrays.items()
+        }
+        cluster.client.submit_batch(arrays, "test", 4)
+        assert cluster.wait_for_step(4, 30).last_non_finite_step == 4
+        assert cluster.client.export_snapshot(tmp_path / "non-finite.safetensors", timeout_s=5) == 4
