@@ -30,7 +30,7 @@ class StateKeeper:
         return self.pins.can_apply(self._version, self.checkpointer.writing_version)
 
     def set_settled_state(self, version: int, image: StateImage | None, step_compute_s: float) -> None:
-        if image is not self._image:
+        if image is not self._image or version != self._version:
             self._version, self._image = version, image
             first_step = min(self.records.sizes, default=version + 1)
             self.pins.set_settled_state(
