@@ -101,3 +101,59 @@ I read every modified or deleted line of `git diff ac6e081 1e8730e -- tests benc
 | The estimates' test moved to `test_estimates.py` | It lost one assertion, that a saturated job has no migration time. It is no fault test |
 | Seeds below 1,000,000 and the simulator's fault draws | Unchanged for one shard |
 | One row format in `test_feed.py`; imports, renames and further parameters | Yes. The row now repeats a slot, as the new rule requires |
+
+## The audit of the final source
+
+Written by a second model that wrote none of livestage, nor the text above. The runs were at `234c454`, with new seeds, at a load
+average of up to 41 on 32 cores. Seed 11 had two shards, 4 bits and int8. Each run has 27 checks, and detected all 59 alterations of its record.
+
+| Run | Steps | Longest checked stall | Result |
+|---|---|---|---|
+| Seed 11 `faults` | 360 | 4.9 s; planned 1.1 s | No violation |
+| Seed 11 `histories` | 439 | 3.3 s | No violation |
+| Seed 11 `operator` | 1,311 | 4.1 s | **One violation:** no export succeeded during the halt of `kill_batch` |
+| Seed 12 `faults`, one shard | 463 | 7.8 s; planned 0.5 s | No violation |
+
+### A head that applied no update could not be exported
+
+The export failed after 60 s with "no member of stages [0, 1, 2] serves step 316". That step was not finite, so the executor kept
+its parent's image. `StateKeeper.set_settled_state` compared only the images, and so still offered version 315. Any later
+update hid this, so it needed a halted, paused or idle job. ac6e081 has the same line. No data was lost, and the older file was unchanged.
+
+My wrong guesses were leaked pins, two concurrent exports, and the killed executor. A run of only `kill_batch` failed once in
+14 halts, with no offer from any stage. In both failures, the head's state digest equaled its parent's. One batch in 100 is not finite.
+`test_export_of_a_head_that_applied_no_update` reproduces it without shards, and passes once the versions are compared too.
+With that change, seed 11 had no violation in `operator` (1,377 steps) and `faults` (473). A seed does not fix the timing, so only
+the test shows that the cause is gone.
+
+### What the checker covers
+
+Each of P1 to P6 has a check, and each check has an alteration that makes it fail. Every test that the tables of
+`docs/guarantees.md` name exists. These parts of that page are left to the tests and the simulator:
+
+| Promise | Not audited |
+|---|---|
+| P1 | Loss of unsynced writes; a cloned holder. Every step's voters are checked, but disks are rebuilt only in some episodes |
+| P2 | Flipped bits in memory or in transit; a trimmed log; a refused fingerprint; other CPUs; the incident after a repair |
+| P3 | A killed export, or one to a full disk. A failed export is accepted, except at a faulty batch and at the end |
+| P4 | Drains on short notice; slow holders; cut links between two whole stages; states over 0.6 MB. After `overlap_faults` and `isolate_leader_with_clients`, the 30 s start only when the faults end |
+| P5 | `livestage recover`; the 3 s to a halt; whether the last holders are the right ones; acceptance of batches in a halt |
+| P6 | The sync on a majority, which is only inferred from lost disks; `log resubmit` |
+| F1 to F13 | F1, F3, F4, F8, F9, F11 and F12 |
+
+### Changed tests since 4db0a0f, and the setup of `--sharded`
+
+No checker changed since 4db0a0f. Without `--sharded`, no limit, timing, workload or seed in `tests/faults` changed since ac6e081.
+
+| Change | As strict? |
+|---|---|
+| `keep_only` blocks a survivor for one more step with shards | Yes. The asserted lag of three records and the 30 s stay, and the survivor has at least as much to catch up. Both tests of lagging survivors passed with `--sharded` in one run |
+| `test_racing_replicas.py` replaces `test_following_replica.py` | It tests the routing rule that replaced the old one, and no promise. It still forbids a stuck stage with slow holders, but no longer at 0.02 s a step |
+| The steady state counts the setup's holders, not the status's target | Yes. The status's target falls with the fleet, and the setup's does not |
+| Sizes and bits of the disk tests and the slow copy | Yes. The assertions stay, and one shard ignores the bits |
+| A replay is stopped at its update | Yes. The crash still interrupts a replay |
+| Twice the holders for a flipped bit | Yes, with two and three holders a shard |
+| Twice the step period | **A lighter workload.** The compute load stays, but half as many steps pass during a fault or a copy |
+| One computation a shard in tests with a spare | **Not the default setting.** Those tests, which include the crash phases, do not cover two computations. The audit, `test_shards.py` and the simulator do |
+
+`make test` does not run `--sharded`.
