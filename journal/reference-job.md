@@ -56,3 +56,7 @@ holder sends its pieces and sums alone, at line rate.
   exports and the longest migrations got slower, so it was reverted.
 - In the two runs that fell behind, the leader delayed steps by 0.32 s for learners during the return, and steps took 2.8 to 3.2 s.
   `234c454` limits that delay.
+  It has not run on separate machines with shards.
+- With 1,000 nodes, the observer recorded 401 heartbeat gaps of up to 1.2 s as faults, although none was injected. A fault relaxes
+  the checker's limit from 5 to 30 s. The run's longest stall was 1.38 s, so its result stands. An earlier run of that size had not
+  written its results 25 s after the end of its feed, when its machines were returned. The cause is unknown.
