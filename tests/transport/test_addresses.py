@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import socket
+import subprocess
 from functools import partial
 
 import pytest
@@ -11,6 +12,7 @@ from livestage.protocol.errors import LivestageError
 from livestage.testbed.namespaces import run_batch
 from livestage.transport.environment import run_event_loop
 from livestage.transport.sockets import connect_socket, create_listener
+from tests.executor.processes import wait_until
 from tests.transport.hosts import run_in_namespace, set_hosts_file
 
 LOCAL_ADDRESSES = {"127.0.0.1", "127.0.1.1", "::1", "10.0.0.1", "10.0.1.1", "fd00::1"}
@@ -24,6 +26,10 @@ def run_on_host(tmp_path, hosts, function):
         commands += [f"address add {item} dev eth0" for item in ("10.0.0.1/24", "10.0.1.1/24")]
         commands += ["address add fd00::1/64 dev eth0 nodad"]
         run_batch("ip", [*commands, f"neighbor add {SILENT_ADDRESS} lladdr 02:00:00:00:00:09 dev eth0"])
+        # Even with nodad, the kernel adds the route to an IPv6 address from a work queue, after `ip` returns.
+        wait_until(
+            lambda: subprocess.check_output(["ip", "-6", "route", "show", "table", "local", "fd00::1"])
+        )
         return function()
 
     return run_in_namespace(configure_and_run)
