@@ -19,6 +19,7 @@ from livestage.storage.memory import call_libc, copy_bytes, create_memory_file, 
 HUGE_PAGE_SIZE = 2 << 20
 _PREFAULT_BLOCK_SIZE = 32 << 20
 """Each `MADV_COLLAPSE` call waits 2 ms for all CPUs."""
+_HEADROOM_DIVISOR = 256
 _MAP_FIXED = 0x10
 _MADV_COLLAPSE = 25
 _prefault_lock = threading.Lock()
@@ -101,6 +102,11 @@ class SharedMemory(mmap.mmap):
             return True
 
 
+def compute_image_capacity(size: int) -> int:
+    """Return the bytes to allocate for an image, so that slightly larger versions can reuse them."""
+    return size + size // _HEADROOM_DIVISOR // mmap.PAGESIZE * mmap.PAGESIZE
+
+
 def allocate_image_memory(size: int) -> memoryview:
     """Return `size` zero bytes for an image that the worker fills.
 
@@ -109,7 +115,7 @@ def allocate_image_memory(size: int) -> memoryview:
     """
     if size < HUGE_PAGE_SIZE:
         return memoryview(bytearray(size))
-    return SharedMemory.allocate(size).create_view()
+    return SharedMemory.allocate(compute_image_capacity(size)).create_view()[:size]
 
 
 def iterate_prefaulted_blocks(memory: memoryview) -> Iterator[memoryview]:

@@ -15,7 +15,7 @@ from livestage.protocol.digests import compute_digest
 from livestage.protocol.state import StateDescriptor, StateImage, choose_chunk_size
 from livestage.storage.files import allocate_buffer
 from livestage.storage.memory import get_address
-from livestage.storage.shared_memory import SharedMemory
+from livestage.storage.shared_memory import SharedMemory, compute_image_capacity
 from livestage.storage.state_layout import TENSOR_ALIGNMENT, StateLayout, TensorEntry
 
 MAX_POOLED_IMAGE_COUNT = 3
@@ -25,30 +25,33 @@ MAX_POOLED_IMAGE_COUNT = 3
 class ImageBuffer:
     """The memory of one image, as bytes and as tensors."""
 
-    def __init__(self, layout: StateLayout, memory: memoryview) -> None:
+    def __init__(self, layout: StateLayout, region: memoryview, size: int) -> None:
+        """The image is the first `size` bytes of `region`."""
         self.layout = layout
-        self.memory = memory
-        self.chunk_size = choose_chunk_size(len(memory))
-        self.bytes = np.frombuffer(memory, np.uint8)
+        self.capacity = len(region) // torch.float32.itemsize * torch.float32.itemsize
+        self._region = region
         # Unlike from_numpy, DLPack accepts read-only memory. A published image is never written.
-        self._storage = torch.utils.dlpack.from_dlpack(self.bytes)
+        self._storage = torch.utils.dlpack.from_dlpack(np.frombuffer(region, np.uint8, self.capacity))
         self.floats = self._storage.view(torch.float32)
         self._tensors: dict[TensorEntry, torch.Tensor] = {}
         self._export: weakref.ref[object] | None = None
-        self._shared_memory = find_shared_memory(memory)
+        self._shared_memory = find_shared_memory(region)
+        self._is_padding_zero = True
+        self.resize(layout, size)
 
     @classmethod
     def allocate(cls, layout: StateLayout, size: int, is_shared: bool = False) -> "ImageBuffer":
+        capacity = compute_image_capacity(size)
         if is_shared:
-            return cls(layout, SharedMemory.allocate(size).create_view())
-        memory = allocate_buffer(size + TENSOR_ALIGNMENT)
+            return cls(layout, SharedMemory.allocate(capacity).create_view(), size)
+        memory = allocate_buffer(capacity + TENSOR_ALIGNMENT)
         start = -get_address(memory) % TENSOR_ALIGNMENT
-        return cls(layout, memory[start : start + size])
+        return cls(layout, memory[start : start + capacity], size)
 
     @classmethod
     def take_over(cls, layout: StateLayout, data: memoryview, memory: SharedMemory) -> "ImageBuffer":
         """Own the `memory` of an existing image. The buffer is referenced while `data` is."""
-        buffer = cls(layout, memory.create_view()[: len(data)])
+        buffer = cls(layout, memory.create_view(), len(data))
         buffer._export = weakref.ref(data.obj)
         return buffer
 
@@ -56,7 +59,7 @@ class ImageBuffer:
     def wrap(cls, layout: StateLayout, data: memoryview) -> "ImageBuffer":
         """View an existing image. It is copied only if unaligned, because alignment can select kernels."""
         if get_address(data) % TENSOR_ALIGNMENT == 0:
-            return cls(layout, data)
+            return cls(layout, data, len(data))
         buffer = cls.allocate(layout, len(data))
         buffer.memory[:] = data
         return buffer
@@ -64,6 +67,23 @@ class ImageBuffer:
     @property
     def is_referenced(self) -> bool:
         return self._export is not None and self._export() is not None
+
+    def resize(self, layout: StateLayout, size: int) -> None:
+        """Reuse the memory for another image of at most `capacity` bytes. No byte changes."""
+        if layout is not self.layout:
+            self.layout, self._tensors, self._is_padding_zero = layout, {}, False
+        self.memory = self._region[:size]
+        self.bytes = np.frombuffer(self.memory, np.uint8)
+        self.chunk_size = choose_chunk_size(size)
+
+    def write_trailer(self, trailer: bytes) -> None:
+        """Write all bytes outside the tensors."""
+        end = self.layout.trailer_offset
+        self.memory[end:] = trailer
+        for span in () if self._is_padding_zero else reversed(self.layout.ranges.values()):
+            self.bytes[span.stop : end] = 0
+            end = span.start
+        self._is_padding_zero = True
 
     def prepare_for_writing(self) -> None:
         if self._shared_memory is not None:
@@ -78,7 +98,7 @@ class ImageBuffer:
         return tensor
 
     def contains(self, tensor: torch.Tensor) -> bool:
-        return 0 <= tensor.data_ptr() - self.floats.data_ptr() < len(self.memory)
+        return 0 <= tensor.data_ptr() - self.floats.data_ptr() < self.capacity
 
     def hash_chunk(self, index: int) -> bytes:
         return compute_digest(self.memory[index * self.chunk_size : (index + 1) * self.chunk_size])
@@ -115,7 +135,7 @@ def find_shared_memory(data: memoryview) -> SharedMemory | None:
 
 
 class ImagePool:
-    """Buffers of one layout and size. The padding between tensors is never written, so it stays zero."""
+    """A buffer serves every image that fits, since the length of a trailer or an attribute varies by step."""
 
     def __init__(self, is_shared: bool = False) -> None:
         """With `is_shared`, the buffers are prefaulted shared memory, and read-only while published."""
@@ -126,14 +146,13 @@ class ImagePool:
 
     def acquire(self, layout: StateLayout, size: int) -> ImageBuffer:
         """Return an unreferenced buffer. It counts as unreferenced until it is published."""
-        self._buffers = [
-            buffer for buffer in self._buffers if buffer.layout is layout and len(buffer.bytes) == size
-        ]
+        self._buffers = [item for item in self._buffers if item.capacity >= size or item.is_referenced]
         self.trim(MAX_POOLED_IMAGE_COUNT)
-        buffer = next((buffer for buffer in self._buffers if not buffer.is_referenced), None)
+        buffer = next((b for b in self._buffers if b.capacity >= size and not b.is_referenced), None)
         if buffer is None:
             buffer = ImageBuffer.allocate(layout, size, self._is_shared)
             self._buffers.append(buffer)
+        buffer.resize(layout, size)
         buffer.prepare_for_writing()
         return buffer
 

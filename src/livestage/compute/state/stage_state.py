@@ -295,13 +295,13 @@ class StageState:
             self._layout = StateLayout(entries)
         trailer = self._encode_trailer(attributes)
         target = self._pool.acquire(self._layout, self._layout.trailer_offset + len(trailer))
-        target.memory[self._layout.trailer_offset :] = trailer
         # An optimizer may move a tensor from one key to another, so a copy could overwrite a later source.
         moved = {
             entry: tensor.clone() if target.contains(tensor) else tensor
             for entry, tensor in (fixed_tensors | variable_tensors).items()
             if not tensor.is_set_to(target.get_tensor(entry))
         }
+        target.write_trailer(trailer)
         for entry, tensor in moved.items():
             target.get_tensor(entry).copy_(tensor.detach())
         return target
