@@ -9,7 +9,6 @@ from torch import nn
 from torch.utils.checkpoint import checkpoint
 
 from livestage.compute.numerics import _native, activate_profile
-from livestage.compute.state import adam
 from livestage.protocol.batches import encode_batch
 from tests.compute.models import Regressor, create_batch, create_job
 from tests.compute.pipeline import LocalPipeline
@@ -75,11 +74,7 @@ def compute_gradients(pipeline):
 
 
 @pytest.fixture(params=[1, 3])
-def use_small_update_blocks(request, monkeypatch):
-    """Make the update's blocks and tasks end inside a weight's rows."""
-    monkeypatch.setattr(adam, "BLOCK_ELEMENT_COUNT", 1024)
-    monkeypatch.setattr(adam, "THREADED_BLOCK_ELEMENT_COUNT", 1024)
-    monkeypatch.setattr(adam, "MIN_BLOCKS_PER_EXTRA_TASK", 3)
+def select_core_count(request):
     activate_profile(request.param)
     yield
     activate_profile()
@@ -105,7 +100,7 @@ def test_narrow_layers_keep_the_bits_of_float32():
     assert pipelines[0].results == pipelines[1].results
 
 
-@pytest.mark.usefixtures("use_small_update_blocks")
+@pytest.mark.usefixtures("select_core_count")
 @pytest.mark.parametrize("optimizer", ["adamw", "sgd"])
 @pytest.mark.parametrize("kind", ["plain", "tied", "written"])
 def test_step_has_the_same_bits_after_an_update_a_load_and_an_abort(kind, optimizer):

@@ -140,21 +140,6 @@ def test_denormal_mode_of_the_caller_changes_no_bit() -> None:
     assert all(map(torch.equal, actual, expected))
 
 
-def test_ranges_quantize_only_rows_that_are_complete() -> None:
-    inputs, weight, gradients = create_operands(5, 100, 40)
-    quantized = QuantizedWeight(*weight.shape)
-    for start, stop in (1500, 4000), (0, 1500):
-        partial_weight = np.full(weight.numel(), np.nan, np.float32)
-        partial_weight[start:stop] = weight.numpy().ravel()[start:stop]
-        quantized.quantize_range(partial_weight, start, stop)
-    stale_rows = torch.full_like(weight, math.nan)
-    stale_rows[32:48], stale_rows[96:] = weight[32:48], weight[96:]
-    quantized.quantize_stale_rows(stale_rows)
-    output, input_gradient, _ = compute_products(inputs, weight, gradients)
-    assert torch.equal(quantized.compute_output(inputs, None), output)
-    assert torch.equal(quantized.compute_input_gradient(gradients), input_gradient)
-
-
 def test_mismatched_operands_are_refused() -> None:
     inputs, weight, gradients = create_operands(5, 20, 40)
     with pytest.raises(ValueError, match="inputs has 400 bytes, expected 800"):

@@ -1,13 +1,16 @@
 """The native Adam step and squared norm: their values, and equal bits in all forms and thread counts."""
 
 import math
+import mmap
 
 import numpy as np
 import pytest
 import torch
 
 from livestage.compute.numerics import _native, activate_profile, compute_squared_norm
-from livestage.compute.state.adam import compute_coefficients
+from livestage.compute.state.adam import ParameterUpdate, compute_coefficients
+from livestage.compute.step.gradient_codec import EncodedGradient
+from livestage.protocol.digests import compute_digest
 
 OPTIMIZERS = {
     "adamw": (torch.optim.AdamW, {}),
@@ -17,11 +20,17 @@ OPTIMIZERS = {
 }
 
 
+def describe_update(state, gradients, coefficients):
+    count = len(gradients)
+    offsets = [64 + index * 64 * -(-count // 16) for index in range(4)]
+    step = EncodedGradient(32, 0, 0, gradients.data), coefficients
+    return ParameterUpdate(0, count, 192, list(state), offsets[:3], step, None), mmap.mmap(-1, offsets[3])
+
+
 def update_state(state, gradients, group, step, divisor):
-    new_state = np.empty_like(state)
-    new_state[0] = gradients
-    _native.update_adam(new_state[0], *state, *new_state, compute_coefficients(group, step, divisor))
-    return new_state
+    update, target = describe_update(state, gradients, compute_coefficients(group, step, divisor))
+    _native.update_parameters([update], target, 1024)
+    return np.stack([np.frombuffer(target, np.float32, update.stop, at) for at in update.target_offsets])
 
 
 @pytest.mark.parametrize("form", _native.list_kernel_forms())
@@ -58,10 +67,34 @@ def test_adam_bits_depend_on_neither_form_nor_position(name):
         assert np.concatenate(parts, 1).tobytes() == expected.tobytes()
 
 
-def test_adam_refuses_arrays_of_different_sizes():
-    arrays = [np.zeros(size, np.float32) for size in (4, 4, 4, 4, 4, 3, 4)]
-    with pytest.raises(ValueError, match="12 bytes, expected 16"):
-        _native.update_adam(*arrays, (1.0,) * 9)
+@pytest.mark.parametrize("form", _native.list_kernel_forms())
+@pytest.mark.parametrize("chunk_size", [1 << 10, 1 << 14, 1 << 20])
+@pytest.mark.parametrize("core_count", [1, 3])
+def test_update_gives_the_digests_of_the_library(form, chunk_size, core_count):
+    _native.select_kernel_form(form)
+    activate_profile(core_count)
+    values = np.random.default_rng(4).random((4, 3 * chunk_size + 5), np.float32)
+    update, target = describe_update(values[1:], values[0], (0.5,) * 9)
+    digests = _native.update_parameters([update], target, chunk_size)
+    assert not digests[0] and not digests[-1], "a partly written chunk has no digest"
+    assert sum(map(bool, digests)) >= 3 * (12 - core_count), "each task leaves one chunk of each tensor"
+    for index, digest in enumerate(digests):
+        assert digest in (b"", compute_digest(target[index * chunk_size : (index + 1) * chunk_size]))
+
+
+@pytest.mark.parametrize(
+    ("change", "message"),
+    [
+        ({"sources": [np.zeros(size, np.float32) for size in (4, 3, 4)]}, "12 bytes, expected 16"),
+        ({"target_offsets": [0, 64, 256]}, "offset 256"),
+        ({"stop": 192}, "stop=192"),
+        ({"step": (EncodedGradient(2, 0, 0, memoryview(b"x")), (1.0,) * 9)}, "payload of 1 bytes"),
+    ],
+)
+def test_update_refuses_ranges_beyond_its_arrays(change, message):
+    update, target = describe_update(np.zeros((3, 4), np.float32), np.zeros(4, np.float32), (1.0,) * 9)
+    with pytest.raises(ValueError, match=message):
+        _native.update_parameters([update._replace(**change)], target, 1024)
 
 
 @pytest.mark.parametrize("dtype", [torch.float32, torch.float64, torch.bfloat16])

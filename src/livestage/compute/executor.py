@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+from collections import deque
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -39,6 +40,7 @@ from livestage.storage.snapshots import SnapshotReader
 
 CLIPPING_EPSILON = 1e-6
 """The value in `torch.nn.utils.clip_grad_norm_`."""
+_CLIPPING_HISTORY_STEPS = 7
 
 
 def construct_model(config: JobConfig) -> PipelineModel:
@@ -84,6 +86,7 @@ class TorchStageExecutor:
         self._slices: GradientSlices | None = None
         """Set during a sharded step."""
         self._piece_count = 0
+        self._clipping_history: deque[bool] = deque(maxlen=_CLIPPING_HISTORY_STEPS)
         self._host_attributes: tuple[StoredAttributes, list[str]] | None = None
         """The attributes as the host's values left them, if the state has others, and the reads of those."""
         self._has_new_cache_entries = False
@@ -192,6 +195,7 @@ class TorchStageExecutor:
     def begin_shard(self, shard: int, batch: Buffer) -> None:
         spec = self.passes.spec
         check_invariant(spec.is_sharded and 0 <= shard < spec.shard_count, f"{spec} has no shard {shard}")
+        self.built.state.discard_early_update()
         self._switch_shard(shard, batch)
 
     def _switch_shard(self, shard: int | None, batch: Buffer) -> None:
@@ -257,7 +261,15 @@ class TorchStageExecutor:
         return self._get_slices().sum_pieces(slice_index, pieces)
 
     def load_sum(self, slice_index: int, payload: Buffer) -> Reduction:
-        return self._get_slices().load_sum(slice_index, payload)
+        """After its last piece, a holder waits for the network, so it starts the update with each sum.
+
+        `apply` repeats that work if it clips the gradient.
+        """
+        slices, history = self._get_slices(), self._clipping_history
+        reduction = slices.load_sum(slice_index, payload)
+        if self._piece_count == self.passes.spec.slice_count and 2 * sum(history) <= len(history):
+            slices.update_early(slice_index)
+        return reduction
 
     def apply(self, total: Reduction) -> bytes:
         state, parent = self.built.state, self.capture()
@@ -346,15 +358,17 @@ class TorchStageExecutor:
         else:
             limit = self._config.max_gradient_norm
             divisor = 1.0 if limit is None else (math.sqrt(total.squared_norm) + CLIPPING_EPSILON) / limit
-            readers = {} if self._slices is None else self._slices.prepare_update()
+            self._clipping_history.append(divisor > 1)
+            gradients = {} if self._slices is None else self._slices.prepare_update()
             with passes.run_model_code(Phase.UPDATE):
-                state.update(passes.spec, total.loss, max(1.0, divisor), readers)
+                state.update(passes.spec, total.loss, max(1.0, divisor), gradients)
         self._end_step()
 
     def _end_step(self) -> None:
         if self._passes is not None:
             self._passes.guard.close()
         self._passes = self._slices = None
+        self.built.state.discard_early_update()
         self.built.gradients.clear()
 
     def abort_step(self) -> None:

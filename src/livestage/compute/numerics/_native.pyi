@@ -1,6 +1,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from livestage.compute.state.adam import ParameterUpdate
 from livestage.protocol.digests import Buffer
 
 _Floats = NDArray[np.float32]
@@ -36,18 +37,8 @@ def add_gradients(
 def run_fma_loop(iteration_count: int, /) -> float:
     """Run register-only FMA chains in the selected form, and return the float32 operation count."""
 
-def update_adam(
-    gradients: _Floats,
-    weights: _Floats,
-    averages: _Floats,
-    squares: _Floats,
-    new_weights: _Floats,
-    new_averages: _Floats,
-    new_squares: _Floats,
-    coefficients: tuple[float, ...],
-    /,
-) -> None:
-    """Write one Adam step of contiguous arrays. `gradients` may be `new_weights`. Releases the GIL."""
+def update_parameters(updates: list[ParameterUpdate], target: memoryview, chunk_size: int, /) -> list[bytes]:
+    """Write `updates` to the image `target`. Return each chunk's digest, or `b""`. Releases the GIL."""
 
 def compute_squared_norm(values: _Floats, /) -> float:
     """Return the sum of the squares of a contiguous array, in a fixed order. Releases the GIL."""
@@ -57,16 +48,8 @@ def compute_squared_norm(values: _Floats, /) -> float:
 def count_int8_weight_bytes(shape: tuple[int, int], /) -> int:
     """Return the size of `packed`."""
 
-def pack_int8_weight(
-    shape: tuple[int, int],
-    packed: NDArray[np.uint8],
-    values: _Floats,
-    first_panel: int,
-    is_stale: bytearray | memoryview,
-    is_threaded: bool,
-    /,
-) -> None:
-    """Quantize panel `first_panel + index` of the weight `values` where `is_stale[index]`, and clear that."""
+def pack_int8_weight(shape: tuple[int, int], packed: NDArray[np.uint8], values: _Floats, /) -> None:
+    """Quantize the weight `values`."""
 
 def compute_int8_output(
     shape: tuple[int, int], packed: NDArray[np.uint8], inputs: _Floats, bias: _Floats, outputs: _Floats, /

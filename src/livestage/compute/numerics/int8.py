@@ -22,23 +22,20 @@ class QuantizedWeight:
     def __init__(self, output_count: int, input_count: int) -> None:
         self._shape = output_count, input_count
         self._packed = np.frombuffer(allocate_buffer(_native.count_int8_weight_bytes(self._shape)), np.uint8)
-        self._is_stale = bytearray([True]) * -(-output_count // PANEL_ROW_COUNT)
-        """For each panel."""
+        self.is_stale = True
+
+    @property
+    def native_arguments(self) -> tuple[tuple[int, int], NDArray[np.uint8]]:
+        return self._shape, self._packed
 
     def invalidate_rows(self) -> None:
-        self._is_stale = bytearray([True]) * len(self._is_stale)
+        self.is_stale = True
 
     def quantize_stale_rows(self, weight: torch.Tensor) -> None:
         """Call this before the first product, and between `invalidate_rows` and the next one."""
-        if True in self._is_stale:
-            _native.pack_int8_weight(self._shape, self._packed, _read_array(weight), 0, self._is_stale, True)
-
-    def quantize_range(self, weight: NDArray[np.float32], start: int, stop: int) -> None:
-        """Quantize the stale panels within elements `start` to `stop` of `weight`, on the calling thread."""
-        panel_size = PANEL_ROW_COUNT * self._shape[1]
-        first_panel = -(-start // panel_size)
-        is_stale = memoryview(self._is_stale)[first_panel : stop // panel_size]
-        _native.pack_int8_weight(self._shape, self._packed, weight, first_panel, is_stale, False)
+        if self.is_stale:
+            _native.pack_int8_weight(self._shape, self._packed, _read_array(weight))
+            self.is_stale = False
 
     def compute_output(self, input: torch.Tensor, bias: torch.Tensor | None) -> torch.Tensor:
         """Return `input @ weight.T + bias`."""

@@ -1,36 +1,28 @@
-"""Adam and AdamW as one pass over memory: write a block's update to the next image, and hash it.
+"""Adam and AdamW as one native pass over memory, which also decodes, hashes and quantizes.
 
-Weights that have an int8 form are also quantized. Each block stays in the cache between these operations.
-The block size does not change the bits.
+The division of an update into ranges and threads does not change the bits.
 """
 
-import functools
 import math
-from collections.abc import Callable, Mapping
-from dataclasses import dataclass
+from collections.abc import Iterator, Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
-import numpy.typing as npt
 import torch
 from torch import nn
 
-from livestage.compute.numerics import _native, get_core_count, run_parallel
+from livestage.compute.numerics import _native
+from livestage.compute.numerics.int8 import PANEL_ROW_COUNT
 from livestage.compute.state.images import ImageBuffer
 from livestage.compute.state.quantized_weights import QuantizedWeights
+from livestage.compute.step.gradient_codec import BLOCK_ELEMENT_COUNT, EncodedGradient, Floats
 from livestage.storage.state_layout import StateLayout, TensorEntry, TensorKind
 
-BLOCK_ELEMENT_COUNT = 1 << 17
-THREADED_BLOCK_ELEMENT_COUNT = 1 << 19
-"""Threads hand over the GIL around every call, so they gain more from fewer calls than from the cache."""
-MAX_TASKS_PER_CORE = 4
-"""With several tasks each, threads on fast cores take over work from those on slow or shared ones."""
-MIN_BLOCKS_PER_EXTRA_TASK = 8
 _MOMENT_KEYS = ("exp_avg", "exp_avg_sq")
 _FLOAT_SIZE = 4
+_UNQUANTIZED_UNIT_SIZE = 8 * BLOCK_ELEMENT_COUNT
 
-GradientReader = Callable[[slice], npt.NDArray[np.float32]]
-"""Returns elements of a flattened gradient. They are valid until the thread's next call of any reader."""
+Gradients = Mapping[nn.Parameter, EncodedGradient]
 
 
 def is_blockwise_adam(optimizer: torch.optim.Optimizer) -> bool:
@@ -87,129 +79,161 @@ def compute_coefficients(group: dict[str, Any], step: float, gradient_divisor: f
     )
 
 
-@dataclass(frozen=True)
-class _Segment:
-    """Consecutive elements of one parameter."""
+class ParameterUpdate(NamedTuple):
+    """See `native/update.h`."""
 
-    parameter: nn.Parameter
-    elements: slice
-    ranges: tuple[slice, ...]
-    """The float indices of the weights and of both moments in an image."""
-
-
-@dataclass
-class _Block:
-    segments: list[_Segment]
-    element_count: int = 0
+    start: int
+    stop: int
+    unit_size: int
+    sources: list[Floats]
+    """The weights and both moments."""
+    target_offsets: list[int]
+    step: tuple[EncodedGradient, AdamCoefficients] | None
+    quantized_weight: object
+    """`QuantizedWeight.native_arguments` or `None`."""
 
 
 class BlockwiseAdam:
+    """The location of Adam's state in an image."""
+
     def __init__(self, layout: StateLayout, groups: list[dict[TensorEntry, nn.Parameter]]) -> None:
-        self._blocks: list[_Block] = [_Block([])]
-        self._step_indices: dict[nn.Parameter, int] = {}
-        self._plans: dict[tuple[int, int], list[list[tuple[_Block, list[int]]]]] = {}
-        written_entries = set()
-        block_size = BLOCK_ELEMENT_COUNT if get_core_count() == 1 else THREADED_BLOCK_ELEMENT_COUNT
+        self.byte_ranges: dict[nn.Parameter, list[slice]] = {}
+        """Of the weights and both moments."""
+        self.step_indices: dict[nn.Parameter, int] = {}
+        self.written_entries: set[TensorEntry] = set()
+        """The entries of `byte_ranges`."""
         for group in groups:
             for weight, parameter in group.items():
                 entries = [weight, *(_create_entry(key, weight) for key in (*_MOMENT_KEYS, "step"))]
-                *offsets, step_index = (layout.ranges[entry].start // _FLOAT_SIZE for entry in entries)
-                self._step_indices[parameter] = step_index
-                written_entries.update(entries[:-1])
-                for start in range(0, parameter.numel(), block_size):
-                    stop = min(parameter.numel(), start + block_size)
-                    if self._blocks[-1].element_count >= block_size:
-                        self._blocks.append(_Block([]))
-                    ranges = tuple(slice(offset + start, offset + stop) for offset in offsets)
-                    self._blocks[-1].segments.append(_Segment(parameter, slice(start, stop), ranges))
-                    self._blocks[-1].element_count += stop - start
-        self.written_entries = frozenset(written_entries)
-        """`update` writes these. The caller first writes the rest of the target, step counts included."""
+                *self.byte_ranges[parameter], step_range = (layout.ranges[entry] for entry in entries)
+                self.step_indices[parameter] = step_range.start // _FLOAT_SIZE
+                self.written_entries.update(entries[:-1])
 
-    def update(
+
+class ImageUpdate:
+    """Writes the weights and moments that follow `source` to `target` and to `quantized_weights`."""
+
+    def __init__(
         self,
+        adam: BlockwiseAdam,
         source: ImageBuffer,
-        written_weights: dict[nn.Parameter, torch.Tensor],
         target: ImageBuffer,
-        groups: list[dict[str, Any]],
-        gradient_divisor: float,
-        readers: Mapping[nn.Parameter, GradientReader],
         quantized_weights: QuantizedWeights,
+    ) -> None:
+        self.target = target
+        self._adam = adam
+        self._source = source
+        self._quantized_weights = quantized_weights.entries
+        self._early_ranges: dict[tuple[nn.Parameter, AdamCoefficients], list[tuple[int, int]]] = {}
+        self._digests: dict[int, bytes] = {}
+
+    def update_early(
+        self, groups: list[dict[str, Any]], gradients: Gradients, elements: Mapping[nn.Parameter, range]
+    ) -> None:
+        """Update the units within `elements`, assuming no clipping. The int8 weights become stale."""
+        self._check_quantized_weights()
+        all_coefficients = self._advance_steps(groups, gradients, 1.0)
+        updates, chunks, chunk_size = [], list[int](), self.target.chunk_size
+        for parameter, known in elements.items():
+            unit_size = self._get_unit_size(parameter)
+            start = known.start + -known.start % unit_size
+            stop = known.stop if known.stop == parameter.numel() else known.stop - known.stop % unit_size
+            if start < stop and (coefficients := all_coefficients.get(parameter)) is not None:
+                updates.append(self._describe_update(parameter, start, stop, gradients, coefficients))
+                self._early_ranges.setdefault((parameter, coefficients), []).append((start, stop))
+                for offset in updates[-1].target_offsets:
+                    first_chunk = -(-(offset + start * _FLOAT_SIZE) // chunk_size)
+                    chunks += range(first_chunk, (offset + stop * _FLOAT_SIZE) // chunk_size)
+        self._digests |= self.target.hash_chunks(chunks, self._run_updates(updates))
+
+    def finish_update(
+        self,
+        groups: list[dict[str, Any]],
+        gradients: Gradients,
+        gradient_divisor: float,
+        written_weights: Mapping[nn.Parameter, torch.Tensor],
     ) -> dict[int, bytes]:
-        """Write the updated weights and moments to `target`. Return the digests of the chunks hashed.
+        """Write what `update_early` has not, or got wrong. Return the digests of the chunks hashed.
 
-        `written_weights` replaces the weights in `source` that model code has changed.
-        `readers` has the gradients that are not in a parameter's `grad`.
-        `quantized_weights` gets the new weights, except for a few rows that stay stale.
+        The caller first writes the rest of the target.
+        `gradients` has those that are not in a parameter's `grad`.
+        `written_weights` replaces the weights in the source that model code has changed.
         """
-        replacements = {parameter: tensor.numpy().ravel() for parameter, tensor in written_weights.items()}
-        old, new = source.bytes.view(np.float32), target.bytes.view(np.float32)
-        updates = {}
-        for group in groups:
-            for parameter in group["params"]:
-                reader = readers.get(parameter)
-                if parameter.grad is not None:
-                    reader = parameter.grad.detach().to_dense().numpy().ravel().__getitem__
-                if reader is not None and (index := self._step_indices.get(parameter)) is not None:
-                    new[index] += 1
-                    coefficients = compute_coefficients(group, float(new[index]), gradient_divisor)
-                    updates[parameter] = reader, coefficients
-        digests: dict[int, bytes] = {}
-        quantized_weights.invalidate_entries()
-
-        def update_segment(segment: _Segment) -> None:
-            weights, averages, squares = segment.ranges
-            sources = old[weights], old[averages], old[squares]
-            if replacements and segment.parameter in replacements:
-                sources = replacements[segment.parameter][segment.elements], old[averages], old[squares]
-            if segment.parameter in updates:
-                read_gradient, coefficients = updates[segment.parameter]
-                targets = new[weights], new[averages], new[squares]
-                _native.update_adam(read_gradient(segment.elements), *sources, *targets, coefficients)
-            else:
-                new[weights], new[averages], new[squares] = sources
-
-        def quantize_segment(segment: _Segment, first_element: int) -> None:
-            """The calling task has written the parameter from `first_element` to the segment's end."""
-            if (entry := quantized_weights.entries.get(segment.parameter)) is not None:
-                weights = new[segment.ranges[0].start - segment.elements.start :][: segment.parameter.numel()]
-                entry.quantize_range(weights, first_element, segment.elements.stop)
-
-        def update_blocks(blocks: list[tuple[_Block, list[int]]]) -> None:
-            starts: dict[nn.Parameter, int] = {}
-            for block, completed_chunks in blocks:
-                for segment in block.segments:
-                    update_segment(segment)
-                    quantize_segment(segment, starts.setdefault(segment.parameter, segment.elements.start))
-                digests.update({index: target.hash_chunk(index) for index in completed_chunks})
-
-        key = (target.chunk_size, get_core_count())
-        if key not in self._plans:
-            self._plans[key] = self._plan_tasks(*key)
-        run_parallel([functools.partial(update_blocks, blocks) for blocks in self._plans[key]])
+        gradients = dict(gradients)
+        for parameter in self._adam.byte_ranges:
+            if parameter.grad is not None:
+                values = parameter.grad.detach().to_dense().numpy().ravel()
+                gradients[parameter] = EncodedGradient(32, 0, 0, values.data)
+        self._check_quantized_weights()
+        all_coefficients = self._advance_steps(groups, gradients, gradient_divisor)
+        if written_weights or not self._early_ranges.keys() <= set(all_coefficients.items()):
+            self._early_ranges, self._digests = {}, {}
+        early_ranges = {parameter: ranges for (parameter, _), ranges in self._early_ranges.items()}
+        updates = []
+        for parameter in self._adam.byte_ranges:
+            coefficients = all_coefficients.get(parameter)
+            for start, stop in _iterate_gaps(early_ranges.get(parameter, []), parameter.numel()):
+                updates.append(self._describe_update(parameter, start, stop, gradients, coefficients))
+                if parameter in written_weights:
+                    updates[-1].sources[0] = written_weights[parameter].numpy().ravel()
+        digests = self._digests | self._run_updates(updates)
+        for parameter, entry in self._quantized_weights.items():
+            entry.is_stale = parameter not in self._adam.byte_ranges
         return digests
 
-    def _plan_tasks(self, chunk_size: int, core_count: int) -> list[list[tuple[_Block, list[int]]]]:
-        """Give each task consecutive blocks, each with the chunks that are complete after it.
+    def _check_quantized_weights(self) -> None:
+        """A product since `update_early` has quantized the source's weights again."""
+        if not all(entry.is_stale for entry in self._quantized_weights.values()):
+            self._early_ranges, self._digests = {}, {}
 
-        A chunk that two tasks write is left to the caller.
-        """
-        tasks_per_core = (
-            len(self._blocks) // (core_count * MIN_BLOCKS_PER_EXTRA_TASK) if core_count > 1 else 1
+    def _advance_steps(
+        self, groups: list[dict[str, Any]], gradients: Gradients, gradient_divisor: float
+    ) -> dict[nn.Parameter, AdamCoefficients]:
+        """Write the target's step counts. A parameter that a group lists twice counts two steps."""
+        old, new = self._source.bytes.view(np.float32), self.target.bytes.view(np.float32)
+        indices, coefficients = list(self._adam.step_indices.values()), {}
+        new[indices] = old[indices]
+        for group in groups:
+            for parameter in group["params"]:
+                if parameter in gradients and (index := self._adam.step_indices.get(parameter)) is not None:
+                    new[index] += 1
+                    coefficients[parameter] = compute_coefficients(group, float(new[index]), gradient_divisor)
+        return coefficients
+
+    def _get_unit_size(self, parameter: nn.Parameter) -> int:
+        if parameter not in self._quantized_weights:
+            return _UNQUANTIZED_UNIT_SIZE
+        return math.lcm(PANEL_ROW_COUNT * parameter.shape[1], BLOCK_ELEMENT_COUNT)
+
+    def _describe_update(
+        self,
+        parameter: nn.Parameter,
+        start: int,
+        stop: int,
+        gradients: Gradients,
+        coefficients: AdamCoefficients | None,
+    ) -> ParameterUpdate:
+        ranges, entry = self._adam.byte_ranges[parameter], self._quantized_weights.get(parameter)
+        return ParameterUpdate(
+            start,
+            stop,
+            self._get_unit_size(parameter),
+            [self._source.bytes[span].view(np.float32) for span in ranges],
+            [span.start for span in ranges],
+            None if coefficients is None else (gradients[parameter], coefficients),
+            None if entry is None else entry.native_arguments,
         )
-        task_count = core_count * min(max(tasks_per_core, 1), MAX_TASKS_PER_CORE)
-        tasks = [index * task_count // len(self._blocks) for index in range(len(self._blocks))]
-        writers: dict[int, list[int]] = {}
-        chunk_floats = chunk_size // _FLOAT_SIZE
-        for index, block in enumerate(self._blocks):
-            for floats in (floats for segment in block.segments for floats in segment.ranges):
-                for chunk in range(floats.start // chunk_floats, (floats.stop - 1) // chunk_floats + 1):
-                    writers.setdefault(chunk, []).append(index)
-        completed: list[list[int]] = [[] for _ in self._blocks]
-        for chunk, indices in writers.items():
-            if tasks[indices[0]] == tasks[indices[-1]]:
-                completed[indices[-1]].append(chunk)
-        plan: list[list[tuple[_Block, list[int]]]] = [[] for _ in range(task_count)]
-        for task, block, chunks in zip(tasks, self._blocks, completed, strict=True):
-            plan[task].append((block, chunks))
-        return plan
+
+    def _run_updates(self, updates: list[ParameterUpdate]) -> dict[int, bytes]:
+        for entry in self._quantized_weights.values():
+            entry.invalidate_rows()
+        digests = _native.update_parameters(updates, self.target.memory, self.target.chunk_size)
+        return {index: digest for index, digest in enumerate(digests) if digest}
+
+
+def _iterate_gaps(ranges: list[tuple[int, int]], element_count: int) -> Iterator[tuple[int, int]]:
+    gap_start = 0
+    for start, stop in [*sorted(ranges), (element_count, element_count)]:
+        if gap_start < start:
+            yield gap_start, start
+        gap_start = stop

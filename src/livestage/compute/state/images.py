@@ -5,6 +5,7 @@ The first write to a page costs several times as much as copying it, so a step a
 
 import functools
 import weakref
+from collections.abc import Iterable
 
 import numpy as np
 import torch
@@ -20,6 +21,7 @@ from livestage.storage.state_layout import TENSOR_ALIGNMENT, StateLayout, Tensor
 
 MAX_POOLED_IMAGE_COUNT = 3
 """The current version, the next one, and one that a transfer or a checkpoint has pinned."""
+_MIN_HASHED_BYTES_PER_THREAD = 2 << 20
 
 
 class ImageBuffer:
@@ -100,21 +102,24 @@ class ImageBuffer:
     def contains(self, tensor: torch.Tensor) -> bool:
         return 0 <= tensor.data_ptr() - self.floats.data_ptr() < self.capacity
 
-    def hash_chunk(self, index: int) -> bytes:
-        return compute_digest(self.memory[index * self.chunk_size : (index + 1) * self.chunk_size])
+    def hash_chunks(self, indices: Iterable[int], known_digests: dict[int, bytes]) -> dict[int, bytes]:
+        """Return `known_digests`, and the digests of the other chunks of `indices`."""
+        missing = [index for index in indices if index not in known_digests]
+        digests, size = dict(known_digests), self.chunk_size
+
+        def hash_part(part: list[int]) -> None:
+            for index in part:
+                digests[index] = compute_digest(self.memory[index * size : (index + 1) * size])
+
+        part_count = min(get_core_count(), -(-len(missing) * size // _MIN_HASHED_BYTES_PER_THREAD))
+        run_parallel([functools.partial(hash_part, missing[at::part_count]) for at in range(part_count)])
+        return digests
 
     def publish(self, known_digests: dict[int, bytes]) -> StateImage:
         """Hash the chunks that `known_digests` lacks. The buffer is immutable until the image is released."""
         size = len(self.bytes)
         indices = range(-(-size // self.chunk_size))
-        missing = [index for index in indices if index not in known_digests]
-        digests = dict(known_digests)
-
-        def hash_chunks(part: list[int]) -> None:
-            digests.update({index: self.hash_chunk(index) for index in part})
-
-        core_count = get_core_count()
-        run_parallel([functools.partial(hash_chunks, missing[at::core_count]) for at in range(core_count)])
+        digests = self.hash_chunks(indices, known_digests)
         if self._shared_memory is not None:
             self._shared_memory.set_writable(False)
         data = export_memory(self.memory)

@@ -4,13 +4,20 @@ So capturing a version and loading one copy no weights, and a failed update cann
 """
 
 from collections.abc import Mapping
+from typing import Any
 
 import torch
 from torch import nn
 
 from livestage.compute.guards.global_variables import GlobalVariables
 from livestage.compute.model import PipelineModel
-from livestage.compute.state.adam import BlockwiseAdam, GradientReader, create_adam_entries, is_blockwise_adam
+from livestage.compute.state.adam import (
+    BlockwiseAdam,
+    Gradients,
+    ImageUpdate,
+    create_adam_entries,
+    is_blockwise_adam,
+)
 from livestage.compute.state.attributes import AttributeState, StoredAttributes
 from livestage.compute.state.images import MAX_POOLED_IMAGE_COUNT, ImageBuffer, ImagePool
 from livestage.compute.state.initial_weights import read_weight
@@ -80,6 +87,7 @@ class StageState:
         self._has_untracked_attributes = False
         self._layout = StateLayout(self.module_state.entries)
         self._adam: BlockwiseAdam | None = None
+        self._early_update: ImageUpdate | None = None
         if self.optimizer.optimizer is not None and is_blockwise_adam(self.optimizer.optimizer):
             groups = [
                 {
@@ -189,28 +197,45 @@ class StageState:
 
     def find_gradient_storage(self) -> dict[nn.Parameter, torch.Tensor]:
         """Lend out the next image's weights, which are unused until `update`, to hold gradients."""
-        if self._adam is None or not self._pool.can_acquire(MAX_POOLED_IMAGE_COUNT - 1):
+        if self._adam is None or (target := self._find_spare_image()) is None:
             return {}
-        target = self._pool.acquire(self._layout, len(self._buffer.memory))
         return {
             parameter: target.get_tensor(entry)
             for parameter, entry in self._entries.items()
             if entry in self._adam.written_entries
         }
 
-    def update(
-        self,
-        spec: StepSpec,
-        loss: float,
-        gradient_divisor: float,
-        readers: Mapping[nn.Parameter, GradientReader],
+    def _find_spare_image(self) -> ImageBuffer | None:
+        if not self._pool.can_acquire(MAX_POOLED_IMAGE_COUNT - 1):
+            return None
+        return self._pool.acquire(self._layout, len(self._buffer.memory))
+
+    def update_early(
+        self, spec: StepSpec, gradients: Gradients, elements: Mapping[nn.Parameter, range]
     ) -> None:
-        """Apply the gradients, in `grad` or `readers`, and advance the scheduler. After a failure, `load`."""
+        """Do the work of `update` for the known `elements` of `gradients`. The current version stays.
+
+        Call `discard_early_update` before another pass, and at the end of the step.
+        """
+        if self._early_update is None:
+            if self._adam is None or (target := self._find_spare_image()) is None:
+                return
+            self._early_update = ImageUpdate(self._adam, self._buffer, target, self.quantized_weights)
+        self._early_update.update_early(self._scale_groups(spec), gradients, elements)
+
+    def discard_early_update(self) -> None:
+        self._early_update = None
+
+    def _scale_groups(self, spec: StepSpec) -> list[dict[str, Any]]:
+        return [{**group, "lr": group["lr"] * spec.learning_rate_scale} for group in self.optimizer.groups]
+
+    def update(self, spec: StepSpec, loss: float, gradient_divisor: float, gradients: Gradients) -> None:
+        """Apply each `grad` and `gradients`, and advance the scheduler. After a failure, `load`."""
         if self._adam is not None:
-            self._update_blockwise(self._adam, spec, loss, gradient_divisor, readers)
+            self._update_blockwise(self._adam, spec, loss, gradient_divisor, gradients)
         else:
-            for parameter, read_gradient in readers.items():
-                values = torch.from_numpy(read_gradient(slice(0, parameter.numel())))
+            for parameter, gradient in gradients.items():
+                values = torch.from_numpy(gradient.decode_values(parameter.numel()))
                 parameter.grad = values.to(parameter.dtype, copy=True).view(parameter.shape)
             self._update_with_optimizer(spec, loss, gradient_divisor)
         if self._fills_pool:
@@ -224,14 +249,9 @@ class StageState:
         return self.attributes.capture()
 
     def _update_blockwise(
-        self,
-        adam: BlockwiseAdam,
-        spec: StepSpec,
-        loss: float,
-        divisor: float,
-        readers: Mapping[nn.Parameter, GradientReader],
+        self, adam: BlockwiseAdam, spec: StepSpec, loss: float, divisor: float, gradients: Gradients
     ) -> None:
-        groups = [{**group, "lr": group["lr"] * spec.learning_rate_scale} for group in self.optimizer.groups]
+        groups = self._scale_groups(spec)
         if spec.loss_mode is not LossMode.MICROBATCH_MEAN:
             self._check_none_unfrozen(adam)
         self.optimizer.advance_scheduler(loss)
@@ -245,7 +265,9 @@ class StageState:
         }
         target = self._write_tensors(tensors, {}, attributes)
         weights = {self.module_state.parameters[entry]: tensor for entry, tensor in written.items()}
-        digests = adam.update(self._buffer, weights, target, groups, divisor, readers, self.quantized_weights)
+        if (update := self._early_update) is None or update.target is not target:
+            update = ImageUpdate(adam, self._buffer, target, self.quantized_weights)
+        digests = update.finish_update(groups, gradients, divisor, weights)
         self._set_version(target, target.publish(digests), attributes, is_quantized=True)
 
     def _check_none_unfrozen(self, adam: BlockwiseAdam) -> None:

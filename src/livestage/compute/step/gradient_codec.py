@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 import numpy.typing as npt
@@ -43,3 +44,17 @@ class GradientCodec:
 
     def decode(self, payload: Buffer, offset: int, output: Floats) -> None:
         _native.decode_gradient(self.bits, self.seed, offset, payload, output)
+
+
+class EncodedGradient(NamedTuple):
+    """The whole gradient of one parameter, with the arguments of its `GradientCodec`."""
+
+    bits: int
+    seed: int
+    offset: int
+    data: memoryview
+
+    def decode_values(self, element_count: int) -> Floats:
+        values = np.empty(element_count, np.float32)
+        GradientCodec(self.bits, self.seed).decode(self.data, self.offset, values)
+        return values

@@ -6,7 +6,6 @@ An infinite `squared_norm` marks a step that must be skipped. Otherwise a piece'
 
 import functools
 import math
-import threading
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -16,10 +15,10 @@ import torch
 from msgspec import Struct
 from torch import nn
 
-from livestage.compute.state.adam import GradientReader
+from livestage.compute.state.adam import Gradients
 from livestage.compute.state.attributes import StoredAttributes
 from livestage.compute.step.flat_gradient import Segment
-from livestage.compute.step.gradient_codec import Floats, GradientCodec
+from livestage.compute.step.gradient_codec import EncodedGradient, GradientCodec
 from livestage.compute.step.passes import BuiltStage, Phase, derive_seed
 from livestage.compute.step.shard_limits import create_shard_dependence_error
 from livestage.compute.step.shard_state import ShardState, decode_shard_state, encode_shard_state
@@ -30,7 +29,6 @@ from livestage.protocol.schedule import get_shard_microbatches
 from livestage.storage.state_layout import TensorEntry
 
 _HEADER_OFFSET = REDUCTION_SIZE + 4
-_scratch = threading.local()
 
 
 class _Header(Struct, array_like=True, forbid_unknown_fields=True):
@@ -58,8 +56,9 @@ class GradientSlices:
         self._layout = stage.gradients.get_flat_gradient(spec.slice_count)
         seed = derive_seed(stage.config, Phase.GRADIENT_CODEC, stage.index, spec.step)
         self._codec = GradientCodec(spec.full_plan.gradient_bits, seed)
-        self._sums: dict[int, _Payload] = {}
-        self._summed_segments: dict[Segment, memoryview] = {}
+        self._sum_headers: dict[int, _Header] = {}
+        self._summed_segments: set[Segment] = set()
+        self._gradients: dict[nn.Parameter, EncodedGradient] = {}
         self._shard_state: tuple[dict[TensorEntry, torch.Tensor], StoredAttributes] | None = None
 
     def compute_piece(self, shard: int, slice_index: int, loss: float) -> Buffer:
@@ -122,52 +121,45 @@ class GradientSlices:
         return min(paths, default=None)
 
     def load_sum(self, slice_index: int, payload: Buffer) -> Reduction:
-        parsed = self._parse_payload(slice_index, bytes(payload))  # The caller may reuse its buffer.
+        parsed = self._parse_payload(slice_index, payload)
         if slice_index == 0 and parsed.header.state is not None:
             self._shard_state = decode_shard_state(self._stage.state, parsed.header.state)
         elif slice_index == 0 and math.isfinite(parsed.reduction.squared_norm):
             raise CorruptDataError("the sum of slice 0 lacks the buffers and attributes of shard 0")
-        self._sums[slice_index] = parsed
+        self._sum_headers[slice_index], codec = parsed.header, self._codec
+        for segment, data in parsed.segments.items():
+            if (gradient := self._gradients.get(segment.parameter)) is None:
+                memory = np.empty(codec.get_encoded_size(segment.parameter.numel()), np.uint8).data
+                gradient = EncodedGradient(codec.bits, codec.seed, segment.offset - segment.start, memory)
+                self._gradients[segment.parameter] = gradient
+            gradient.data[codec.get_encoded_size(segment.start) : codec.get_encoded_size(segment.stop)] = data
+            self._summed_segments.add(segment)
         return parsed.reduction
 
-    def check_complete(self) -> None:
-        count = self._spec.slice_count
-        check_invariant(len(self._sums) == count, f"apply was called with {len(self._sums)} of {count} sums")
-
-    def prepare_update(self) -> dict[nn.Parameter, GradientReader]:
-        """Adopt shard 0's buffers and attributes. Return a reader for each parameter that has a gradient."""
-        if (path := self._sums[0].header.divergent_attribute) is not None:
-            raise create_shard_dependence_error(f"attribute {path}")
-        self._summed_segments = {
-            key: data for item in self._sums.values() for key, data in item.segments.items()
+    def update_early(self, slice_index: int) -> None:
+        """Start the update with a loaded sum."""
+        elements = {
+            segment.parameter: range(segment.start, segment.stop)
+            for segment in self._get_segments(slice_index)
+            if segment in self._summed_segments
         }
-        readers: dict[nn.Parameter, GradientReader] = {}
-        for parameter, segments in self._layout.segments.items():
-            presence = {segment in self._summed_segments for segment in segments}
-            if len(presence) > 1:
+        self._stage.state.update_early(self._spec, self._gradients, elements)
+
+    def check_complete(self) -> None:
+        count, expected_count = len(self._sum_headers), self._spec.slice_count
+        check_invariant(count == expected_count, f"apply was called with {count} of {expected_count} sums")
+
+    def prepare_update(self) -> Gradients:
+        """Adopt shard 0's buffers and attributes. Return the summed gradients."""
+        if (path := self._sum_headers[0].divergent_attribute) is not None:
+            raise create_shard_dependence_error(f"attribute {path}")
+        for parameter in self._gradients:
+            if not self._summed_segments.issuperset(self._layout.segments[parameter]):
                 name = self._stage.state.module_state.parameter_names[parameter]
                 raise CorruptDataError(f"the sums have only a part of the gradient of {name!r}")
-            if True in presence:
-                readers[parameter] = functools.partial(self._decode_elements, segments)
         if self._shard_state is not None:
             self._stage.state.adopt_pass_results(*self._shard_state)
-        return readers
-
-    def _decode_elements(self, segments: list[Segment], elements: slice) -> Floats:
-        element_count, get_size = elements.stop - elements.start, self._codec.get_encoded_size
-        if len(getattr(_scratch, "values", ())) < element_count:
-            _scratch.values = np.empty(element_count, np.float32)
-        values: Floats = _scratch.values[:element_count]
-        for segment in segments:
-            start, stop = max(segment.start, elements.start), min(segment.stop, elements.stop)
-            if start < stop:
-                skipped_count = start - segment.start
-                data = self._summed_segments[segment][
-                    get_size(skipped_count) : get_size(stop - segment.start)
-                ]
-                output = values[start - elements.start : stop - elements.start]
-                self._codec.decode(data, segment.offset + skipped_count, output)
-        return values
+        return self._gradients
 
     def _get_segments(self, slice_index: int) -> list[Segment]:
         count = self._spec.slice_count

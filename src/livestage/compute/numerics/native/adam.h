@@ -15,7 +15,6 @@ template <bool HasPenalty, bool StartsFromAverage>
 KERNEL_TARGET inline __attribute__((always_inline)) void update_elements(const AdamUpdate& u, int64_t start,
                                                                          int64_t count) {
   const float fraction = StartsFromAverage ? u.average_fraction : u.average_fraction - 1;
-  // `gradients` may equal `new_weights`, but no element depends on another.
   _Pragma("GCC ivdep") for (int64_t offset = 0; offset < count; ++offset) {
     const int64_t i = start + offset;
     const float weight = u.weights[i], old_average = u.averages[i];
@@ -33,12 +32,11 @@ KERNEL_TARGET inline __attribute__((always_inline)) void update_elements(const A
 
 template <bool HasPenalty, bool StartsFromAverage>
 KERNEL_TARGET void run_adam_loop(const AdamUpdate u) {
-  constexpr int64_t LINE_ELEMENTS = 16, PREFETCH_DISTANCE = 384;
-  const float* const arrays[] = {u.gradients,   u.weights,      u.averages,   u.squares,
-                                 u.new_weights, u.new_averages, u.new_squares};
+  constexpr int64_t LINE_ELEMENTS = 16, PREFETCH_DISTANCE = 512;
+  const float* const arrays[] = {u.gradients, u.weights, u.averages, u.squares};
   int64_t start = 0;
-  // The hardware prefetcher stops at each page boundary, and shared images have small pages.
-  for (; start + PREFETCH_DISTANCE < u.element_count; start += LINE_ELEMENTS) {
+  // The prefetches reach beyond the arrays, where the next call continues.
+  for (; start + LINE_ELEMENTS <= u.element_count; start += LINE_ELEMENTS) {
     for (const float* array : arrays) __builtin_prefetch(array + start + PREFETCH_DISTANCE);
     update_elements<HasPenalty, StartsFromAverage>(u, start, LINE_ELEMENTS);
   }

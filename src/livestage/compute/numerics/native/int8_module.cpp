@@ -1,46 +1,10 @@
 // The int8 functions of the Python module `_native`. `_native.pyi` documents them.
-#include <Python.h>
-
-#include <deque>
-
 #include "int8_matmul.h"
+#include "python_arguments.h"
 #include "thread_pool.h"
 
 namespace livestage {
 namespace {
-
-// A contiguous buffer argument.
-struct Buffer : Py_buffer {
-  Buffer() : Py_buffer{} {}
-  ~Buffer() { PyBuffer_Release(this); }
-  float* get_floats() const { return len > 0 ? static_cast<float*>(buf) : nullptr; }
-  int64_t count_rows(int64_t column_count) const { return len / sizeof(float) / column_count; }
-
-  bool check_size(const char* name, Py_ssize_t expected_size) const {
-    if (len != expected_size)
-      PyErr_Format(PyExc_ValueError, "%s has %zd bytes, expected %zd", name, len, expected_size);
-    return len == expected_size;
-  }
-  bool check_shape(const char* name, int64_t row_count, int64_t column_count) const {
-    return check_size(name, row_count * column_count * sizeof(float));
-  }
-};
-
-struct WeightShape {
-  long long output_count, input_count;
-};
-
-int parse_shape(PyObject* object, WeightShape* shape) {
-  if (!PyArg_Parse(object, "(LL)", &shape->output_count, &shape->input_count)) return false;
-  if (shape->output_count > 0 && shape->input_count > 0) return true;
-  PyErr_Format(PyExc_ValueError, "shape must be positive, got %R", object);
-  return false;
-}
-
-bool bind_weight(const Buffer& packed, PackedWeight& weight) {
-  weight.set_memory(packed.buf);
-  return packed.check_size("packed", weight.count_bytes());
-}
 
 // Appends the rows of each array in the list `arrays` to `target`. `buffers` keeps them valid.
 bool collect_rows(PyObject* arrays, const char* name, std::deque<Buffer>& buffers, RowList& target) {
@@ -55,18 +19,6 @@ bool collect_rows(PyObject* arrays, const char* name, std::deque<Buffer>& buffer
   return true;
 }
 
-PyObject* run_without_gil(const std::function<void()>& function) {
-  PyThreadState* state = PyEval_SaveThread();
-  try {
-    function();
-  } catch (const std::bad_alloc&) {
-    PyEval_RestoreThread(state);
-    return PyErr_NoMemory();
-  }
-  PyEval_RestoreThread(state);
-  Py_RETURN_NONE;
-}
-
 PyObject* count_weight_bytes(PyObject*, PyObject* arguments) {
   WeightShape shape;
   if (!PyArg_ParseTuple(arguments, "O&", parse_shape, &shape)) return nullptr;
@@ -75,26 +27,15 @@ PyObject* count_weight_bytes(PyObject*, PyObject* arguments) {
 
 PyObject* pack_weight(PyObject*, PyObject* arguments) {
   WeightShape shape;
-  Buffer packed, values, is_stale;
-  long long first_panel;
-  int is_threaded;
-  if (!PyArg_ParseTuple(arguments, "O&w*y*Lw*p", parse_shape, &shape, &packed, &values, &first_panel,
-                        &is_stale, &is_threaded)) {
-    return nullptr;
-  }
+  Buffer packed, values;
+  if (!PyArg_ParseTuple(arguments, "O&w*y*", parse_shape, &shape, &packed, &values)) return nullptr;
   PackedWeight weight(shape.output_count, shape.input_count);
   if (!bind_weight(packed, weight) || !values.check_shape("values", shape.output_count, shape.input_count))
     return nullptr;
-  if (first_panel < 0 || first_panel + is_stale.len > weight.matrix.panel_count) {
-    return PyErr_Format(PyExc_ValueError, "%zd panels from first_panel=%lld exceed the weight", is_stale.len,
-                        first_panel);
-  }
   return run_without_gil([&] {
-    bool* flags = static_cast<bool*>(is_stale.buf);
-    run_ranges(is_stale.len, is_threaded ? 1 : is_stale.len, [&](int64_t start, int64_t stop) {
-      for (int64_t index = start; index < stop; ++index) {
-        if (flags[index]) pack_weight_panel(values.get_floats(), first_panel + index, weight);
-        flags[index] = false;
+    run_ranges(weight.matrix.panel_count, 1, [&](int64_t start, int64_t stop) {
+      for (int64_t panel = start; panel < stop; ++panel) {
+        pack_weight_panel(values.get_floats() + panel * PANEL_ROWS * shape.input_count, panel, weight);
       }
     });
   });

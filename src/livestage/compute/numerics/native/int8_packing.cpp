@@ -146,7 +146,7 @@ void pack_weight_panel(const float* values, int64_t panel, const PackedWeight& t
   uint8_t* integers = row_buffer.reserve<uint8_t>(PANEL_ROWS * stride);
   for (int64_t i = 0, row = panel * PANEL_ROWS; i < PANEL_ROWS; ++i, ++row) {
     const int64_t count = row < matrix.row_count ? matrix.depth : 0;
-    const float* source = values + row * count;
+    const float* source = values + i * count;
     const Scaling scaling = compute_scaling(kernels.find_max_magnitude(source, count));
     kernels.round_row(source, count, scaling.factor, UNSIGNED_OFFSET, integers + i * stride);
     std::fill_n(integers + i * stride + count, matrix.padded_depth - count, UNSIGNED_OFFSET);

@@ -56,7 +56,7 @@ struct PackedWeight {
   PackedMatrix matrix, transposed;
 };
 
-// Quantizes the rows of one panel of `values`, which is the whole weight.
+// Quantizes one panel of a weight. `values` has the rows of that panel.
 void pack_weight_panel(const float* values, int64_t panel, const PackedWeight& target);
 
 // Quantizes contiguous rows as operand A, with a scale for each row and block. Each row is first multiplied

@@ -7,6 +7,7 @@
 
 #include "codec_module.h"
 #include "matmul.h"
+#include "python_arguments.h"
 #include "replacements.h"
 #include "thread_pool.h"
 
@@ -71,44 +72,11 @@ PyObject* run_fma_loop(PyObject*, PyObject* arguments) {
   return PyFloat_FromDouble(livestage::get_selected_form().run_fma_loop(iteration_count));
 }
 
-// A contiguous buffer argument of float32 values.
-struct FloatBuffer : Py_buffer {
-  FloatBuffer() : Py_buffer{} {}
-  ~FloatBuffer() { PyBuffer_Release(this); }
-  float* get_data() const { return static_cast<float*>(buf); }
-  int64_t get_count() const { return len / sizeof(float); }
-};
-
-PyObject* update_adam(PyObject*, PyObject* arguments) {
-  FloatBuffer b[7];
-  livestage::AdamUpdate u;
-  if (!PyArg_ParseTuple(arguments, "y*y*y*y*w*w*w*(fffffffff)", b, b + 1, b + 2, b + 3, b + 4, b + 5, b + 6,
-                        &u.gradient_divisor, &u.penalty, &u.weight_factor, &u.average_fraction,
-                        &u.square_decay, &u.square_fraction, &u.root_correction, &u.epsilon, &u.step_size)) {
-    return nullptr;
-  }
-  for (const FloatBuffer& buffer : b) {
-    if (buffer.len != b[0].len)
-      return PyErr_Format(PyExc_ValueError, "a buffer has %zd bytes, expected %zd", buffer.len, b[0].len);
-  }
-  u.element_count = b[0].get_count();
-  u.gradients = b[0].get_data();
-  u.weights = b[1].get_data(), u.averages = b[2].get_data(), u.squares = b[3].get_data();
-  u.new_weights = b[4].get_data(), u.new_averages = b[5].get_data(), u.new_squares = b[6].get_data();
-  PyThreadState* state = PyEval_SaveThread();
-  {
-    const livestage::IeeeModeGuard guard;
-    livestage::get_selected_form().update_adam(u);
-  }
-  PyEval_RestoreThread(state);
-  Py_RETURN_NONE;
-}
-
 PyObject* compute_squared_norm(PyObject*, PyObject* arguments) {
-  FloatBuffer values;
+  livestage::Buffer values;
   if (!PyArg_ParseTuple(arguments, "y*", &values)) return nullptr;
   PyThreadState* state = PyEval_SaveThread();
-  const double sum = livestage::compute_squared_norm(values.get_data(), values.get_count());
+  const double sum = livestage::compute_squared_norm(values.get_floats(), values.count_rows(1));
   PyEval_RestoreThread(state);
   return PyFloat_FromDouble(sum);
 }
@@ -123,7 +91,6 @@ PyMethodDef methods[] = {
     {"decode_gradient", livestage::python::decode_gradient, METH_VARARGS, nullptr},
     {"add_gradients", livestage::python::add_gradients, METH_VARARGS, nullptr},
     {"run_fma_loop", run_fma_loop, METH_VARARGS, nullptr},
-    {"update_adam", update_adam, METH_VARARGS, nullptr},
     {"compute_squared_norm", compute_squared_norm, METH_VARARGS, nullptr},
     {},
 };
@@ -134,11 +101,13 @@ PyModuleDef module = {
 }  // namespace
 
 namespace livestage {
-extern PyMethodDef int8_methods[];
+extern PyMethodDef int8_methods[], update_methods[];
 }
 
 PyMODINIT_FUNC PyInit__native() {
   PyObject* result = PyModule_Create(&module);
-  if (result != nullptr && PyModule_AddFunctions(result, livestage::int8_methods) != 0) Py_CLEAR(result);
+  for (PyMethodDef* functions : {livestage::int8_methods, livestage::update_methods}) {
+    if (result != nullptr && PyModule_AddFunctions(result, functions) != 0) Py_CLEAR(result);
+  }
   return result;
 }

@@ -1,0 +1,90 @@
+// `update_parameters` of the Python module `_native`. `_native.pyi` documents it.
+#include "python_arguments.h"
+#include "update.h"
+
+namespace livestage {
+namespace {
+
+// `buffers` keeps the pointers of `update` valid.
+bool parse_update(PyObject* item, const Buffer& target, std::deque<Buffer>& buffers, ParameterUpdate& update) {
+  Buffer* sources[] = {&buffers.emplace_back(), &buffers.emplace_back(), &buffers.emplace_back()};
+  Buffer &gradient = buffers.emplace_back(), &packed = buffers.emplace_back();
+  AdamUpdate& u = update.adam;
+  GradientRange& encoding = update.encoding;
+  int64_t* offsets = update.target_offsets;
+  PyObject *step, *quantized;
+  if (!PyArg_Parse(item, "(lll(y*y*y*)(lll)OO)", &update.start, &update.stop, &update.unit_size, sources[0],
+                   sources[1], sources[2], offsets, offsets + 1, offsets + 2, &step, &quantized)) {
+    return false;
+  }
+  const int64_t count = sources[0]->count_rows(1);
+  for (int i = 0; i < 3; ++i) {
+    if (!sources[i]->check_shape("a source", 1, count)) return false;
+    if (offsets[i] < 0 || offsets[i] % CACHE_LINE_BYTES != 0 ||
+        offsets[i] > target.len - round_up(sources[i]->len, CACHE_LINE_BYTES)) {
+      return PyErr_Format(PyExc_ValueError, "target offset %ld is unaligned or out of range", offsets[i]);
+    }
+  }
+  u.weights = sources[0]->get_floats(), u.averages = sources[1]->get_floats();
+  u.squares = sources[2]->get_floats();
+  if (step != Py_None &&
+      !(PyArg_Parse(step, "((ikly*)(fffffffff))", &encoding.bits, &encoding.seed, &encoding.offset, &gradient,
+                    &u.gradient_divisor, &u.penalty, &u.weight_factor, &u.average_fraction, &u.square_decay,
+                    &u.square_fraction, &u.root_correction, &u.epsilon, &u.step_size) &&
+        check_payload({encoding.bits, encoding.seed, encoding.offset, count}, gradient))) {
+    return false;
+  }
+  update.gradient = gradient.get_bytes();
+  int64_t panel_size = 1;
+  if (WeightShape shape; quantized != Py_None) {
+    if (!PyArg_Parse(quantized, "(O&w*)", parse_shape, &shape, &packed) ||
+        !sources[0]->check_shape("a source", shape.output_count, shape.input_count) ||
+        !bind_weight(packed, update.packed.emplace(shape.output_count, shape.input_count))) {
+      return false;
+    }
+    panel_size = PANEL_ROWS * shape.input_count;
+  }
+  const int64_t unit_size = update.unit_size;
+  if (unit_size <= 0 || unit_size % panel_size != 0 || unit_size % CODEC_BLOCK_ELEMENTS != 0 ||
+      update.start < 0 || update.start > update.stop || update.stop > count || update.start % unit_size != 0 ||
+      (update.stop % unit_size != 0 && update.stop != count)) {
+    return PyErr_Format(PyExc_ValueError, "start=%ld, stop=%ld and unit_size=%ld do not fit %ld elements",
+                        update.start, update.stop, unit_size, count);
+  }
+  return true;
+}
+
+PyObject* update_image(PyObject*, PyObject* arguments) try {
+  PyObject* items;
+  Buffer target;
+  int64_t chunk_size;
+  if (!PyArg_ParseTuple(arguments, "O!w*l", &PyList_Type, &items, &target, &chunk_size)) return nullptr;
+  if (chunk_size <= 0 || chunk_size % HASH_BLOCK_BYTES != 0 || uintptr_t(target.buf) % CACHE_LINE_BYTES != 0) {
+    return PyErr_Format(PyExc_ValueError, "chunk_size=%ld or target at %p is unaligned", chunk_size, target.buf);
+  }
+  std::deque<Buffer> buffers;
+  std::vector<ParameterUpdate> updates(PyList_Size(items));
+  for (size_t index = 0; index < updates.size(); ++index) {
+    if (!parse_update(PyList_GetItem(items, index), target, buffers, updates[index])) return nullptr;
+  }
+  TargetImage image{target.get_bytes(), chunk_size, {}};
+  image.digests.resize(divide_up(target.len, chunk_size));
+  PyObject* result = run_without_gil([&] { update_parameters(updates, image); });
+  if (result == nullptr) return nullptr;
+  Py_DECREF(result);
+  result = PyList_New(image.digests.size());
+  for (size_t index = 0; result != nullptr && index < image.digests.size(); ++index) {
+    const std::optional<Digest>& digest = image.digests[index];
+    PyObject* item = PyBytes_FromStringAndSize(digest ? digest->data() : "", digest ? digest->size() : 0);
+    if (item == nullptr || PyList_SetItem(result, index, item) != 0) Py_CLEAR(result);
+  }
+  return result;
+} catch (const std::bad_alloc&) {
+  return PyErr_NoMemory();
+}
+
+}  // namespace
+
+PyMethodDef update_methods[] = {{"update_parameters", update_image, METH_VARARGS, nullptr}, {}};
+
+}  // namespace livestage
