@@ -1,6 +1,7 @@
 """Steps with `matmul_precision = "int8"`: their accuracy, and the cache of quantized weights."""
 
 import math
+from contextvars import ContextVar
 
 import pytest
 import torch
@@ -9,6 +10,7 @@ from torch import nn
 from torch.utils.checkpoint import checkpoint
 
 from livestage.compute.numerics import _native, activate_profile
+from livestage.compute.step import passes
 from livestage.protocol.batches import encode_batch
 from tests.compute.models import Regressor, create_batch, create_job
 from tests.compute.pipeline import LocalPipeline
@@ -91,7 +93,8 @@ def test_gradients_approximate_those_of_float32(kind):
         assert (actual_gradient - expected_gradient).norm() <= 0.04 * expected_gradient.norm()
 
 
-def test_narrow_layers_keep_the_bits_of_float32():
+def test_narrow_layers_keep_the_bits_of_float32(monkeypatch):
+    monkeypatch.setattr(passes, "are_fast_operators_enabled", ContextVar("unused"))  # Keeps PyTorch's GELU.
     pipelines = [
         LocalPipeline(replace(create_job(width=31), matmul_precision=item)) for item in ("int8", "float32")
     ]

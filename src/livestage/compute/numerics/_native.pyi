@@ -45,6 +45,19 @@ def compute_squared_norm(values: _Floats, /) -> float:
 
 # In the int8 functions, `shape` is the weight's, arrays are contiguous, and the GIL is released.
 
+def wake_threads() -> None:
+    """Make the sleeping pool threads spin, so that they are ready for work that follows within 2 ms."""
+
+def compute_gelu(results: _Floats, inputs: _Floats, gradients: _Floats = ..., /) -> None:
+    """Store GELU of `inputs` or, with `gradients`, its derivative times those."""
+
+def compute_attention(arrays: list[_Floats], log_sums: _Floats, scale: float, /) -> None:
+    """Each array has the shape [rows, heads, tokens, width]. The first three are the query, key and value.
+
+    With four arrays, store the output in the last, and store `log_sums`. With seven, the fourth is the
+    output's gradient, and the last three get the gradients of the first three.
+    """
+
 def count_int8_weight_bytes(shape: tuple[int, int], /) -> int:
     """Return the size of `packed`."""
 

@@ -8,6 +8,7 @@ from typing import Any
 import torch
 
 from livestage.compute.numerics import _native
+from livestage.compute.numerics.fast_operators import FAST_KERNELS, are_fast_operators_enabled
 from livestage.compute.numerics.threads import get_core_count
 
 MIN_PART_ELEMENT_COUNT = 1 << 15
@@ -47,18 +48,26 @@ _PART_COUNTERS: dict[str, Callable[..., int]] = {
 
 @functools.cache
 def install_threaded_operators() -> None:
+    """`are_fast_operators_enabled` also needs this."""
     with warnings.catch_warnings():
         warnings.filterwarnings("ignore", "(?s).*Overriding a previously registered kernel")
         for name, count_parts in _PART_COUNTERS.items():
-            wrapper = functools.partial(
-                _run_in_parts, torch.library.get_kernel(f"aten::{name}", "CPU"), count_parts
-            )
+            kernel = torch.library.get_kernel(f"aten::{name}", "CPU")
+            wrapper = functools.partial(_run_operator, kernel, FAST_KERNELS.get(name), count_parts)
             _library.impl(name, wrapper, "CPU", with_keyset=True)  # type: ignore[no-untyped-call]
 
 
-def _run_in_parts(
-    kernel: Any, count_parts: Callable[..., int], keys: object, *arguments: Any, **options: Any
+def _run_operator(
+    kernel: Any,
+    fast_kernel: Callable[..., object] | None,
+    count_parts: Callable[..., int],
+    keys: object,
+    *arguments: Any,
+    **options: Any,
 ) -> Any:
+    result = fast_kernel(*arguments, **options) if fast_kernel and are_fast_operators_enabled.get() else None
+    if result is not None:
+        return result
     _native.set_part_count(count_parts(*arguments))
     try:
         return kernel.call_boxed(keys, *arguments, **options)

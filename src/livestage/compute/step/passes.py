@@ -18,6 +18,9 @@ from livestage.compute.guards.global_flags import Flags
 from livestage.compute.guards.host_inputs import HostInputs
 from livestage.compute.guards.step_guard import ExactStepGuard, StepGuard
 from livestage.compute.model import PipelineModel
+from livestage.compute.numerics import _native
+from livestage.compute.numerics.fast_operators import are_fast_operators_enabled
+from livestage.compute.numerics.threaded_operators import install_threaded_operators
 from livestage.compute.state.stage_state import StageState
 from livestage.compute.step.aliases import create_view, merge_aliases
 from livestage.compute.step.batch_edits import BatchEdits
@@ -129,6 +132,9 @@ class StepPasses:
             if row_counts != {spec.row_count} or spec.microbatch_count > spec.row_count:
                 raise CorruptDataError(f"the batch has row counts {row_counts}, which do not fit {spec}")
         self._row_counts = [len(get_microbatch_rows(spec, index)) for index in range(spec.microbatch_count)]
+        self._is_int8 = spec.full_plan.matmul_precision == "int8"
+        if self._is_int8:
+            install_threaded_operators()
         self._pass_count = 0
         self._microbatches: dict[int, _Microbatch] = {}
         self._loss_weights: list[float] | None = None
@@ -155,7 +161,11 @@ class StepPasses:
         seed = derive_seed(self._stage.config, phase, self._stage.index, self.spec.step, index)
         run = self.guard.run_update if phase is Phase.UPDATE else self.guard.run_pass
         with MODEL_CODE_LOCK, run(seed):
-            yield
+            token = are_fast_operators_enabled.set(self._is_int8)
+            try:
+                yield
+            finally:
+                are_fast_operators_enabled.reset(token)
 
     def _check_order(self, stage_pass: StagePass | None) -> None:
         if self.shard is None or stage_pass != get_pass(self.spec, self._pass_count, self.shard):
@@ -163,13 +173,18 @@ class StepPasses:
                 f"{stage_pass or 'finish_backward'} is out of order after {self._pass_count} passes"
             )
 
+    def _begin_pass(self, stage_pass: StagePass) -> None:
+        if self._is_int8:  # A float32 stage may be too small to use the threads.
+            _native.wake_threads()
+        self._check_order(stage_pass)
+
     def _copy_rows(self, index: int) -> dict[str, torch.Tensor]:
         # Copies, because an in-place operator on one view would invalidate the graphs of the others.
         rows = get_microbatch_rows(self.spec, index)
         return {name: tensor[rows.start : rows.stop].clone() for name, tensor in self._batch.items()}
 
     def forward(self, index: int, activation: Buffer) -> Buffer:
-        self._check_order(StagePass(True, index))
+        self._begin_pass(StagePass(True, index))
         stage = self._stage
         inputs, layout = ([], PayloadLayout()) if stage.is_first else decode_arguments(activation)
         microbatch = self._microbatches[index] = _Microbatch(inputs, [], self._copy_rows(index))
@@ -299,7 +314,7 @@ class StepPasses:
             raise UnsplittableError("the first dimension of the last stage's output is not the rows")
 
     def backward(self, index: int, gradient: Buffer) -> Buffer:
-        self._check_order(StagePass(False, index))
+        self._begin_pass(StagePass(False, index))
         microbatch = self._microbatches[index]
         if not self._stage.is_last:
             self._run_backward(index, decode_payload(gradient))

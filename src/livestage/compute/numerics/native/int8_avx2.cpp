@@ -7,6 +7,7 @@
 #include <cmath>
 
 #define KERNEL_TARGET __attribute__((target("avx2,fma")))
+#define VECTOR_BYTES 32
 #include "int8_rounding.h"
 
 namespace livestage {

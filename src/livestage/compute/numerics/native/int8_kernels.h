@@ -3,6 +3,8 @@
 
 #include <cstdint>
 
+#include "fast_operators.h"
+
 namespace livestage {
 
 // A packed operand consists of panels of PANEL_ROWS rows. One cache line of a panel holds GROUP_DEPTH
@@ -34,6 +36,7 @@ struct Int8Tile {
 
 // A magnitude is the bit pattern of an absolute value. As integers, infinity and NaN exceed all others.
 struct Int8Kernels {
+  FastKernels fast;
   void (*multiply_tile)(const Int8Tile&);
   uint32_t (*find_max_magnitude)(const float* values, int64_t count);
   // Stores round(values[i] * factor) + offset, and returns the sum of the rounded values.

@@ -2,6 +2,7 @@
 #include <cmath>
 
 #define KERNEL_TARGET
+#define VECTOR_BYTES 16
 #include "int8_rounding.h"
 
 namespace livestage {

@@ -4,6 +4,7 @@
 
 #include <cstring>
 
+#include "fast_kernels.h"
 #include "int8_kernels.h"
 
 namespace livestage {
@@ -67,7 +68,7 @@ KERNEL_TARGET void round_columns(const float* values, int64_t count, const float
 }
 
 Int8Kernels create_int8_kernels(void (*multiply_tile)(const Int8Tile&)) {
-  return {multiply_tile, find_max_magnitude, round_row, scan_columns, round_columns};
+  return {FAST_KERNELS, multiply_tile, find_max_magnitude, round_row, scan_columns, round_columns};
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #define KERNEL_TARGET __attribute__((target("avx512f,avx512bw,avx512vl,avx512vnni,fma")))
+#define VECTOR_BYTES 64
 #include "int8_rounding.h"
 
 #define UNROLLED _Pragma("GCC unroll 8")

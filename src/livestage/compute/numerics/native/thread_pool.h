@@ -23,6 +23,9 @@ class IeeeModeGuard {
 void set_thread_count(int thread_count);
 int get_thread_count();
 
+// Makes the sleeping threads spin, so that they are ready for tasks that follow within 2 ms.
+void wake_threads();
+
 // Calls `task(0)` to `task(task_count - 1)` and returns when all have returned. The calling thread takes
 // part, and runs every task itself if the pool is busy. The first exception is rethrown.
 void run_tasks(int task_count, const std::function<void(int)>& task);

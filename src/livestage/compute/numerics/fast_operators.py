@@ -1,0 +1,100 @@
+"""Native float32 kernels for GELU and short attention, which replace PyTorch's in int8 steps.
+
+They are as accurate as PyTorch's, but round differently, and logged float32 steps must keep their bits. Each
+kernel has its operator's signature, and returns `None` for arguments that it does not support. Logged int8
+steps depend on which those are.
+"""
+
+import math
+from collections.abc import Callable
+from contextvars import ContextVar
+
+import torch
+from torch import Tensor
+
+from livestage.compute.numerics import _native
+
+MAX_ATTENTION_LENGTH, MAX_HEAD_WIDTH, HEAD_WIDTH_MULTIPLE = 64, 128, 16
+"""As in `native/fast_operators.h`."""
+
+are_fast_operators_enabled = ContextVar("are_fast_operators_enabled", default=False)
+
+
+def _compute_gelu(input: Tensor, gradient: Tensor | None = None, approximate: str = "none") -> Tensor | None:
+    tensors = [input] if gradient is None else [input, gradient]
+    for tensor in tensors:
+        if tensor.dtype is not torch.float32 or tensor.shape != input.shape:
+            return None
+    if approximate != "none" or not input.is_contiguous():
+        return None
+    result = torch.empty_like(input)
+    _native.compute_gelu(result.numpy(), *[tensor.contiguous().numpy(force=True) for tensor in tensors])
+    return result
+
+
+def _compute_gelu_gradient(gradient: Tensor, input: Tensor, approximate: str = "none") -> Tensor | None:
+    return _compute_gelu(input, gradient, approximate)
+
+
+def _is_short_attention(query: Tensor, key: Tensor, value: Tensor) -> bool:
+    return (
+        query.dtype is key.dtype is value.dtype is torch.float32
+        and (shape := query.shape) == key.shape == value.shape
+        and len(shape) == 4
+        and 0 not in shape
+        and shape[2] <= MAX_ATTENTION_LENGTH
+        and shape[3] <= MAX_HEAD_WIDTH
+        and shape[3] % HEAD_WIDTH_MULTIPLE == 0
+    )
+
+
+def _run_attention_kernel(tensors: list[Tensor], log_sums: Tensor, scale: float | None) -> None:
+    arrays = [(item if item.stride(3) == 1 else item.contiguous()).numpy(force=True) for item in tensors]
+    scale = 1 / math.sqrt(arrays[0].shape[3]) if scale is None else scale
+    _native.compute_attention(arrays, log_sums.contiguous().numpy(force=True), scale)
+
+
+def _compute_attention(
+    query: Tensor,
+    key: Tensor,
+    value: Tensor,
+    dropout_p: float = 0.0,
+    is_causal: bool = False,
+    attn_mask: Tensor | None = None,
+    scale: float | None = None,
+) -> tuple[Tensor, Tensor] | None:
+    if dropout_p or is_causal or attn_mask is not None or not _is_short_attention(query, key, value):
+        return None
+    _, head_count, length, width = shape = query.shape
+    # With these strides, which are PyTorch's, merging the heads needs no copy.
+    output = query.new_empty_strided(shape, (length * head_count * width, width, head_count * width, 1))
+    log_sums = query.new_empty(shape[:3])
+    _run_attention_kernel([query, key, value, output], log_sums, scale)
+    return output, log_sums
+
+
+def _compute_attention_gradients(
+    gradient: Tensor,
+    query: Tensor,
+    key: Tensor,
+    value: Tensor,
+    output: Tensor,
+    log_sums: Tensor,
+    dropout_p: float,
+    is_causal: bool,
+    attn_mask: Tensor | None = None,
+    scale: float | None = None,
+) -> tuple[Tensor, ...] | None:
+    if dropout_p or is_causal or attn_mask is not None or not _is_short_attention(query, key, value):
+        return None
+    results = [query.new_empty(query.shape) for _ in range(3)]
+    _run_attention_kernel([query, key, value, gradient, *results], log_sums, scale)
+    return tuple(results)
+
+
+FAST_KERNELS: dict[str, Callable[..., object]] = {
+    "gelu": _compute_gelu,
+    "gelu_backward": _compute_gelu_gradient,
+    "_scaled_dot_product_flash_attention_for_cpu": _compute_attention,
+    "_scaled_dot_product_flash_attention_for_cpu_backward": _compute_attention_gradients,
+}

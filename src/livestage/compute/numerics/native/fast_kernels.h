@@ -1,0 +1,191 @@
+// The kernels of `fast_operators.h`, written once for all forms. The including file defines KERNEL_TARGET and
+// VECTOR_BYTES. Lanes never interact, and every operation is IEEE-exact, so the width does not change the
+// bits.
+#pragma once
+
+#include <algorithm>
+#include <cmath>
+#include <cstring>
+
+#include "blocking.h"
+#include "fast_operators.h"
+#include "matmul.h"
+
+namespace livestage {
+namespace {
+
+using Floats [[gnu::vector_size(VECTOR_BYTES)]] = float;
+using Integers [[gnu::vector_size(VECTOR_BYTES)]] = int32_t;
+constexpr int64_t FLOAT_LANE_COUNT = VECTOR_BYTES / sizeof(float);
+constexpr int MANTISSA_BITS = 23, EXPONENT_BIAS = 127;
+
+KERNEL_TARGET inline Floats load_floats(const float* source, int64_t count = FLOAT_LANE_COUNT) {
+  Floats values{};
+  std::memcpy(&values, source, count * sizeof(float));
+  return values;
+}
+
+KERNEL_TARGET inline void store_floats(float* target, Floats values, int64_t count = FLOAT_LANE_COUNT) {
+  values = values == values ? values : reinterpret_cast<Floats>(Integers{} + 0x7FC00000);
+  std::memcpy(target, &values, count * sizeof(float));
+}
+
+// The coefficients start with the constant term.
+template <typename... Rest>
+KERNEL_TARGET inline Floats evaluate_polynomial(Floats x, float first, float second, Rest... rest) {
+  if constexpr (sizeof...(rest) == 0) {
+    return first + x * second;
+  } else {
+    return first + x * evaluate_polynomial(x, second, rest...);
+  }
+}
+
+// Requires x < 88. Results below e^-64 become 0, which keeps slow denormals out of later products.
+KERNEL_TARGET inline Floats compute_exp(Floats x) {
+  constexpr float MIN_ARGUMENT = -64, BIASED_ROUNDING_ADDEND = 0x1.8p23f + EXPONENT_BIAS;
+  constexpr float LN2_HIGH = 0.693359375f, LN2_LOW = -2.12194440e-4f;
+  const Floats clamped = x < MIN_ARGUMENT ? Floats{} : x;
+  const Floats biased = clamped * float{M_LOG2E} + BIASED_ROUNDING_ADDEND;
+  const Floats exponent = biased - BIASED_ROUNDING_ADDEND;
+  const Floats remainder = clamped - exponent * LN2_HIGH - exponent * LN2_LOW;
+  const Floats result =
+      evaluate_polynomial(remainder, 1, 1, 1.f / 2, 1.f / 6, 1.f / 24, 1.f / 120, 1.f / 720) *
+      reinterpret_cast<Floats>((reinterpret_cast<Integers>(biased) & 0xFF) << MANTISSA_BITS);
+  return x < MIN_ARGUMENT ? Floats{} : result;
+}
+
+// Requires a finite x >= 1. Uses log(m) = 2 atanh((m - 1) / (m + 1)) for the mantissa m.
+KERNEL_TARGET inline Floats compute_log(Floats x) {
+  const Integers exponent = (reinterpret_cast<Integers>(x) >> MANTISSA_BITS) - EXPONENT_BIAS;
+  const Floats power = reinterpret_cast<Floats>(reinterpret_cast<Integers>(x) & (0xFF << MANTISSA_BITS));
+  const Floats ratio = (x - power) / (x + power);
+  return __builtin_convertvector(exponent, Floats) * float{M_LN2} +
+         ratio *
+             evaluate_polynomial(ratio * ratio, 2, 2.f / 3, 2.f / 5, 2.f / 7, 2.f / 9, 2.f / 11, 2.f / 13);
+}
+
+// The error function is formula 7.1.26 of Abramowitz and Stegun, whose absolute error is below 1.5e-7.
+[[gnu::always_inline]] KERNEL_TARGET inline void compute_gelu_vector(const float* inputs,
+                                                                     const float* gradients, int64_t index,
+                                                                     int64_t count, float* results) {
+  const Floats x = load_floats(inputs + index, count), gaussian = compute_exp(x * x * -0.5f);
+  const Floats t = 1 / (1 + (x < 0 ? -x : x) * float{0.3275911 * M_SQRT1_2});
+  const Floats tail =
+      0.5f * t * gaussian *
+      evaluate_polynomial(t, 0.254829592f, -0.284496736f, 1.421413741f, -1.453152027f, 1.061405429f);
+  const Floats probability = x < 0 ? tail : 1 - tail;
+  if (gradients == nullptr) return store_floats(results + index, x * probability, count);
+  const Floats derivative = probability + x * gaussian * float{M_2_SQRTPI * M_SQRT1_2 / 2};
+  store_floats(results + index, derivative * load_floats(gradients + index, count), count);
+}
+
+KERNEL_TARGET void compute_gelu(const float* inputs, const float* gradients, int64_t count, float* results) {
+  constexpr int64_t PREFETCH_DISTANCE = 1024;  // Hardware prefetchers stop at the end of each page.
+  int64_t index = 0;
+  for (; index + FLOAT_LANE_COUNT <= count; index += FLOAT_LANE_COUNT) {
+    const int64_t later_index = std::min(index + PREFETCH_DISTANCE, count - 1);
+    __builtin_prefetch(inputs + later_index);
+    __builtin_prefetch(results + later_index, 1);
+    if (gradients != nullptr) __builtin_prefetch(gradients + later_index);
+    compute_gelu_vector(inputs, gradients, index, FLOAT_LANE_COUNT, results);
+  }
+  if (index < count) compute_gelu_vector(inputs, gradients, index, count - index, results);
+}
+
+// C = A B. `column_count` is a multiple of FLOAT_LANE_COUNT.
+KERNEL_TARGET void multiply_small_matrices(Matrix<float> a, HeadMatrix b, HeadMatrix c, int64_t row_count,
+                                           int64_t column_count, int64_t depth) {
+  constexpr int HEIGHT = 8;
+  for (int64_t row = 0; row < row_count; row += HEIGHT) {
+    const float* rows[HEIGHT];
+    for (int i = 0; i < HEIGHT; ++i) rows[i] = a.data + std::min(row + i, row_count - 1) * a.row_stride;
+    for (int64_t column = 0; column < column_count; column += FLOAT_LANE_COUNT) {
+      Floats sums[HEIGHT] = {};
+      for (int64_t k = 0; k < depth; ++k) {
+        const Floats values = load_floats(b.data + k * b.row_stride + column);
+        _Pragma("GCC unroll 8") for (int i = 0; i < HEIGHT; ++i) sums[i] +=
+            rows[i][k * a.column_stride] * values;
+      }
+      _Pragma("GCC unroll 8") for (int i = 0; i < HEIGHT; ++i) {
+        if (row + i < row_count) store_floats(c.data + (row + i) * c.row_stride + column, sums[i]);
+      }
+    }
+  }
+}
+
+// A matrix [key][query]. With one query in each lane, softmax needs no sum across lanes.
+class ScoreMatrix {
+ public:
+  // Computes keys queries^T.
+  KERNEL_TARGET ScoreMatrix(const AttentionHead& head, HeadMatrix keys, HeadMatrix queries) : head_(head) {
+    alignas(CACHE_LINE_BYTES) float transposed[MAX_HEAD_WIDTH * MAX_ATTENTION_LENGTH];
+    if (stride_ != head.length) std::fill_n(transposed, head.width * stride_, 0);
+    get_selected_form().float32.transpose(queries.data, queries.row_stride, transposed, stride_, head.length,
+                                          head.width);
+    multiply_small_matrices({keys.data, keys.row_stride, 1}, {transposed, stride_}, {values_, stride_},
+                            head.length, stride_, head.width);
+  }
+
+  KERNEL_TARGET Floats& get_vector(int64_t key, int64_t first_query) {
+    return *reinterpret_cast<Floats*>(values_ + key * stride_ + first_query);
+  }
+
+  KERNEL_TARGET void sum_over_keys(HeadMatrix source, HeadMatrix target) {
+    multiply_small_matrices({values_, 1, stride_}, source, target, head_.length, head_.width, head_.length);
+  }
+
+  KERNEL_TARGET void sum_over_queries(HeadMatrix source, HeadMatrix target) {
+    multiply_small_matrices({values_, stride_, 1}, source, target, head_.length, head_.width, head_.length);
+  }
+
+ private:
+  const AttentionHead& head_;
+  const int64_t stride_ = round_up(head_.length, FLOAT_LANE_COUNT);
+  alignas(CACHE_LINE_BYTES) float values_[MAX_ATTENTION_LENGTH * MAX_ATTENTION_LENGTH];
+};
+
+KERNEL_TARGET void compute_attention(const AttentionHead& head) {
+  ScoreMatrix scores(head, head.key, head.query);
+  for (int64_t query = 0; query < head.length; query += FLOAT_LANE_COUNT) {
+    Floats maximum = Floats{} - INFINITY, sum{};
+    for (int64_t key = 0; key < head.length; ++key) {
+      const Floats score = scores.get_vector(key, query) *= head.scale;
+      maximum = score > maximum ? score : maximum;
+    }
+    for (int64_t key = 0; key < head.length; ++key) {
+      Floats& score = scores.get_vector(key, query);
+      sum += score = compute_exp(score - maximum);
+    }
+    const Floats reciprocal = 1 / sum;
+    for (int64_t key = 0; key < head.length; ++key) scores.get_vector(key, query) *= reciprocal;
+    store_floats(head.log_sums + query, maximum + compute_log(sum),
+                 std::min(FLOAT_LANE_COUNT, head.length - query));
+  }
+  scores.sum_over_keys(head.value, head.output);
+}
+
+KERNEL_TARGET void compute_attention_gradients(const AttentionHead& head) {
+  ScoreMatrix scores(head, head.key, head.query), gradients(head, head.value, head.output);
+  for (int64_t query = 0; query < head.length; query += FLOAT_LANE_COUNT) {
+    const Floats log_sum =
+        load_floats(head.log_sums + query, std::min(FLOAT_LANE_COUNT, head.length - query));
+    Floats mean_gradient{};
+    for (int64_t key = 0; key < head.length; ++key) {
+      Floats& score = scores.get_vector(key, query);
+      score = compute_exp(score * head.scale - log_sum);
+      mean_gradient += score * gradients.get_vector(key, query);
+    }
+    for (int64_t key = 0; key < head.length; ++key) {
+      Floats& gradient = gradients.get_vector(key, query);
+      gradient = (gradient - mean_gradient) * scores.get_vector(key, query) * head.scale;
+    }
+  }
+  scores.sum_over_queries(head.output, head.value_gradient);
+  gradients.sum_over_queries(head.query, head.key_gradient);
+  gradients.sum_over_keys(head.key, head.query_gradient);
+}
+
+constexpr FastKernels FAST_KERNELS{compute_gelu, compute_attention, compute_attention_gradients};
+
+}  // namespace
+}  // namespace livestage

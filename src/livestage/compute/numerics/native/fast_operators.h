@@ -1,0 +1,33 @@
+// GELU and short attention in float32, for int8 steps. Their bits are equal in all forms and with any thread
+// count, but differ from those of PyTorch's kernels. Every NaN in a result is the canonical one.
+#pragma once
+
+#include <cstdint>
+
+namespace livestage {
+
+constexpr int64_t MAX_ATTENTION_LENGTH = 64, MAX_HEAD_WIDTH = 128, HEAD_WIDTH_MULTIPLE = 16;
+
+// The matrix [token][feature] of one head. Its rows are contiguous.
+struct HeadMatrix {
+  float* data;
+  int64_t row_stride;
+};
+
+struct AttentionHead {
+  int64_t length, width;
+  float scale;
+  float* log_sums;  // The log-sum-exp of each query's scores. The forward kernel writes it.
+  HeadMatrix query, key, value;
+  HeadMatrix output;  // The backward kernel reads the output's gradient here.
+  HeadMatrix query_gradient, key_gradient, value_gradient;
+};
+
+struct FastKernels {
+  // Stores GELU of `inputs` or, unless `gradients` is null, its derivative times `gradients`.
+  void (*compute_gelu)(const float* inputs, const float* gradients, int64_t count, float* results);
+  void (*compute_attention)(const AttentionHead&);
+  void (*compute_attention_gradients)(const AttentionHead&);
+};
+
+}  // namespace livestage

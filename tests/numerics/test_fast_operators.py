@@ -1,0 +1,98 @@
+"""The GELU and attention of int8 steps: their accuracy, and equal bits in all forms and on any core count."""
+
+import contextvars
+import itertools
+import math
+from functools import partial
+
+import pytest
+import torch
+from torch.nn import functional
+
+from livestage.compute.numerics import _native, activate_profile
+from livestage.compute.numerics.fast_operators import are_fast_operators_enabled
+from livestage.compute.numerics.threaded_operators import install_threaded_operators
+
+compute_attention = functional.scaled_dot_product_attention
+
+
+def compute_results(function, inputs):
+    """Return the output and the gradients."""
+    leaves = [tensor.detach().requires_grad_() for tensor in inputs]
+    output = function(*leaves)
+    gradient = torch.randn(output.shape, generator=torch.Generator().manual_seed(0)).to(output.dtype)
+    return [output.detach(), *torch.autograd.grad(output, leaves, gradient)]
+
+
+def read_bits(tensors):
+    return b"".join(tensor.numpy().tobytes() for tensor in tensors)
+
+
+def compute_fast_results(function, inputs):
+    """Also check that every form and core count gives the same bits."""
+    install_threaded_operators()
+    context = contextvars.copy_context()
+    context.run(are_fast_operators_enabled.set, True)
+    runs = []
+    for form, core_count in itertools.product(_native.list_kernel_forms(), (1, 3)):
+        activate_profile(core_count)
+        _native.select_kernel_form(form)
+        runs.append(context.run(compute_results, function, inputs))
+    assert len(set(map(read_bits, runs))) == 1
+    return runs[0]
+
+
+def assert_accurate(function, inputs, tolerance):
+    results = compute_fast_results(function, inputs)
+    expected = compute_results(function, [tensor.double() for tensor in inputs])
+    torch.testing.assert_close(results, expected, atol=tolerance, rtol=tolerance, check_dtype=False)
+    return results
+
+
+@pytest.mark.parametrize("shape", [(), (0,), (7,), (33, 1501)])
+def test_gelu_is_accurate(shape):
+    torch.manual_seed(0)
+    assert_accurate(functional.gelu, [4 * torch.randn(shape)], 2e-6)
+
+
+def test_gelu_of_extreme_values():
+    values = torch.tensor([0.0, -0.0, 1e-40, 20, -20, 3e38, -3e38, math.inf, -math.inf, math.nan, -math.nan])
+    assert_accurate(functional.gelu, [values[:7]], 2e-6)
+    for result in compute_fast_results(functional.gelu, [values[7:]]):
+        assert not result.isfinite().any()
+
+
+@pytest.mark.parametrize(("length", "width"), [(2, 16), (5, 32), (16, 16), (37, 48), (64, 128)])
+@pytest.mark.parametrize("scale", [None, 3.0])
+def test_attention_is_accurate(length, width, scale):
+    torch.manual_seed(0)
+    query, key = torch.randn(3, length, 2, 7, width).permute(2, 0, 3, 1, 4)
+    inputs, function = [query, key, torch.randn(query.shape)], partial(compute_attention, scale=scale)
+    results = assert_accurate(function, inputs, 1e-5 if scale is None else 3e-3)
+    assert read_bits(results) != read_bits(compute_results(function, inputs))
+
+
+@pytest.mark.parametrize("value", [math.inf, -math.nan])
+@pytest.mark.parametrize("index", range(3))
+def test_non_finite_value_stays_in_its_head(value, index):
+    torch.manual_seed(0)
+    inputs = torch.randn(3, 1, 2, 9, 16)
+    inputs[index, 0, 1, 4, 3] = value
+    results = torch.cat(compute_fast_results(compute_attention, inputs))
+    assert results[:, 0].isfinite().all()
+    assert not results[0, 1].isfinite().all()
+
+
+@pytest.mark.parametrize(
+    ("function", "shape"),
+    [
+        (partial(functional.gelu, approximate="tanh"), (1, 50)),
+        (partial(compute_attention, is_causal=True), (3, 1, 2, 8, 16)),
+        (partial(compute_attention, attn_mask=torch.eye(8)), (3, 1, 2, 8, 16)),
+        (compute_attention, (3, 1, 2, 65, 16)),
+        (compute_attention, (3, 1, 2, 8, 20)),
+    ],
+)
+def test_other_arguments_keep_the_bits_of_pytorch(function, shape):
+    inputs = torch.randn(shape)
+    assert read_bits(compute_fast_results(function, inputs)) == read_bits(compute_results(function, inputs))
