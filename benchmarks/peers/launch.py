@@ -21,22 +21,31 @@ os.environ["PYTHONPATH"] = f"{Path(livestage.__file__).parents[1]}:{Path(__file_
 STOCK_ENVIRONMENT = dict(os.environ)
 
 
-def create_job(workload, microbatch_count, holder_count):
+def create_job(workload, microbatch_count, holder_count, precision="float32"):
     return JobConfig(
         name="peers",
         model="benchmarks.peers.livestage_model:WorkloadModel",
         stage_count=workload.stage_count,
         microbatch_count=microbatch_count,
         holders_per_stage=holder_count,
+        matmul_precision=precision,
         options=dataclasses.asdict(workload),
     )
 
 
 def create_cluster(
-    directory, workload, microbatch_count, holder_count, *, spare_count=0, core_count=1, **options
+    directory,
+    workload,
+    microbatch_count,
+    holder_count,
+    *,
+    spare_count=0,
+    core_count=1,
+    precision="float32",
+    **options,
 ):
     """Return a cluster with three coordinators on etcd, and default settings otherwise."""
-    job = create_job(workload, microbatch_count, holder_count)
+    job = create_job(workload, microbatch_count, holder_count, precision)
     worker_count = workload.stage_count * holder_count + spare_count
     settings = WorkerSettings(core_count=core_count)
     return LocalCluster(directory, job, worker_count, store="etcd", worker_settings=settings, **options)

@@ -46,6 +46,7 @@ class Case:
     peer_schedule: str
     peer_microbatch_count: int
     link_mbps: float | None = None
+    precision: str = "float32"
 
 
 def load_cases():
@@ -72,6 +73,7 @@ def measure_livestage(case, directory, duration_s):
         case.microbatch_count,
         HOLDER_COUNT,
         core_count=case.core_count,
+        precision=case.precision,
         link_mbps=case.link_mbps,
     ) as cluster:
         cluster.wait_for_holders(START_TIMEOUT_S)
@@ -200,13 +202,15 @@ def main():
     parser.add_argument(
         "--peer-copies", type=int, default=1, help="2 makes the peer load the host as livestage's holders do"
     )
+    parser.add_argument("--precision", choices=["float32", "int8"], default="float32", help="of livestage")
     parser.add_argument("--work-directory", type=Path, help="where the nodes' disks are")
     arguments = parser.parse_intermixed_args()
     if unknown := set(arguments.cases) - set(cases):
         parser.error(f"cases.toml has no case {sorted(unknown)}")
     sys.stdout.reconfigure(line_buffering=True)
     for name in arguments.cases or cases:
-        commands[arguments.command](arguments, name, cases[name])
+        case = dataclasses.replace(cases[name], precision=arguments.precision)
+        commands[arguments.command](arguments, name, case)
 
 
 if __name__ == "__main__":
