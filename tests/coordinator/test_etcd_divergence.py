@@ -9,7 +9,6 @@ from msgspec.structs import replace
 
 from livestage.coordinator.schema import TERM_KEY
 from livestage.coordinator.stores import open_store
-from livestage.coordinator.stores.etcd import VERIFICATION_INTERVAL_S
 from livestage.coordinator.stores.etcd_members import EtcdMemberProber
 from livestage.protocol.metadata import Transaction
 from livestage.provisioning.etcd_config import ETCD_NEW_CONFIG_NAME
@@ -45,7 +44,7 @@ async def write_term(config, value, write_count):
 
 
 async def probe_states(prober):
-    return [member.state.value for member in await prober.probe_members()]
+    return [member.state.value for member in await prober.probe_members(is_full=False)]
 
 
 def rebuild_cluster(etcd):
@@ -81,8 +80,8 @@ def test_diverged_member_is_reported_and_not_used(tmp_path, revision_offset):
                 await execute_transaction(store, compares={TERM_KEY: None}, puts={TERM_KEY: b""})
 
         async with (
-            close_on_exit(EtcdMemberProber(config, JOB_ID)) as prober,
             close_on_exit(open_store(config, JOB_ID)) as idle_store,
+            close_on_exit(EtcdMemberProber(config, JOB_ID, [idle_store])) as prober,
         ):
             assert await probe_states(prober) == ["healthy"] * 3
             idle_store._endpoint = config.endpoints[0]
@@ -99,7 +98,6 @@ def test_diverged_member_is_reported_and_not_used(tmp_path, revision_offset):
             for _ in range(10):
                 async with close_on_exit(open_store(config, JOB_ID)) as store:
                     assert await read_term(store) == b"majority"
-            await asyncio.sleep(2 * VERIFICATION_INTERVAL_S)
             assert await read_term(idle_store) == b"majority"
 
             # Two members that differ do not show which one has diverged.

@@ -48,3 +48,29 @@ def test_alarm_without_a_member_id_is_reported_for_every_member(tmp_path):
 
     with LocalEtcd(tmp_path) as etcd:
         assert asyncio.run(raise_and_probe_alarm(etcd.store_config)) == [("CORRUPT",)] * 3
+
+
+def test_periodic_probe_of_a_healthy_cluster_finds_a_new_alarm_and_a_dead_member(tmp_path):
+    async def wait_until_healthy(prober):
+        async with asyncio.timeout(30):
+            while any(m.problem or m.alarms or m.unreachable_members for m in await prober.probe_members()):
+                await asyncio.sleep(0.1)
+
+    async def run_scenario(etcd):
+        gateway, prober = EtcdGateway(etcd.store_config), EtcdMemberProber(etcd.store_config, "job")
+
+        async def change_alarm(action):
+            request = {"action": action, "memberID": "0", "alarm": "NOSPACE"}
+            await gateway.post_request(gateway.endpoints[0], "maintenance/alarm", request, dict, 10)
+
+        await wait_until_healthy(prober)
+        await change_alarm("ACTIVATE")
+        assert [member.alarms for member in await prober.probe_members(is_full=False)] == [("NOSPACE",)] * 3
+        await change_alarm("DEACTIVATE")
+        await wait_until_healthy(prober)
+        etcd.kill_member(2)
+        assert (await prober.probe_members(is_full=False))[2].state.value == "down"
+        await asyncio.gather(gateway.close(), prober.close())
+
+    with LocalEtcd(tmp_path) as etcd:
+        asyncio.run(run_scenario(etcd))

@@ -78,6 +78,7 @@ class Coordinator:
         self._store = store
         self._verify_snapshot = verify_snapshot
         self._listeners: list[Callable[[CommitRecord], None]] = []
+        self._leadership_listeners: list[Callable[[], None]] = []
         self._waiting_requests: dict[object, Callable[[LivestageError], None]] = {}
         self._has_resigned = False
         self._issued_ticket = 0
@@ -142,6 +143,10 @@ class Coordinator:
     def add_commit_listener(self, listener: Callable[[CommitRecord], None]) -> None:
         """Call `listener` when `get_head()` advances, also on a follower, where it can skip steps."""
         self._listeners.append(listener)
+
+    def add_leadership_listener(self, listener: Callable[[], None]) -> None:
+        """Call `listener` when a term starts or ends, and in each tick, since `is_leader` can also expire."""
+        self._leadership_listeners.append(listener)
 
     def submit_batch(
         self, producer: str, sequence: int, payload: Buffer, row_count: int, callback: ResultCallback[int]
@@ -425,6 +430,7 @@ class Coordinator:
                     self._verify_snapshot,
                     disk,
                     self._notify_listeners,
+                    self._notify_leadership_listeners,
                     self._fail_requests,
                 )
 
@@ -443,6 +449,7 @@ class Coordinator:
         self._context.record_tick()
         if self.node is not None:
             self.node.handle_tick()
+        self._notify_leadership_listeners()
         node = self.node
         has_batch = node is not None and node.copy.confirmed.tail > node.log.head
         if node is None or not has_batch or (node.leader is not None and not is_step_due(node.leader)):
@@ -458,6 +465,10 @@ class Coordinator:
             unavailable_step=None if node is None else node.find_unavailable_step(),
             certificate_expiry_time=self._certificate_expiry_time,
         )
+
+    def _notify_leadership_listeners(self) -> None:
+        for listener in self._leadership_listeners:
+            listener()
 
     def _notify_listeners(self, record: CommitRecord) -> None:
         for listener in self._listeners:
@@ -517,6 +528,7 @@ class Coordinator:
         callbacks, self._waiting_requests = self._waiting_requests, {}
         for callback in callbacks.values():
             callback(NotLeaderError(None))
+        self._notify_leadership_listeners()
 
 
 def _map_result(callback: ResultCallback[T], convert: Callable[[int], T]) -> ResultCallback[int]:

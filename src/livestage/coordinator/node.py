@@ -57,10 +57,12 @@ class Node:
         verify_snapshot: SnapshotVerifier,
         disk: DiskContents,
         on_commit: Callable[[CommitRecord], None],
+        on_elected: Callable[[], None],
         on_deposed: Callable[[], None],
     ) -> None:
         self._context = context
         self._store = store
+        self._on_elected = on_elected
         self._on_deposed = on_deposed
         self.peers = Peers(context)
         self.copy = StoreCopy(context, file_system, disk.store_copy, self.send_heartbeats)
@@ -352,6 +354,7 @@ class Node:
             self.election.step_down,
         )
         self.leader.start()
+        self._on_elected()
 
     def _end_term(self) -> None:
         self.term_confirmer.discard_requests()

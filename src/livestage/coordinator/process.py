@@ -162,7 +162,11 @@ async def _serve(
         environment.listen(endpoint.address, config.listen_host)
         await stack.enter_async_context(
             serve_api(
-                coordinator, config, endpoint.api_address, lambda name: name in environment.revoked_names
+                coordinator,
+                store,
+                config,
+                endpoint.api_address,
+                lambda name: name in environment.revoked_names,
             )
         )
         if damage is not None:

@@ -13,7 +13,6 @@ from livestage.protocol.status import ClusterStatus
 
 MAX_STATUS_TIME_SHARE = 0.05
 MAX_STATUS_DELAY_S = 0.25
-LEADERSHIP_POLL_S = 0.02
 
 
 class StatusSample(NamedTuple):
@@ -61,18 +60,18 @@ class ChangeNotifier:
         self._coordinator = coordinator
         self._commit_event = asyncio.Event()
         self._leadership_event = asyncio.Event()
+        self._leading_term = self.get_leading_term()
+        coordinator.add_leadership_listener(self._check_leadership)
         coordinator.add_commit_listener(lambda _: _wake_waiters(self._commit_event))
 
     def get_leading_term(self) -> int:
         return self._coordinator.get_term() if self._coordinator.is_leader else 0
 
-    async def watch_leadership(self) -> None:
-        while True:
-            term = self.get_leading_term()
-            await asyncio.sleep(LEADERSHIP_POLL_S)
-            if term != self.get_leading_term():
-                _wake_waiters(self._leadership_event)
-                _wake_waiters(self._commit_event)
+    def _check_leadership(self) -> None:
+        if (term := self.get_leading_term()) != self._leading_term:
+            self._leading_term = term
+            _wake_waiters(self._leadership_event)
+            _wake_waiters(self._commit_event)
 
     async def wait_for_leadership_change(self, known_term: int, timeout_s: float) -> None:
         await _wait_until(self._leadership_event, lambda: self.get_leading_term() != known_term, timeout_s)

@@ -2,8 +2,11 @@
 
 import asyncio
 import contextlib
+import time
+from collections.abc import Iterable
 
 from livestage.coordinator.machine import Coordinator
+from livestage.coordinator.stores import AsyncioStore
 from livestage.coordinator.stores.etcd_members import EtcdMemberProber
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.nodes import CoordinatorConfig
@@ -14,14 +17,17 @@ PROBE_INTERVAL_S = 1.0
 
 
 class Probes:
-    def __init__(self, coordinator: Coordinator, config: CoordinatorConfig) -> None:
+    def __init__(
+        self, coordinator: Coordinator, config: CoordinatorConfig, stores: Iterable[AsyncioStore]
+    ) -> None:
         self._coordinator = coordinator
         self._config = config
         job_id = coordinator.manifest.job_id
-        self._etcd = EtcdMemberProber(config.store, job_id) if config.store.kind == "etcd" else None
+        self._etcd = EtcdMemberProber(config.store, job_id, stores) if config.store.kind == "etcd" else None
         self._expiry_time: float | None = None
         self._lock = asyncio.Lock()
         self._started_count = 0
+        self._full_probe_deadline = 0.0
         self._is_valid_for_leader = False
 
     async def close(self) -> None:
@@ -38,6 +44,11 @@ class Probes:
         if self._coordinator.is_leader and not self._is_valid_for_leader:
             await self.run_probes()
 
+    async def run_full_probes(self, duration_s: float) -> None:
+        """Wait for `duration_s` and for a new round. Until then, rounds read etcd's peer connections too."""
+        self._full_probe_deadline = max(self._full_probe_deadline, time.monotonic() + duration_s)
+        await asyncio.gather(asyncio.sleep(duration_s), self.run_probes())
+
     async def run_probes(self) -> None:
         """Return after a round that started after this call. Concurrent calls share one."""
         started_count = self._started_count
@@ -45,10 +56,11 @@ class Probes:
             if self._started_count > started_count:
                 return
             self._started_count += 1
+            is_full = time.monotonic() < self._full_probe_deadline
             was_leader = self._coordinator.is_leader
             with contextlib.suppress(InvalidInputError):  # A renewal is replacing the files.
                 self._expiry_time = await asyncio.to_thread(read_expiry_time, self._config)
-            members = () if self._etcd is None else await self._etcd.probe_members()
+            members = () if self._etcd is None else await self._etcd.probe_members(is_full)
             self._coordinator.record_probes(members, self._expiry_time)
             has_majority = not members or any(member.state is StoreMemberState.HEALTHY for member in members)
             self._is_valid_for_leader = was_leader or has_majority

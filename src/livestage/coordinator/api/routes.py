@@ -25,7 +25,7 @@ from livestage.coordinator.errors import BackpressureError, NotLeaderError, Unav
 from livestage.coordinator.machine import Coordinator
 from livestage.coordinator.peers import WORKER_TIMEOUT_S
 from livestage.coordinator.stop_safety import assess_stop
-from livestage.coordinator.stores.etcd_comparison import PROBE_TIMEOUT_S
+from livestage.coordinator.stores.etcd_members import MAX_PROBE_DURATION_S
 from livestage.protocol import api
 from livestage.protocol.batches import MAX_BATCH_BYTES, validate_batch
 from livestage.protocol.commands import CommandOrder
@@ -43,7 +43,7 @@ MAX_UPLOAD_BYTES = 4 * MAX_BATCH_BYTES
 MAX_INLINE_VALIDATION_BYTES = 1 << 20
 FAILURE_DETECTION_S = 2 * TIMEOUTS.silence_s
 """After this long, the status shows a holder or a coordinator that has died."""
-LINK_DETECTION_S = max(WORKER_TIMEOUT_S, PROBE_INTERVAL_S + PROBE_TIMEOUT_S) + 3 * TICK_INTERVAL_S
+LINK_DETECTION_S = max(WORKER_TIMEOUT_S, PROBE_INTERVAL_S + MAX_PROBE_DURATION_S) + 3 * TICK_INTERVAL_S
 """After this long, it shows that a follower has lost its link to a worker or to etcd."""
 
 _WaitSeconds = Annotated[float, Meta(ge=0, le=api.MAX_WAIT_S)]
@@ -135,7 +135,7 @@ class ClusterRoutes:
         term = self._coordinator.get_term()
         worker_names = {worker.name for worker in (await self._sampler.get_sample()).status.workers}
         detection_s = FAILURE_DETECTION_S if worker_names.issuperset(nodes) else LINK_DETECTION_S
-        await asyncio.gather(asyncio.sleep(detection_s), self._probes.run_probes())
+        await self._probes.run_full_probes(detection_s)
         await await_callback(self._coordinator.confirm_leadership)
         if self._coordinator.get_term() != term:
             raise UnavailableError(f"term {term} ended while the nodes were checked")

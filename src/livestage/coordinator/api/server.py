@@ -19,7 +19,7 @@ from livestage.coordinator.api.start_routes import START_PATHS, StartRoutes
 from livestage.coordinator.dashboard import read_assets
 from livestage.coordinator.errors import UnavailableError
 from livestage.coordinator.machine import Coordinator
-from livestage.coordinator.stores import open_store
+from livestage.coordinator.stores import AsyncioStore, open_store
 from livestage.coordinator.stores.event_history import EventHistory
 from livestage.protocol.api import DASHBOARD_HEADERS, ErrorCode
 from livestage.protocol.config_files import format_value
@@ -128,12 +128,16 @@ def _check_task(task: asyncio.Task[None]) -> None:
 
 @contextlib.asynccontextmanager
 async def serve_api(
-    coordinator: Coordinator, config: CoordinatorConfig, address: str, is_revoked: Callable[[str], bool]
+    coordinator: Coordinator,
+    store: AsyncioStore,
+    config: CoordinatorConfig,
+    address: str,
+    is_revoked: Callable[[str], bool],
 ) -> AsyncIterator[None]:
     """Serve the API on `address` while the context is open."""
     notifier = ChangeNotifier(coordinator)
-    probes = Probes(coordinator, config)
     event_store = open_store(config.store, coordinator.manifest.job_id)
+    probes = Probes(coordinator, config, (store, event_store))
     history = EventHistory(event_store, config.name)
     recorder = EventRecorder(coordinator, config.name, history, probes)
     context = create_server_context(config.tls)
@@ -164,7 +168,7 @@ async def serve_api(
         stack.push_async_callback(event_store.close)
         await runner.setup()
         stack.push_async_callback(runner.cleanup)
-        for coroutine in (notifier.watch_leadership(), probes.repeat_probes(), recorder.record_events()):
+        for coroutine in (probes.repeat_probes(), recorder.record_events()):
             task = asyncio.create_task(coroutine)
             task.add_done_callback(_check_task)
             stack.callback(task.cancel)

@@ -14,7 +14,7 @@ import time
 from msgspec import Struct
 
 from livestage.coordinator.stores.base import AsyncioStore, StoreUnavailableError
-from livestage.coordinator.stores.etcd_comparison import PROBE_TIMEOUT_S, MemberComparison
+from livestage.coordinator.stores.etcd_comparison import MemberComparison
 from livestage.coordinator.stores.etcd_gateway import EtcdGateway, ResponseHeader
 from livestage.protocol.metadata import Transaction, TransactionResult
 from livestage.protocol.nodes import StoreConfig
@@ -24,7 +24,6 @@ MAX_TIMEOUT_S = 8.0
 TIMEOUT_GROWTH = 1.5
 TIMEOUT_DECAY = 0.9
 TIMEOUT_PER_LATENCY = 3.0
-VERIFICATION_INTERVAL_S = 1.0
 COMPACTION_INTERVAL_S = 30.0
 
 
@@ -61,7 +60,11 @@ class EtcdStore(AsyncioStore):
         self._timeout_s = MIN_TIMEOUT_S
         self._compaction_revision: str | None = None
         self._compaction_time = time.monotonic()
-        self._start_task(self._verify_endpoint_periodically())
+
+    def discard_endpoint(self, endpoint: str | None) -> None:
+        """If `endpoint` is in use, compare the members again before the next attempt."""
+        if self._endpoint == endpoint:
+            self._endpoint = None
 
     async def close(self) -> None:
         await super().close()
@@ -76,8 +79,7 @@ class EtcdStore(AsyncioStore):
             response = await self._post_request(endpoint, "txn", self._build_request(transaction), timeout_s)
         except StoreUnavailableError:
             self._timeout_s = max(self._timeout_s, min(MAX_TIMEOUT_S, timeout_s * TIMEOUT_GROWTH))
-            if self._endpoint == endpoint:
-                self._endpoint = None
+            self.discard_endpoint(endpoint)
             raise
         latency_s = time.monotonic() - start_time
         self._timeout_s = min(
@@ -144,20 +146,6 @@ class EtcdStore(AsyncioStore):
                 self._probe_error = comparison.last_error
                 for probe in probes:
                     probe.cancel()
-
-    async def _verify_endpoint_periodically(self) -> None:
-        """A member can leave and rejoin with other contents between two attempts, so that none fails."""
-        while True:
-            with MemberComparison(self._gateway, self._job_id, MAX_TIMEOUT_S) as comparison:
-                if (endpoint := self._endpoint) is not None:
-                    is_verified = False
-                    with contextlib.suppress(TimeoutError):
-                        async with asyncio.timeout(max(PROBE_TIMEOUT_S, 2 * self._timeout_s)):
-                            is_verified = await comparison.verify_member(endpoint)
-                    if not is_verified and self._endpoint == endpoint:
-                        self._endpoint = None
-                # The slower members' reads end meanwhile. Cancelling one would close its connection.
-                await asyncio.sleep(VERIFICATION_INTERVAL_S)
 
     async def _post_request(self, endpoint: str, method: str, request: object, timeout_s: float) -> _Response:
         return await self._gateway.post_request(endpoint, f"kv/{method}", request, _Response, timeout_s)

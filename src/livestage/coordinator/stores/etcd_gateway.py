@@ -25,6 +25,8 @@ class EtcdGateway:
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=create_client_context(config.tls) if config.tls else True),
             timeout=aiohttp.ClientTimeout(total=None),
+            cookie_jar=aiohttp.DummyCookieJar(),
+            skip_auto_headers=("Accept-Encoding", "User-Agent"),
         )
 
     async def close(self) -> None:

@@ -2,16 +2,24 @@
 
 A member is healthy if it serves a linearizable read, for which it must reach a leader and have applied
 all committed entries, and has the majority's contents. Only the configured endpoints are contacted.
+
+A member can leave and rejoin with other contents between two transactions, so that none fails. The stores
+therefore discard an endpoint that is not healthy.
 """
 
 import asyncio
+import contextlib
+import math
 import re
+import time
+from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import TypeVar
 
 from msgspec import Struct, field
 
-from livestage.coordinator.stores.base import StoreUnavailableError
+from livestage.coordinator.stores.base import AsyncioStore, StoreUnavailableError
+from livestage.coordinator.stores.etcd import EtcdStore
 from livestage.coordinator.stores.etcd_comparison import PROBE_TIMEOUT_S, MemberComparison
 from livestage.coordinator.stores.etcd_gateway import EtcdGateway
 from livestage.protocol.nodes import StoreConfig
@@ -19,6 +27,10 @@ from livestage.protocol.status import StoreMemberState, StoreMemberStatus
 
 T = TypeVar("T")
 
+FULL_PROBE_INTERVAL_S = 10.0
+"""While all members stay healthy, their member lists and peer connections are read this often."""
+_CONFIRMATION_TIMEOUT_S = 0.2
+MAX_PROBE_DURATION_S = _CONFIRMATION_TIMEOUT_S + PROBE_TIMEOUT_S
 _ALARM_PATTERN = re.compile(r"(?:memberID:(\d+)\s+)?alarm:(\w+)")
 """etcd omits member id 0, with which it reports corruption that it cannot attribute to one member."""
 _ACTIVE_PEER_PATTERN = re.compile(rb'\netcd_network_active_peers\{Local="\w+",Remote="([0-9a-f]+)"\} [1-9]')
@@ -62,21 +74,42 @@ class _Endpoint:
 
 
 class EtcdMemberProber:
-    def __init__(self, config: StoreConfig, job_id: str) -> None:
+    def __init__(self, config: StoreConfig, job_id: str, stores: Iterable[AsyncioStore] = ()) -> None:
         self._job_id = job_id
+        self._stores = [store for store in stores if isinstance(store, EtcdStore)]
         self._gateway = EtcdGateway(config)
         self._endpoints = [_Endpoint(url) for url in self._gateway.endpoints]
         self._members: list[_Member] = []
+        self._full_probe_time = -math.inf
 
     async def close(self) -> None:
         await self._gateway.close()
 
-    async def probe_members(self) -> tuple[StoreMemberStatus, ...]:
-        with MemberComparison(self._gateway, self._job_id, PROBE_TIMEOUT_S) as comparison:
-            await asyncio.gather(
-                *(self._probe_endpoint(endpoint, comparison) for endpoint in self._endpoints)
-            )
+    async def probe_members(self, is_full: bool = True) -> tuple[StoreMemberStatus, ...]:
+        """Without `is_full`, a recent probe that found no problem is only confirmed, if that succeeds."""
+        is_due = time.monotonic() - self._full_probe_time >= FULL_PROBE_INTERVAL_S
+        if is_full or is_due or not await self._confirm_health():
+            self._full_probe_time = time.monotonic()
+            with MemberComparison(self._gateway, self._job_id, PROBE_TIMEOUT_S) as comparison:
+                await asyncio.gather(
+                    *(self._probe_endpoint(endpoint, comparison) for endpoint in self._endpoints)
+                )
         return self._list_statuses()
+
+    async def _confirm_health(self) -> bool:
+        """Return whether all members are still healthy and have no alarm, at one read for each."""
+        if any(item.problem or item.alarms or item.unreachable_members for item in self._list_statuses()):
+            return False
+        with (
+            MemberComparison(self._gateway, self._job_id, PROBE_TIMEOUT_S) as comparison,
+            contextlib.suppress(StoreUnavailableError, TimeoutError),
+        ):
+            async with asyncio.timeout(_CONFIRMATION_TIMEOUT_S):
+                status = await self._post_request(self._endpoints[0], "maintenance/status", {}, _Status)
+                verdicts = [await comparison.verify_member(endpoint.url) for endpoint in self._endpoints]
+                await comparison.wait_for_read(self._endpoints[0].url)  # A single member has no comparison.
+                return all(verdicts) and not status.errors
+        return False
 
     async def _probe_endpoint(self, endpoint: _Endpoint, comparison: MemberComparison) -> None:
         problem: str | None
@@ -101,6 +134,9 @@ class EtcdMemberProber:
             if state is StoreMemberState.DOWN:
                 problem, endpoint.alarms = str(error) or problem, ()
         endpoint.state, endpoint.problem = state, problem
+        if state is not StoreMemberState.HEALTHY:
+            for store in self._stores:
+                store.discard_endpoint(endpoint.url)
 
     async def _read_active_peer_ids(self, endpoint: _Endpoint) -> set[str]:
         metrics = await self._gateway.read_metrics(endpoint.url, PROBE_TIMEOUT_S)
