@@ -25,6 +25,7 @@ from livestage.compute.state.attributes import StoredAttributes
 from livestage.compute.state.images import ImagePool
 from livestage.compute.state.stage_state import StageState
 from livestage.compute.state.successor import create_successor_image
+from livestage.compute.step.dense_block import is_built_in_forecaster
 from livestage.compute.step.gradient_slices import GradientSlices
 from livestage.compute.step.gradients import StageGradients
 from livestage.compute.step.passes import MODEL_CODE_LOCK, BuiltStage, Phase, StepPasses, derive_seed
@@ -110,6 +111,8 @@ class TorchStageExecutor:
             if config.training_mode is True:
                 set_training_mode(module.get_root() if isinstance(module, ModuleStage) else module)
             gradients = StageGradients(module)
+            if is_built_in_forecaster(self._model):
+                gradients.fuse_forecaster_blocks(module)
             state = StageState(self._model, module, self._expects_pins, self._image_pool)
             with torch.enable_grad():
                 flags = read_flags()

@@ -15,6 +15,12 @@ import torch.utils.checkpoint
 from torch.autograd.function import BackwardCFunction
 from torch.utils._pytree import tree_leaves, tree_map_only
 
+_UNRECORDED_MODULES = (
+    "livestage.compute.step.linear",
+    "livestage.compute.step.dense_block",
+    torch.utils.checkpoint.__name__,
+)
+
 
 class BackwardCall(NamedTuple):
     name: str
@@ -71,7 +77,7 @@ def _intercept_backward_code() -> None:
 
     def apply_and_record(context: Any, *gradients: Any) -> Any:
         function = context._forward_cls
-        if function.__module__ not in ("livestage.compute.step.linear", torch.utils.checkpoint.__name__):
+        if function.__module__ not in _UNRECORDED_MODULES:
             _expose_gradients(*gradients)
             name = f"{function.__qualname__}.backward"
             _record_call(BackwardCall(name, functools.partial(apply_backward, context), gradients))

@@ -58,6 +58,22 @@ def compute_attention(arrays: list[_Floats], log_sums: _Floats, scale: float, /)
     output's gradient, and the last three get the gradients of the first three.
     """
 
+def compute_dense_block(
+    packed_weights: list[NDArray[np.uint8]],
+    arrays: list[_Floats],
+    shape: tuple[int, ...],
+    attention_width: int,
+    hidden_width: int,
+    head_count: int,
+    epsilon: float,
+    /,
+) -> None:
+    """Run a pass of a block whose input has `shape`.
+
+    `arrays` are those of `DenseBlock` in `native/dense_block.h`, followed by those of `DenseBlockOutputs`
+    for a forward pass, or of `DenseBlockGradients` for a backward pass.
+    """
+
 def count_int8_weight_bytes(shape: tuple[int, int], /) -> int:
     """Return the size of `packed`."""
 

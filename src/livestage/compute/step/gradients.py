@@ -15,6 +15,7 @@ from torch.overrides import TorchFunctionMode, redispatch_function
 
 from livestage.compute.numerics import compute_squared_norm
 from livestage.compute.state.quantized_weights import QuantizedWeights
+from livestage.compute.step.dense_block import fuse_dense_blocks
 from livestage.compute.step.flat_gradient import FlatGradient
 from livestage.compute.step.linear import DeferredLinear, LinearMode
 
@@ -47,6 +48,9 @@ class StageGradients:
             return None
         self._layers.append(DeferredLinear(weight, bias, self.mode))
         return self._layers[-1]
+
+    def fuse_forecaster_blocks(self, module: nn.Module) -> None:
+        fuse_dense_blocks(module, self._layers)
 
     def select_layers(self) -> None:
         """Leave to autograd the layers that `create_optimizer` has frozen or given hooks."""

@@ -14,7 +14,7 @@ import torch
 from torch import nn
 from torch.utils._pytree import tree_leaves
 
-from livestage.compute.guards.global_flags import Flags
+from livestage.compute.guards.global_flags import Flags, use_flags
 from livestage.compute.guards.host_inputs import HostInputs
 from livestage.compute.guards.step_guard import ExactStepGuard, StepGuard
 from livestage.compute.model import PipelineModel
@@ -24,6 +24,7 @@ from livestage.compute.numerics.threaded_operators import install_threaded_opera
 from livestage.compute.state.stage_state import StageState
 from livestage.compute.step.aliases import create_view, merge_aliases
 from livestage.compute.step.batch_edits import BatchEdits
+from livestage.compute.step.dense_block import is_built_in_forecaster
 from livestage.compute.step.gradients import StageGradients
 from livestage.compute.step.losses import (
     Tensors,
@@ -135,6 +136,7 @@ class StepPasses:
         self._is_int8 = spec.full_plan.matmul_precision == "int8"
         if self._is_int8:
             install_threaded_operators()
+        self._is_built_in = is_built_in_forecaster(stage.model)
         self._pass_count = 0
         self._microbatches: dict[int, _Microbatch] = {}
         self._loss_weights: list[float] | None = None
@@ -157,15 +159,21 @@ class StepPasses:
 
     @contextlib.contextmanager
     def run_model_code(self, phase: Phase, index: int = 0) -> Iterator[None]:
-        index = index if self.has_microbatch_seeds else 0
-        seed = derive_seed(self._stage.config, phase, self._stage.index, self.spec.step, index)
-        run = self.guard.run_update if phase is Phase.UPDATE else self.guard.run_pass
-        with MODEL_CODE_LOCK, run(seed):
+        with MODEL_CODE_LOCK, self._create_guard_context(phase, index):
             token = are_fast_operators_enabled.set(self._is_int8)
             try:
                 yield
             finally:
                 are_fast_operators_enabled.reset(token)
+
+    def _create_guard_context(self, phase: Phase, index: int) -> contextlib.AbstractContextManager[None]:
+        if self._is_built_in and phase in (Phase.FORWARD, Phase.BACKWARD):
+            return use_flags(
+                self._stage.flags
+            )  # Its passes draw no random numbers, and have no side effects.
+        index = index if self.has_microbatch_seeds else 0
+        seed = derive_seed(self._stage.config, phase, self._stage.index, self.spec.step, index)
+        return self.guard.run_update(seed) if phase is Phase.UPDATE else self.guard.run_pass(seed)
 
     def _check_order(self, stage_pass: StagePass | None) -> None:
         if self.shard is None or stage_pass != get_pass(self.spec, self._pass_count, self.shard):
@@ -190,7 +198,7 @@ class StepPasses:
         microbatch = self._microbatches[index] = _Microbatch(inputs, [], self._copy_rows(index))
         payload = b""
         with self.run_model_code(Phase.FORWARD, index):
-            arguments = _receive_arguments(microbatch, layout)
+            arguments = _receive_arguments(microbatch, layout, may_be_written=not self._is_built_in)
             if stage.is_last:
                 microbatch.output = self._run_module(index, arguments)
                 self._has_shared_rows |= "batch" in layout
@@ -335,7 +343,16 @@ class StepPasses:
         if pairs := _pair_gradients(microbatch.roots, gradients):
             roots, root_gradients = zip(*pairs, strict=True)
             with self.run_model_code(Phase.BACKWARD, index), self._stage.gradients.defer_weight_gradients():
-                torch.autograd.backward(roots, root_gradients, retain_graph=self.guard.retains_graph)
+                # `torch.autograd.backward` would repeat the checks of `_pair_gradients`.
+                torch.autograd.Variable._execution_engine.run_backward(
+                    roots,
+                    root_gradients,
+                    keep_graph=self.guard.retains_graph,
+                    create_graph=False,
+                    inputs=(),
+                    allow_unreachable=True,
+                    accumulate_grad=True,
+                )
             self.guard.end_backward(microbatch.roots)
         microbatch.roots = []
 
@@ -349,11 +366,12 @@ class StepPasses:
             self.guard.run_parameter_hooks()
 
 
-def _receive_arguments(microbatch: _Microbatch, layout: PayloadLayout) -> Tensors:
+def _receive_arguments(microbatch: _Microbatch, layout: PayloadLayout, may_be_written: bool) -> Tensors:
     """Return the module's arguments, and put the batch tensors that follow them in `microbatch.rows`."""
     # Autograd forbids in-place operators on a leaf, such as ReLU(inplace=True).
     tensors = [
-        item.clone() if item is not None and item.requires_grad else item for item in microbatch.inputs
+        item.clone() if may_be_written and item is not None and item.requires_grad else item
+        for item in microbatch.inputs
     ]
     if "views" in layout:
         tensors = [create_view(tensors, view) for view in layout["views"]]

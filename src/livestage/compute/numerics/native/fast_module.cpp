@@ -1,19 +1,16 @@
-// The functions of the Python module `_native` for `fast_operators.h`. `_native.pyi` documents them.
+// The functions of the Python module `_native` for `fast_operators.h` and `dense_block.h`.
+// `_native.pyi` documents them.
 #include <Python.h>
 
 #include <algorithm>
 
-#include "blocking.h"
-#include "matmul.h"
+#include "dense_block.h"
+#include "fast_operators.h"
 #include "python_arguments.h"
 #include "thread_pool.h"
 
 namespace livestage {
 namespace {
-
-constexpr int64_t MIN_GELU_ELEMENTS_PER_TASK = 1 << 14, MIN_QUERY_ELEMENTS_PER_TASK = 1 << 12;
-constexpr int FORWARD_ARRAY_COUNT = 4, BACKWARD_ARRAY_COUNT = 7;
-constexpr int64_t PREFETCH_HEAD_DISTANCE = 2;
 
 PyObject* compute_gelu(PyObject*, PyObject* arguments) {
   Buffer inputs, gradients, results;
@@ -23,29 +20,19 @@ PyObject* compute_gelu(PyObject*, PyObject* arguments) {
     return nullptr;
   }
   return run_without_gil([&] {
-    run_ranges(results.count_rows(1), MIN_GELU_ELEMENTS_PER_TASK, [&](int64_t start, int64_t stop) {
-      get_selected_form().int8.fast.compute_gelu(inputs.get_floats() + start,
-                                                 gradients.len > 0 ? gradients.get_floats() + start : nullptr,
-                                                 stop - start, results.get_floats() + start);
-    });
+    run_gelu(inputs.get_floats(), gradients.get_floats(), results.count_rows(1), results.get_floats());
   });
 }
 
-bool has_attention_layout(const Buffer& array, const Buffer& query) {
-  return array.ndim == 4 && std::equal(array.shape, array.shape + 4, query.shape) && array.len > 0 &&
-         array.itemsize == sizeof(float) && array.strides[3] == sizeof(float) &&
-         array.shape[2] <= MAX_ATTENTION_LENGTH && array.shape[3] <= MAX_HEAD_WIDTH &&
-         array.shape[3] % HEAD_WIDTH_MULTIPLE == 0;
+bool is_head_supported(int64_t length, int64_t width) {
+  return length > 0 && length <= MAX_ATTENTION_LENGTH && width > 0 && width <= MAX_HEAD_WIDTH &&
+         width % HEAD_WIDTH_MULTIPLE == 0;
 }
 
-// Also prefetches a later head, because a head has more rows than hardware prefetchers have streams.
-HeadMatrix select_head(const Buffer& array, int64_t row, int64_t head) {
-  char* data = static_cast<char*>(array.buf) + row * array.strides[0] + head * array.strides[1];
-  const char* later_data =
-      data + std::min(PREFETCH_HEAD_DISTANCE, array.shape[1] - 1 - head) * array.strides[1];
-  for (int64_t token = 0; token < array.shape[2]; ++token)
-    __builtin_prefetch(later_data + token * array.strides[2]);
-  return {reinterpret_cast<float*>(data), array.strides[2] / int64_t{sizeof(float)}};
+bool has_attention_layout(const Buffer& array, const Buffer& query) {
+  return array.ndim == 4 && std::equal(array.shape, array.shape + 4, query.shape) &&
+         array.itemsize == sizeof(float) && array.strides[3] == sizeof(float) &&
+         is_head_supported(array.shape[2], array.shape[3]);
 }
 
 PyObject* compute_attention(PyObject*, PyObject* arguments) {
@@ -62,23 +49,67 @@ PyObject* compute_attention(PyObject*, PyObject* arguments) {
       return PyErr_Format(PyExc_ValueError, "arrays[%d] has an unsupported shape, dtype or stride", i);
   }
   const Py_ssize_t* shape = arrays[0].shape;
-  const int64_t row_count = shape[0], head_count = shape[1], length = shape[2], width = shape[3];
-  if (!log_sums.check_shape("log_sums", row_count * head_count, length)) return nullptr;
-  const FastKernels& kernels = get_selected_form().int8.fast;
-  const auto kernel =
-      array_count == FORWARD_ARRAY_COUNT ? kernels.compute_attention : kernels.compute_attention_gradients;
-  return run_without_gil([&] {
-    const int64_t min_count = divide_up(MIN_QUERY_ELEMENTS_PER_TASK, length * width);
-    run_ranges(row_count * head_count, min_count, [&](int64_t start, int64_t stop) {
-      for (int64_t index = start; index < stop; ++index) {
-        HeadMatrix m[BACKWARD_ARRAY_COUNT] = {};
-        for (int i = 0; i < array_count; ++i)
-          m[i] = select_head(arrays[i], index / head_count, index % head_count);
-        kernel({length, width, scale, log_sums.get_floats() + index * length, m[0], m[1], m[2], m[3], m[4],
-                m[5], m[6]});
-      }
-    });
-  });
+  if (!log_sums.check_shape("log_sums", shape[0] * shape[1], shape[2])) return nullptr;
+  Attention attention{shape[0], shape[1], shape[2], shape[3], scale, log_sums.get_floats()};
+  for (int i = 0; i < array_count; ++i) {
+    const Py_ssize_t *strides = arrays[i].strides, size = sizeof(float);
+    attention.arrays[i] = {arrays[i].get_floats(), strides[0] / size, strides[1] / size, strides[2] / size};
+  }
+  return run_without_gil([&] { run_attention(attention); });
+}
+
+PyObject* compute_dense_block(PyObject*, PyObject* arguments) {
+  constexpr int FORWARD_COUNT = 11, BACKWARD_COUNT = 13;
+  Buffer packed[4], arrays[BACKWARD_COUNT];
+  PyObject* list;
+  Py_ssize_t width, attention_width, hidden_width, row_count, length, head_count;
+  float epsilon;
+  if (!PyArg_ParseTuple(arguments, "(y*y*y*y*)O!(nnn)nnnf", packed, packed + 1, packed + 2, packed + 3,
+                        &PyList_Type, &list, &row_count, &length, &width, &attention_width, &hidden_width,
+                        &head_count, &epsilon)) {
+    return nullptr;
+  }
+  if (std::min({row_count, width, hidden_width, head_count}) < 1 || attention_width % head_count != 0 ||
+      !is_head_supported(length, attention_width / head_count)) {
+    return PyErr_Format(
+        PyExc_ValueError,
+        "shape=(%zd, %zd, %zd), attention_width=%zd, hidden_width=%zd, head_count=%zd is unsupported",
+        row_count, length, width, attention_width, hidden_width, head_count);
+  }
+  PackedWeight weights[] = {
+      {3 * attention_width, width}, {width, attention_width}, {hidden_width, width}, {width, hidden_width}};
+  for (int i = 0; i < 4; ++i) {
+    if (!bind_weight(packed[i], weights[i])) return nullptr;
+  }
+  const Py_ssize_t array_count = PyList_Size(list), token_count = row_count * length;
+  if (array_count != FORWARD_COUNT && array_count != BACKWARD_COUNT)
+    return PyErr_Format(PyExc_ValueError, "arrays has %zd items, expected 11 or 13", array_count);
+  int index = 0;
+  const auto take_array = [&](const char* name, int64_t count) -> float* {
+    if (PyErr_Occurred() ||
+        PyObject_GetBuffer(PyList_GetItem(list, index), &arrays[index], PyBUF_WRITABLE) != 0)
+      return nullptr;
+    arrays[index].check_shape(name, 1, count);
+    return arrays[index++].get_floats();
+  };
+  const auto take_rows = [&](const char* name, int64_t size) { return take_array(name, token_count * size); };
+  // clang-format off
+  const DenseBlock block{
+      row_count, length, head_count, epsilon, weights[0], weights[1], weights[2], weights[3],
+      take_array("norm_weight", width), take_array("norm_bias", width), take_rows("input", width),
+      take_rows("statistics", 2), take_rows("projected", 3 * attention_width),
+      take_rows("log_sums", head_count), take_rows("hidden", hidden_width)};
+  // clang-format on
+  if (array_count == FORWARD_COUNT) {
+    const DenseBlockOutputs outputs{take_rows("normalized", width), take_rows("attended", attention_width),
+                                    take_rows("activated", hidden_width), take_rows("output", width)};
+    return PyErr_Occurred() ? nullptr : run_without_gil([&] { compute_block_outputs(block, outputs); });
+  }
+  const DenseBlockGradients gradients{
+      take_rows("output_gradient", width),        take_rows("projected_gradient", 3 * attention_width),
+      take_rows("hidden_gradient", hidden_width), take_rows("input_gradient", width),
+      take_array("norm_weight_gradient", width),  take_array("norm_bias_gradient", width)};
+  return PyErr_Occurred() ? nullptr : run_without_gil([&] { compute_block_gradients(block, gradients); });
 }
 
 PyObject* wake_pool_threads(PyObject*, PyObject*) {
@@ -91,6 +122,7 @@ PyObject* wake_pool_threads(PyObject*, PyObject*) {
 PyMethodDef fast_methods[] = {
     {"compute_gelu", compute_gelu, METH_VARARGS, nullptr},
     {"compute_attention", compute_attention, METH_VARARGS, nullptr},
+    {"compute_dense_block", compute_dense_block, METH_VARARGS, nullptr},
     {"wake_threads", wake_pool_threads, METH_NOARGS, nullptr},
     {},
 };

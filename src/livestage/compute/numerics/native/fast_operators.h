@@ -30,4 +30,24 @@ struct FastKernels {
   void (*compute_attention_gradients)(const AttentionHead&);
 };
 
+// An array [row][head][token][feature] with contiguous features. Strides count elements.
+struct HeadArray {
+  float* data;
+  int64_t row_stride, head_stride, token_stride;
+};
+
+constexpr int FORWARD_ARRAY_COUNT = 4, BACKWARD_ARRAY_COUNT = 7;
+
+struct Attention {
+  int64_t row_count, head_count, length, width;
+  float scale;
+  float* log_sums;
+  // In the order of `AttentionHead`. A forward pass has no gradients.
+  HeadArray arrays[BACKWARD_ARRAY_COUNT] = {};
+};
+
+// These call the selected form's kernels on the thread pool.
+void run_gelu(const float* inputs, const float* gradients, int64_t count, float* results);
+void run_attention(const Attention& attention);
+
 }  // namespace livestage

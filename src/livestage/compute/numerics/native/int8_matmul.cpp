@@ -96,23 +96,24 @@ void multiply_packed(const Int8Product& p) {
 }
 
 void multiply_rows(const float* rows, int64_t row_count, const float* factors, const PackedMatrix& b,
-                   const float* bias, float* c) {
+                   const float* addend, int64_t addend_row_stride, float* c) {
   PackedMatrix a(row_count, b.depth);
   a.data = operand_buffer.reserve<uint8_t>(a.count_bytes());
   pack_rows(rows, factors, a);
-  multiply_packed({a, b, bias, 0, c});
+  multiply_packed({a, b, addend, addend_row_stride, c});
 }
 
 }  // namespace
 
 void compute_int8_output(const float* inputs, int64_t row_count, const PackedWeight& weight,
-                         const float* bias, float* outputs) {
-  multiply_rows(inputs, row_count, nullptr, weight.matrix, bias, outputs);
+                         const float* addend, float* outputs, int64_t addend_row_stride) {
+  multiply_rows(inputs, row_count, nullptr, weight.matrix, addend, addend_row_stride, outputs);
 }
 
 void compute_int8_input_gradient(const float* output_gradients, int64_t row_count, const PackedWeight& weight,
-                                 float* input_gradients) {
-  multiply_rows(output_gradients, row_count, weight.matrix.get_scales(0), weight.transposed, nullptr,
+                                 float* input_gradients, bool accumulate) {
+  multiply_rows(output_gradients, row_count, weight.matrix.get_scales(0), weight.transposed,
+                accumulate ? input_gradients : nullptr, accumulate ? weight.matrix.depth : 0,
                 input_gradients);
 }
 

@@ -9,13 +9,13 @@
 
 namespace livestage {
 
-// outputs = inputs weight^T + bias, for `row_count` rows. `bias` may be null.
+// outputs = inputs weight^T + addend, for `row_count` rows. `addend` may be null, a bias, or `outputs`.
 void compute_int8_output(const float* inputs, int64_t row_count, const PackedWeight& weight,
-                         const float* bias, float* outputs);
+                         const float* addend, float* outputs, int64_t addend_row_stride = 0);
 
-// input_gradients = output_gradients weight, for `row_count` rows.
+// input_gradients = output_gradients weight, for `row_count` rows. `accumulate` adds the product instead.
 void compute_int8_input_gradient(const float* output_gradients, int64_t row_count, const PackedWeight& weight,
-                                 float* input_gradients);
+                                 float* input_gradients, bool accumulate = false);
 
 // The rows of a matrix, which need not be adjacent.
 struct RowList {

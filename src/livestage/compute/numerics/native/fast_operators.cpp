@@ -1,0 +1,49 @@
+// Threading around the kernels of GELU and attention.
+#include "fast_operators.h"
+
+#include "blocking.h"
+#include "matmul.h"
+#include "thread_pool.h"
+
+namespace livestage {
+namespace {
+
+constexpr int64_t MIN_GELU_ELEMENTS_PER_TASK = 1 << 14, MIN_QUERY_ELEMENTS_PER_TASK = 1 << 12;
+constexpr int64_t PREFETCH_HEAD_DISTANCE = 2;
+
+// Also prefetches a later head, because a head has more rows than hardware prefetchers have streams.
+HeadMatrix select_head(const Attention& attention, const HeadArray& array, int64_t index) {
+  if (array.data == nullptr) return {};
+  const int64_t row = index / attention.head_count, head = index % attention.head_count;
+  float* data = array.data + row * array.row_stride + head * array.head_stride;
+  const int64_t distance = std::min(PREFETCH_HEAD_DISTANCE, attention.head_count - 1 - head);
+  for (int64_t token = 0; token < attention.length; ++token)
+    __builtin_prefetch(data + distance * array.head_stride + token * array.token_stride);
+  return {data, array.token_stride};
+}
+
+}  // namespace
+
+void run_gelu(const float* inputs, const float* gradients, int64_t count, float* results) {
+  run_ranges(count, MIN_GELU_ELEMENTS_PER_TASK, [&](int64_t start, int64_t stop) {
+    get_selected_form().int8.fast.compute_gelu(inputs + start, gradients ? gradients + start : nullptr,
+                                               stop - start, results + start);
+  });
+}
+
+void run_attention(const Attention& a) {
+  const FastKernels& kernels = get_selected_form().int8.fast;
+  const bool is_backward = a.arrays[FORWARD_ARRAY_COUNT].data != nullptr;
+  const auto kernel = is_backward ? kernels.compute_attention_gradients : kernels.compute_attention;
+  const int64_t min_count = divide_up(MIN_QUERY_ELEMENTS_PER_TASK, a.length * a.width);
+  run_ranges(a.row_count * a.head_count, min_count, [&](int64_t start, int64_t stop) {
+    for (int64_t index = start; index < stop; ++index) {
+      HeadMatrix m[BACKWARD_ARRAY_COUNT];
+      for (int i = 0; i < BACKWARD_ARRAY_COUNT; ++i) m[i] = select_head(a, a.arrays[i], index);
+      kernel({a.length, a.width, a.scale, a.log_sums + index * a.length, m[0], m[1], m[2], m[3], m[4], m[5],
+              m[6]});
+    }
+  });
+}
+
+}  // namespace livestage

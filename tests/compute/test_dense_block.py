@@ -1,0 +1,79 @@
+"""The forecaster's fused block against its separate operators."""
+
+import itertools
+
+import pytest
+import torch
+from msgspec.structs import replace
+from safetensors.torch import load
+
+from livestage.compute import executor
+from livestage.compute.numerics import _native, activate_profile
+from livestage.forecasting.jobs import create_forecaster_job, iterate_batches
+from tests.compute.pipeline import LocalPipeline
+
+OPTIONS = {"width": 70, "attention_width": 48, "hidden_width": 150, "patch_count": 7, "batch_rows": 5}
+LARGE_OPTIONS = {"width": 272, "attention_width": 352, "hidden_width": 1088, "patch_count": 16}
+
+
+def create_pipeline(options):
+    job = create_forecaster_job(2, 2, 0, microbatch_count=2, **OPTIONS | options)
+    return LocalPipeline(replace(job, matmul_precision="int8")), map(load, iterate_batches(job, None, 0))
+
+
+def compute_gradients(options):
+    pipeline, batches = create_pipeline(options)
+    batch = next(batches)
+    pipeline.run_passes(pipeline.create_spec(batch), batch)
+    parameters = [item for stage in pipeline.executors for item in stage.module.named_parameters()]
+    return {name: parameter.grad.clone() for name, parameter in parameters if parameter.requires_grad}
+
+
+@pytest.fixture(autouse=True)
+def randomize_norms(monkeypatch):
+    """The initial ones and zeros would hide a missing weight or bias."""
+
+    def reset_parameters(norm):
+        torch.nn.init.uniform_(norm.weight, 0.5, 3)
+        torch.nn.init.normal_(norm.bias)
+
+    monkeypatch.setattr(torch.nn.LayerNorm, "reset_parameters", reset_parameters)
+    yield
+    activate_profile()
+    _native.select_kernel_form(_native.list_kernel_forms()[0])
+
+
+@pytest.mark.parametrize(
+    ("options", "tolerance"),
+    [
+        ({}, 1e-5),
+        (LARGE_OPTIONS, 0.01),  # Among so many values, the last bit of one changes its int8 level.
+        ({"patch_count": 64, "block_count": 4}, 0.01),
+        ({"patch_count": 65}, 0),
+        ({"attention_width": 40}, 0),
+        ({"hidden_width": 31}, 0),
+        ({"freeze_feed_forward": True}, 0),
+    ],
+)
+def test_gradients_equal_those_of_separate_operators(monkeypatch, options, tolerance):
+    """A `tolerance` of 0 means that the block is not fused."""
+    gradients = compute_gradients(options)
+    monkeypatch.setattr(executor, "is_built_in_forecaster", lambda model: False)
+    expected_gradients = compute_gradients(options)
+    assert all(map(torch.equal, gradients.values(), expected_gradients.values())) == (tolerance == 0)
+    for name, expected in expected_gradients.items():
+        is_dithered = "attention" in name or "feed_forward" in name
+        error = (gradients[name] - expected).norm() / expected.norm()
+        assert error <= (0.03 if is_dithered else tolerance), name
+
+
+def test_bits_depend_on_neither_form_nor_core_count():
+    results = set()
+    for form, core_count in itertools.product(_native.list_kernel_forms(), (1, 3)):
+        activate_profile(core_count)
+        _native.select_kernel_form(form)
+        pipeline, batches = create_pipeline(LARGE_OPTIONS)
+        for batch in itertools.islice(batches, 2):
+            pipeline.run_step(batch)
+        results.add(pipeline.results)
+    assert len(results) == 1
