@@ -17,7 +17,8 @@ LARGE_OPTIONS = {"width": 272, "attention_width": 352, "hidden_width": 1088, "pa
 
 
 def create_pipeline(options):
-    job = create_forecaster_job(2, 2, 0, microbatch_count=2, **OPTIONS | options)
+    """The middle stage runs without autograd."""
+    job = create_forecaster_job(3, 2, 0, microbatch_count=2, **OPTIONS | options)
     return LocalPipeline(replace(job, matmul_precision="int8")), map(load, iterate_batches(job, None, 0))
 
 
@@ -48,7 +49,7 @@ def randomize_norms(monkeypatch):
     [
         ({}, 1e-5),
         (LARGE_OPTIONS, 0.01),  # Among so many values, the last bit of one changes its int8 level.
-        ({"patch_count": 64, "block_count": 4}, 0.01),
+        ({"patch_count": 64, "block_count": 6}, 0.01),
         ({"patch_count": 65}, 0),
         ({"attention_width": 40}, 0),
         ({"hidden_width": 31}, 0),

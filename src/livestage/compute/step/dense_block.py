@@ -5,7 +5,7 @@ about 0.1 ms. The block cannot do this itself: released jobs fingerprint its sou
 """
 
 import functools
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Any
 
 import torch
@@ -14,7 +14,7 @@ from torch import Tensor, nn
 from livestage.compute.model import PipelineModel
 from livestage.compute.numerics import _native
 from livestage.compute.numerics.fast_operators import HEAD_WIDTH_MULTIPLE, MAX_ATTENTION_LENGTH
-from livestage.compute.step.linear import DeferredLinear
+from livestage.compute.step.linear import MIN_INT8_FEATURE_COUNT, DeferredLinear
 
 
 def is_built_in_forecaster(model: PipelineModel) -> bool:
@@ -22,67 +22,94 @@ def is_built_in_forecaster(model: PipelineModel) -> bool:
     return type(model).__module__ == "livestage.forecasting.model"
 
 
-def fuse_dense_blocks(module: nn.Module, deferred_layers: Iterable[DeferredLinear]) -> None:
-    """`module` is a stage of the built-in forecaster. A block with a frozen layer stays as it is."""
-    layers = {layer.weight: layer for layer in deferred_layers}
-    for block in module.children():
-        if type(block).__name__ == "DenseBlock":
-            weights = [parameter for parameter in block.parameters() if parameter.ndim == 2]
-            if all(weight in layers for weight in weights) and weights[1].shape[1] % HEAD_WIDTH_MULTIPLE == 0:
-                fused = _FusedBlock(block, [layers[weight] for weight in weights])
-                vars(block)["forward"] = functools.partial(fused.compute_output)
-
-
-class _FusedBlock:
+class FusedBlock:
     def __init__(self, block: Any, layers: list[DeferredLinear]) -> None:
         """`layers` are the input and output layers of the attention, and then those of the feed-forward."""
-        self.layers = layers
-        self.head_count: int = block.attention.head_count
-        self.attention_width, self.hidden_width = layers[1].weight.shape[1], layers[3].weight.shape[1]
+        self._layers = layers
+        self._head_count: int = block.attention.head_count
+        self._attention_width, self._hidden_width = layers[1].weight.shape[1], layers[3].weight.shape[1]
         self._norm_parameters = block.norm.weight, block.norm.bias
         self._epsilon: float = block.norm.eps
         self._run_unfused = block.forward
 
-    def compute_output(self, hidden: Tensor) -> Any:
-        if hidden.shape[1] > MAX_ATTENTION_LENGTH or None in [item.quantized_weights for item in self.layers]:
-            return self._run_unfused(hidden)
-        return _BlockFunction.apply(self, *self._norm_parameters, hidden.contiguous())  # type: ignore[no-untyped-call]
+    def supports_input(self, input: Tensor) -> bool:
+        return self._layers[0].mode.quantized_weights is not None and input.shape[1] <= MAX_ATTENTION_LENGTH
 
-    def run_kernel(self, shape: torch.Size, tensors: list[Tensor]) -> None:
+    def run_with_autograd(self, hidden: Tensor) -> Any:
+        if not self.supports_input(hidden):
+            return self._run_unfused(hidden)
+        return _BlockFunction.apply(hidden, self)  # type: ignore[no-untyped-call]
+
+    def run_forward(self, input: Tensor) -> tuple[Tensor, list[Tensor]]:
+        """Return the output, and the tensors that `run_backward` needs."""
+        row_count, length, width = input.shape
+        sizes = [2, 3 * self._attention_width, self._head_count, self._hidden_width]
+        sizes += [width, self._attention_width, self._hidden_width, width]
+        tensors = [input.contiguous(), *[_allocate_floats(row_count, length, size) for size in sizes]]
+        self._run_kernel(tensors)
+        return tensors.pop(), tensors
+
+    def run_backward(self, saved_tensors: Sequence[Tensor], output_gradient: Tensor) -> Tensor:
+        """Return the input's gradient. Add to the normalization's gradients, and defer the layers'."""
+        *intermediates, normalized, attended, activated = saved_tensors
+        output = output_gradient.contiguous()
+        row_count, length, width = output.shape
+        sizes = 3 * self._attention_width, self._hidden_width, width
+        projected, hidden, input = [_allocate_floats(row_count, length, size) for size in sizes]
+        for parameter in self._norm_parameters:
+            if parameter.grad is None:
+                parameter.grad = torch.zeros_like(parameter)
+        norm_gradients = [parameter.grad for parameter in self._norm_parameters]
+        self._run_kernel([*intermediates, output, projected, hidden, input, *norm_gradients])
+        operands = (normalized, projected), (attended, output), (normalized, hidden), (activated, output)
+        for layer, (layer_input, gradient) in zip(self._layers, operands, strict=True):
+            layer.inputs.append(layer_input)
+            layer.output_gradients.append(gradient)
+        return input
+
+    def _run_kernel(self, tensors: list[Tensor]) -> None:
         weights = [
             cache.quantize_weight(layer.weight).native_arguments[1]
-            for layer in self.layers
+            for layer in self._layers
             if (cache := layer.mode.quantized_weights) is not None
         ]
-        arrays = [tensor.numpy(force=True) for tensor in tensors]
-        _native.compute_dense_block(
-            weights, arrays, shape, self.attention_width, self.hidden_width, self.head_count, self._epsilon
-        )
+        arrays = [tensor.numpy(force=True) for tensor in (*self._norm_parameters, *tensors)]
+        sizes = self._attention_width, self._hidden_width, self._head_count
+        _native.compute_dense_block(weights, arrays, tensors[0].shape, *sizes, self._epsilon)
+
+
+def fuse_dense_blocks(module: nn.Module, deferred_layers: Iterable[DeferredLinear]) -> list[FusedBlock]:
+    """`module` is a stage of the built-in forecaster. Return its fused blocks if it has no other layer."""
+    int8_layers = {
+        layer.weight: layer for layer in deferred_layers if min(layer.weight.shape) >= MIN_INT8_FEATURE_COUNT
+    }
+    children, fused_blocks = list(module.children()), []
+    for block in children:
+        weights = [parameter for parameter in block.parameters() if parameter.ndim == 2]
+        if (
+            type(block).__name__ == "DenseBlock"
+            and all(weight in int8_layers for weight in weights)
+            and weights[1].shape[1] % HEAD_WIDTH_MULTIPLE == 0
+        ):
+            fused_blocks.append(FusedBlock(block, [int8_layers[weight] for weight in weights]))
+            vars(block)["forward"] = functools.partial(FusedBlock.run_with_autograd, fused_blocks[-1])
+    return fused_blocks if len(fused_blocks) == len(children) else []
 
 
 class _BlockFunction(torch.autograd.Function):
-    @staticmethod
-    def forward(context: Any, block: _FusedBlock, weight: Tensor, bias: Tensor, input: Tensor) -> Tensor:
-        row_count, length, width = input.shape
-        sizes = [2, 3 * block.attention_width, block.head_count, block.hidden_width]
-        sizes += [width, block.attention_width, block.hidden_width, width]
-        tensors = [weight, bias, input, *[torch.empty((row_count, length, size)) for size in sizes]]
-        block.run_kernel(input.shape, tensors)
-        context.save_for_backward(*tensors[:-1])
-        context.block = block
-        return tensors[-1]
+    """The input always requires a gradient, because the embedding is trainable."""
 
     @staticmethod
-    def backward(context: Any, *gradients: Tensor) -> tuple[Tensor | None, ...]:
-        block, (*saved, normalized, attended, activated) = context.block, context.saved_tensors
-        output = gradients[0].contiguous()
-        row_count, length, width = output.shape
-        sizes = 3 * block.attention_width, block.hidden_width, width
-        projected, hidden, input = [torch.empty((row_count, length, size)) for size in sizes]
-        weight, bias = torch.empty((width,)), torch.empty((width,))
-        block.run_kernel(output.shape, [*saved, output, projected, hidden, input, weight, bias])
-        operands = (normalized, projected), (attended, output), (normalized, hidden), (activated, output)
-        for layer, (layer_input, gradient) in zip(block.layers, operands, strict=True):
-            layer.inputs.append(layer_input)
-            layer.output_gradients.append(gradient)
-        return None, weight, bias, input
+    def forward(context: Any, input: Tensor, block: FusedBlock) -> Tensor:
+        output, saved_tensors = block.run_forward(input)
+        context.save_for_backward(*saved_tensors)
+        context.block = block
+        return output
+
+    @staticmethod
+    def backward(context: Any, *gradients: Tensor) -> tuple[Tensor, None]:
+        return context.block.run_backward(context.saved_tensors, *gradients), None
+
+
+def _allocate_floats(*shape: int) -> Tensor:
+    return torch.empty(shape, dtype=torch.float32)

@@ -15,7 +15,7 @@ from torch.overrides import TorchFunctionMode, redispatch_function
 
 from livestage.compute.numerics import compute_squared_norm
 from livestage.compute.state.quantized_weights import QuantizedWeights
-from livestage.compute.step.dense_block import fuse_dense_blocks
+from livestage.compute.step.dense_block import FusedBlock, fuse_dense_blocks
 from livestage.compute.step.flat_gradient import FlatGradient
 from livestage.compute.step.linear import DeferredLinear, LinearMode
 
@@ -29,6 +29,8 @@ class StageGradients:
         self.trainable_parameters: list[nn.Parameter] = []
         """As the build left them. A pass can change `requires_grad`."""
         self._flat_gradients: dict[int, FlatGradient] = {}
+        self.direct_blocks: list[FusedBlock] = []
+        """All layers of the stage, if its int8 passes need neither model code nor autograd."""
         self._layers: list[DeferredLinear] = []
         for layer in module.modules():
             if "forward" in vars(layer):
@@ -50,7 +52,7 @@ class StageGradients:
         return self._layers[-1]
 
     def fuse_forecaster_blocks(self, module: nn.Module) -> None:
-        fuse_dense_blocks(module, self._layers)
+        self.direct_blocks = fuse_dense_blocks(module, self._layers)
 
     def select_layers(self) -> None:
         """Leave to autograd the layers that `create_optimizer` has frozen or given hooks."""

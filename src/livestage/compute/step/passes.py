@@ -6,7 +6,7 @@ import math
 import struct
 import threading
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 import safetensors.torch
@@ -107,6 +107,8 @@ class _Microbatch:
     """The last stage's output, until the loss is computed."""
     loss_gradients: Tensors | None = None
     """In the last stage, the gradients of `roots`."""
+    saved_tensors: list[list[torch.Tensor]] = field(default_factory=list)
+    """For each of `StageGradients.direct_blocks`, if the forward pass has run those."""
 
 
 class StepPasses:
@@ -196,6 +198,23 @@ class StepPasses:
         stage = self._stage
         inputs, layout = ([], PayloadLayout()) if stage.is_first else decode_arguments(activation)
         microbatch = self._microbatches[index] = _Microbatch(inputs, [], self._copy_rows(index))
+        blocks = stage.gradients.direct_blocks
+        if blocks and (hidden := inputs[0]) is not None and blocks[0].supports_input(hidden):
+            payload = self._run_direct_forward(microbatch, hidden)
+        else:
+            payload = self._run_forward(index, layout)
+        self._pass_count += 1
+        return payload
+
+    def _run_direct_forward(self, microbatch: _Microbatch, hidden: torch.Tensor) -> Buffer:
+        for block in self._stage.gradients.direct_blocks:
+            hidden, saved_tensors = block.run_forward(hidden)
+            microbatch.saved_tensors.append(saved_tensors)
+        microbatch.roots = [hidden.requires_grad_()]
+        return encode_payload(microbatch.roots, bits=self.spec.full_plan.boundary_bits)
+
+    def _run_forward(self, index: int, layout: PayloadLayout) -> Buffer:
+        stage, microbatch = self._stage, self._microbatches[index]
         payload = b""
         with self.run_model_code(Phase.FORWARD, index):
             arguments = _receive_arguments(microbatch, layout, may_be_written=not self._is_built_in)
@@ -218,7 +237,6 @@ class StepPasses:
                 payload = _encode_outputs(microbatch, outputs, edits, self.spec.full_plan.boundary_bits)
         if self._is_backward_immediate:
             self._run_backward(index, microbatch.loss_gradients or [])
-        self._pass_count += 1
         return payload
 
     def _run_module(self, index: int, arguments: Tensors) -> Any:
@@ -324,7 +342,10 @@ class StepPasses:
     def backward(self, index: int, gradient: Buffer) -> Buffer:
         self._begin_pass(StagePass(False, index))
         microbatch = self._microbatches[index]
-        if not self._stage.is_last:
+        input_gradients = None
+        if microbatch.saved_tensors:
+            input_gradients = self._run_direct_backward(microbatch, decode_payload(gradient))
+        elif not self._stage.is_last:
             self._run_backward(index, decode_payload(gradient))
         elif not self._is_backward_immediate:
             if self._loss_weights is None and index == 0:
@@ -335,7 +356,16 @@ class StepPasses:
         self._pass_count += 1
         if self._stage.is_first:
             return b""
-        return encode_gradients(_list_gradients(microbatch.inputs), self.spec.full_plan.boundary_bits)
+        input_gradients = input_gradients or _list_gradients(microbatch.inputs)
+        return encode_gradients(input_gradients, self.spec.full_plan.boundary_bits)
+
+    def _run_direct_backward(self, microbatch: _Microbatch, gradients: Tensors) -> Tensors:
+        if not (pairs := _pair_gradients(microbatch.roots, gradients)):
+            return [None]
+        gradient = pairs[0][1]
+        for block in reversed(self._stage.gradients.direct_blocks):
+            gradient = block.run_backward(microbatch.saved_tensors.pop(), gradient)
+        return [gradient]
 
     def _run_backward(self, index: int, gradients: Tensors) -> None:
         microbatch = self._microbatches[index]

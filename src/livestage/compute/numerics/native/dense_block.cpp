@@ -41,8 +41,6 @@ AVX2_TARGET void normalize_token(const DenseBlock& b, int64_t token, float* __re
 AVX2_TARGET void sum_norm_gradients(const DenseBlock& b, const DenseBlockGradients& g, int64_t start,
                                     int64_t stop) {
   float *weight_sums = g.norm_weight, *bias_sums = g.norm_bias;
-  std::fill(weight_sums + start, weight_sums + stop, 0);
-  std::fill(bias_sums + start, bias_sums + stop, 0);
   for (int64_t token = 0; token < b.token_count; ++token) {
     const float *x = b.input + token * b.width, *gradient = g.input + token * b.width;
     const float mean = b.statistics[2 * token], factor = b.statistics[2 * token + 1];

@@ -27,7 +27,8 @@ struct DenseBlockOutputs {
 
 struct DenseBlockGradients {
   const float* output;
-  float *projected, *hidden, *input, *norm_weight, *norm_bias;
+  float *projected, *hidden, *input;
+  float *norm_weight, *norm_bias;  // The pass adds to these.
 };
 
 void compute_block_outputs(const DenseBlock& block, const DenseBlockOutputs& outputs);
