@@ -45,4 +45,8 @@ We generated 25 kinds of column, with 40 seeds and 288 rows each, and read each 
 ## What remains
 
 A stream that decides from 24 rows stops more often than a whole file: for a lone error counter in 36 of 40 runs, and for a smooth
-temperature in 2. A 32-bit counter whose steady rate exceeds 2^32 a poll has the values of a slower one, and cannot be detected.
+temperature in 2.
+
+A 32-bit counter whose increase stays between two multiples of 2^32 has the values of a slower one, and cannot be detected. One whose
+increase crosses a multiple jumps between almost 2^32 and a small value, and two such jumps stop the feed, also with `--counter-column`.
+The threshold is 0.9, because bursts on a link of 100 Mbps reach 0.87 in five minutes.

@@ -148,6 +148,33 @@ def test_counter_that_often_wraps_is_never_a_level(tmp_path, name, factor):
     assert values == (factor * TRAFFIC[1:]).tolist()
 
 
+@pytest.mark.parametrize("factor", [3000, 6000, 100_000])
+def test_counter_that_wraps_more_than_once_a_poll_is_refused(tmp_path, factor):
+    table = create_table(ifInOctets=(factor * TRAFFIC).cumsum() % 2**32, users=TRAFFIC)
+    with pytest.raises(InvalidInputError, match="wrap"):
+        load_table(tmp_path, table)
+    with pytest.raises(InvalidInputError, match=r"more than once.*--value-column"):
+        load_table(tmp_path, table, counter_columns=("ifInOctets",))
+    assert load_table(tmp_path, table, value_columns=("users",)) == {"a/users": TRAFFIC.tolist()}
+
+
+def test_bursts_that_saturate_100_mbps_are_no_repeated_wraps(tmp_path):
+    expected = np.where(RUNS == 0, 3_750_000_000, TRAFFIC)
+    table = create_table(ifInOctets=expected.cumsum() % 2**32)
+    [values] = load_table(tmp_path, table, counter_columns=("ifInOctets",)).values()
+    assert set(values) == set(
+        expected[1:].tolist()
+    )  # A wrap after idle polls may be a reset, so it is a gap.
+
+
+def test_missed_polls_that_can_hide_a_wrap_are_a_gap(tmp_path):
+    is_missed = np.isin(INDICES % 50, (20, 21, 22))
+    increases = (1.3e9 * NOISE).astype(np.int64)
+    table = create_table(ifInOctets=increases.cumsum() % 2**32)[~is_missed]
+    [values] = load_table(tmp_path, table, counter_columns=("ifInOctets",)).values()
+    assert values == increases[1:][~(is_missed[1:] | is_missed[:-1])].tolist()
+
+
 @pytest.mark.parametrize(
     ("interval", "name", "cells"),
     [

@@ -111,6 +111,13 @@ class ColumnClassifier:
                 f"{min(problems.values())}. For cumulative counters, pass {with_problems}. "
                 f"For levels, pass {without_problems}"
             )
+        for sample in (sample for metric in samples if is_counter[metric] for sample in samples[metric]):
+            if counters.may_wrap_repeatedly(sample.times, sample.values):
+                raise InvalidInputError(
+                    f"{_describe_series(sample, 'may wrap at 2^32 more than once between two polls')}, "
+                    "so its increases are unknown. Export a 64-bit counter such as ifHCInOctets, poll more "
+                    "often, or select the other columns with --value-column"
+                )
 
     def _is_stated_counter(self, metric: str) -> bool:
         return not self._stated_counters.isdisjoint(metric.split("/"))

@@ -4,6 +4,7 @@ import enum
 import re
 
 import numpy as np
+from numpy.typing import NDArray
 
 from livestage.feed.csv_reader.cells import FloatArray
 
@@ -19,6 +20,11 @@ MIN_CHANGE_COUNT = 3
 MIN_INCREASE_SHARE = 0.1
 """A series changes rarely if a smaller share of its rows are increases."""
 MAX_WRAPPED_VARIATION = 0.8
+MIN_ALIASED_INCREASE = 0.9
+"""As a share of 2^32. A saturated link of 100 Mbps reaches 0.87 in five minutes."""
+MIN_ALIASING_COUNT = 2
+"""One peak above 2^32 a poll crosses that rate twice."""
+MAX_REGULAR_INTERVAL_RATIO = 1.5
 MIN_INCREASES_PER_RESET = 10
 MIN_INCREASES_PER_DIP = 100
 """A dip is a decrease by less than half. Gauges have many, and counters only after two close resets."""
@@ -57,13 +63,9 @@ def compute_increases(times: FloatArray, values: FloatArray) -> FloatArray:
     """Return the increase from each value to the next, or NaN if unknown. `times` increase strictly."""
     increases, durations = np.diff(values), np.diff(times)
     decreases = np.flatnonzero(increases < 0)
-    # The step after a decrease, and one from 0, may be the return from a failed poll.
-    offsets = np.r_[-NEIGHBOR_COUNT:0, 2 : NEIGHBOR_COUNT + 1]
-    neighbors = np.clip(decreases[:, None] + offsets, 0, len(increases) - 1)
-    highest_rates = (increases[neighbors] * (values[neighbors] > 0) / durations[neighbors]).max(axis=1)
     modulus = next((modulus for modulus in COUNTER_MODULI if values.max() <= modulus), np.inf)
     wrapped = increases[decreases] + modulus
-    is_wrap = wrapped <= MAX_WRAP_RATE_RATIO * highest_rates * durations[decreases]
+    is_wrap = wrapped <= MAX_WRAP_RATE_RATIO * _compute_highest_increases(times, values, decreases)
     is_wrap &= values[decreases + 1] > 0
     changes = np.flatnonzero(increases)
     increases[decreases] = np.where(is_wrap, wrapped, np.nan)
@@ -77,6 +79,9 @@ def compute_increases(times: FloatArray, values: FloatArray) -> FloatArray:
         highest_increase = np.nanmax(increases[changes[1:]], initial=1)
         if increases[changes[0]] > MAX_FIRST_INCREASE_RATIO * highest_increase:
             increases[: changes[0] + 1] = np.nan
+    # Missed polls can hide a whole wrap.
+    missed = np.flatnonzero(_mark_missed_polls(durations))
+    increases[missed[_compute_highest_increases(times, values, missed) >= modulus]] = np.nan
     return increases
 
 
@@ -118,6 +123,38 @@ def is_linear(times: FloatArray, values: FloatArray) -> bool:
         np.isclose(steps, expected, rtol=1e-6, atol=rounding_error).mean() > 0.9
         for expected in (np.median(steps), np.median(steps / durations) * durations)
     )
+
+
+def may_wrap_repeatedly(times: FloatArray, values: FloatArray) -> bool:
+    """Whether a 32-bit counter's increase per poll seems to cross a multiple of 2^32.
+
+    Modulo 2^32, it then jumps between almost 2^32 and a small value. An isolated dip is no evidence.
+    """
+    if not 0.5 < values.max() / COUNTER_MODULI[0] < 1:
+        return False
+    times, values = _select_valid_polls(times, values)
+    if len(values) <= MIN_CHANGE_COUNT:
+        return False
+    shares = np.where(_mark_missed_polls(np.diff(times)), np.nan, np.diff(values) / COUNTER_MODULI[0] % 1)
+    lower, higher = np.minimum(shares[:-2], shares[2:]), np.maximum(shares[:-2], shares[2:])
+    is_aliased = (shares[1:-1] > MIN_ALIASED_INCREASE) & (higher > 0.5) & (shares[1:-1] - lower > 0.5)
+    return bool(np.count_nonzero(is_aliased) >= MIN_ALIASING_COUNT)
+
+
+def _mark_missed_polls(durations: FloatArray) -> NDArray[np.bool_]:
+    return np.greater(durations, MAX_REGULAR_INTERVAL_RATIO * np.median(durations))
+
+
+def _compute_highest_increases(
+    times: FloatArray, values: FloatArray, indices: NDArray[np.intp]
+) -> FloatArray:
+    """Return the increases of the intervals `indices` at the highest rate near each."""
+    increases, durations = np.diff(values), np.diff(times)
+    # The step after a decrease, and one from 0, may be the return from a failed poll.
+    offsets = np.r_[-NEIGHBOR_COUNT:0, 2 : NEIGHBOR_COUNT + 1]
+    neighbors = np.clip(indices[:, None] + offsets, 0, len(increases) - 1)
+    rates: FloatArray = (increases[neighbors] * (values[neighbors] > 0) / durations[neighbors]).max(axis=1)
+    return rates * durations[indices]
 
 
 def _matches_name(pattern: re.Pattern[str], metric: str) -> bool:
