@@ -68,11 +68,11 @@ groups:
           summary: "The metadata store or the live coordinators' logs lack committed data."
       - alert: LivestageEtcdMemberUnhealthy
         expr: |
-          max by (job) (job:livestage_condition:max{kind=~"store_member_(down|lagging|diverged)"})
+          max by (job) (job:livestage_condition:max{kind=~"store_member_(down|lagging|diverged)|store_link_down"})
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "An etcd member is down, lags or has diverged. Stop no other coordinator host."
+          summary: "An etcd member is down, lags, has diverged or lacks a peer link. Stop no other coordinator host."
       - alert: LivestageCoordinatorDown
         expr: |
           max by (job) (job:livestage_condition:max{kind="coordinator_down"})

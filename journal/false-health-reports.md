@@ -13,8 +13,11 @@ An audit reproduced four cases in which the operator was misinformed, and descri
 A plain `max_over_time` in each alert was rejected: it stretches one bad scrape beyond a `for` of 1 minute.
 
 The first version of the link check kept the 2 s wait of `safe-to-stop`. The simulator showed that it missed a link that was cut just before
-the request, because a follower counts a worker for 2.5 s. The wait is now 3.8 s unless only workers are named. The links between etcd's
-own followers are still not observed: a cut of only their peer port is invisible while etcd's leader runs.
+the request, because a follower counts a worker for 2.5 s. The wait is now 3.8 s unless only workers are named.
+
+A member whose peer port is blocked still serves reads, through the connections that it opens itself. Its peers' metric
+`etcd_network_active_peers` shows the cut, and is now the condition `store_link_down`. With silently dropped packets it appeared after
+27 and 28 s in two runs, and stayed in all 50 samples of the next 54 s.
 
 ## The feed's period
 

@@ -123,6 +123,12 @@ CASES = [
         "c1, c2",
     ),
     (create_facts(members={"c1": DOWN}), "store_member_down", "warning", "etcd member c1"),
+    (
+        create_facts(members={"c2": {"unreachable_members": ("c1",)}}),
+        "store_link_down",
+        "warning",
+        "c1 and c2",
+    ),
     (create_facts(members={"c1": LAGGING}), "store_member_lagging", "warning", "etcd member c1"),
     (create_facts(members={"c1": DIVERGED}), "store_member_diverged", "warning", "c1 has diverged"),
     (create_facts(members=dict.fromkeys(HOSTS, DIVERGED)), "store_majority_lost", "critical", "differ"),

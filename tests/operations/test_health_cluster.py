@@ -1,5 +1,6 @@
 """Faults of etcd and of the coordinators, as the commands and the metrics of a real cluster report them."""
 
+import json
 import signal
 import subprocess
 
@@ -10,6 +11,7 @@ from livestage.protocol.nodes import CoordinatorConfig
 from livestage.testbed.cluster import LocalCluster
 from livestage.testbed.etcd import query_member
 from tests.commands import build_command, read_json, run_command
+from tests.faults.harness import run_fault_test
 from tests.operations.helpers import commit_batches, create_job, send_request
 
 pytestmark = pytest.mark.cluster
@@ -62,6 +64,24 @@ def test_check_fails_while_two_of_three_coordinators_are_down(cluster):
         build_command("status", "--check", cluster=cluster), capture_output=True, text=True
     )
     assert result.returncode != 0 and "1 of 3 coordinators" in result.stdout + result.stderr
+
+
+def test_check_fails_while_only_the_peer_port_of_an_etcd_member_is_cut(tmp_path):
+    def has_link_condition(status):
+        return any(condition.kind.value == "store_link_down" for condition in status.conditions)
+
+    def run_body(run):
+        cluster, (victim, *others) = run.cluster, run.cluster.coordinator_names
+        url = json.loads(cluster.choose_etcd_config(victim).read_text())["listen-peer-urls"]
+        wait_until_healthy(cluster)
+        with run.record_fault([victim], "unreachable"):
+            heal = run.network.block_routes(others, [victim], int(url.rpartition(":")[2]))
+            run.wait_for_status(has_link_condition, "etcd to notice the cut", timeout_s=120)
+            assert victim in run_command("status", "--check", cluster=cluster, exit_code=3).stdout
+            heal()
+            wait_until_healthy(cluster)
+
+    run_fault_test(tmp_path, run_body, stage_count=1, spare_count=0, step_period_s=1.0)
 
 
 def test_space_alarm_is_reported_by_name_until_it_is_disarmed(cluster):

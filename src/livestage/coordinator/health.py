@@ -104,7 +104,8 @@ def _check_store(facts: CoordinatorFacts) -> Iterator[Condition]:
         names = format_names([member.name for member in members if alarm in member.alarms])
         message = f"etcd refuses writes: alarm {alarm} on {names}."
         yield Condition(Kind.STORE_ALARM, CRITICAL, message, _ALARM_ADVICE.get(alarm))
-    healthy_count = sum(member.state is StoreMemberState.HEALTHY for member in members)
+    healthy_names = {member.name for member in members if member.state is StoreMemberState.HEALTHY}
+    healthy_count = len(healthy_names)
     if members and healthy_count == 0:  # A healthy member has served a read, which takes a majority.
         down = [member.name for member in members if member.state is StoreMemberState.DOWN]
         cause = f"no answer from {format_names(down)}" if down else "its members do not reach each other"
@@ -127,6 +128,15 @@ def _check_store(facts: CoordinatorFacts) -> Iterator[Condition]:
             message = f"etcd member {member.name} has diverged ({member.problem}): {share}."
             advice = "Replace it, as if it had lost its disk, before you stop another coordinator's host."
             yield Condition(Kind.STORE_MEMBER_DIVERGED, WARNING, message, advice)
+    links = {
+        " and ".join(sorted((member.name, name)))
+        for member in members
+        for name in healthy_names.intersection(member.unreachable_members)
+    }
+    if links:
+        message = f"etcd has no peer connection between {', or between '.join(sorted(links))}."
+        advice = "Restore the network to their peer ports before you stop a coordinator's host."
+        yield Condition(Kind.STORE_LINK_DOWN, WARNING, message, advice)
     if facts.store_problem is not None:
         yield Condition(
             Kind.STORE_BEHIND, CRITICAL, f"The history is not confirmed: {facts.store_problem}.", None

@@ -26,6 +26,7 @@ class ConditionKind(enum.Enum):
     STORE_ALARM = "store_alarm"
     STORE_MAJORITY_LOST = "store_majority_lost"
     STORE_MEMBER_DOWN = "store_member_down"
+    STORE_LINK_DOWN = "store_link_down"
     STORE_MEMBER_LAGGING = "store_member_lagging"
     STORE_MEMBER_DIVERGED = "store_member_diverged"
     STORE_BEHIND = "store_behind"

@@ -165,15 +165,18 @@ class ShapedNetwork:
         ]
         return self._add_fault(priority, rules)
 
-    def block_routes(self, sources: Collection[str], destinations: Collection[str]) -> Callable[[], None]:
+    def block_routes(
+        self, sources: Collection[str], destinations: Collection[str], port: int | None = None
+    ) -> Callable[[], None]:
         """Drop the packets from `sources` to `destinations` until the returned function is called.
 
-        Either may include `CLIENT_HOST`.
+        Either may include `CLIENT_HOST`. With `port`, only the packets to that TCP port are dropped.
         """
+        action = "blackhole" if port is None else f"ipproto 6 dport {port} blackhole"
         priority = self._allocate_priority()
         addresses = self._addresses | {CLIENT_HOST: str(_ROUTER_ADDRESS + 1)}
         rules = [
-            f"rule {{}} priority {priority} from {addresses[source]} to {addresses[destination]} blackhole"
+            f"rule {{}} priority {priority} from {addresses[source]} to {addresses[destination]} {action}"
             for source in sources
             for destination in destinations
         ]
