@@ -23,7 +23,7 @@ because it checked that each reply is in the log, and not that each control in t
 | Compare-and-swap on a version read first | Needs an id too | Refused | Of two overlapping commands the *later* can be refused |
 | A ticket from the leader, with stored receipts (chosen) | Recognized | Refused if it would undo something | One more round trip |
 
-Only the last was built. A ticket is the term times 2^32 plus a counter, so issuing one needs a confirmation of the term and no write.
+Only the last was built. A ticket was at first the term times 2^32 plus a counter, so issuing one needed a confirmation of the term and no write.
 A learning-rate change on three coordinators with etcd took 9 to 11 ms without a ticket and 18 to 19 ms with one (medians of 30, three
 alternating runs, load average 25 on 32 cores).
 
@@ -32,6 +32,23 @@ is refused only by a later one that it could undo. A superseded command could al
 reply would then name a step at which the log has no such scale, so it is a conflict instead.
 
 A refusal is stored too. Otherwise the delayed copy of a refused skip applies once its step halts.
+
+## Two histories
+
+Terms do not order two histories. In the audit's seed 13, a pause that waited through a fork was refused, as if an earlier resume had been
+given after it. A random offset in each term had only made the two histories' tickets differ.
+
+| Option | Against it |
+|---|---|
+| Refuse every ticket of another history | The command is still refused, although it undoes nothing |
+| The client takes a new ticket | It can then undo a later command |
+| The Unix time | A leader whose clock is ahead breaks the order within one history |
+| The Unix time in microseconds, but above the last stored ticket (chosen) | A write for each ticket |
+
+Two histories exchange no message, so nothing but a clock can order them. Within one, the stored counter decides. It has its own key:
+a write of the settings counts as acknowledged, so a mere ticket would have kept an otherwise empty history from yielding. It joins
+whichever transaction is next, and so delays no commit. A leader can no longer tell a past ticket that nobody issued from one of another
+history, and refuses only those from the future.
 
 ## Requests without a ticket
 

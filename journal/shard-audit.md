@@ -49,8 +49,6 @@ Three more were fixed after the audit, not by its author:
 
 Open:
 
-- Tickets of two histories have no meaningful order. A command that waits through a fork can be refused, or undo a later
-  command of the other history. The manual says to check it.
 - A rerun that the leader ended after 0.13 s made four holders of other stages reload their checkpoints.
 
 ## Runs

@@ -10,6 +10,7 @@ from livestage.coordinator.leader import commands
 from livestage.coordinator.machine import Coordinator
 from livestage.protocol.commands import (
     MAX_HISTORY_SIZE,
+    TICKETS_PER_SECOND,
     Command,
     CommandHistory,
     CommandKind,
@@ -99,6 +100,19 @@ def test_late_request_undoes_no_command_of_a_later_leader(
     assert not was_applied or earlier == "drain" or reply == first_reply
 
 
+@pytest.mark.parametrize("has_ticket", [False, True])
+def test_order_survives_a_leader_whose_clock_is_ahead(simulation: Simulation, has_ticket: bool) -> None:
+    leader = simulation.cluster.get_leader()
+    leader.unix_offset_s += 86400
+    ticket = send_request(simulation, "ticket" if has_ticket else "scale_10")
+    leader.unix_offset_s -= 86400
+    replace_leader(simulation)
+    send_request(simulation, "scale_2", ticket=send_request(simulation, "ticket"))
+    if has_ticket:
+        assert isinstance(send_request(simulation, "scale_10", ticket=ticket), ConflictError)
+    assert get_commanded_state(simulation)[1] == 2
+
+
 @pytest.mark.parametrize(("earlier", "later"), OPPOSITE_REQUESTS)
 def test_late_request_without_a_ticket_must_be_repeated(
     simulation: Simulation, earlier: str, later: str
@@ -125,7 +139,8 @@ def test_ticket_is_refused_if_it_was_never_issued_or_belongs_to_another_command(
     simulation: Simulation,
 ) -> None:
     ticket = send_request(simulation, "ticket")
-    assert isinstance(send_request(simulation, "scale_2", ticket=ticket + 1), InvalidInputError)
+    future_ticket = ticket + TICKETS_PER_SECOND
+    assert isinstance(send_request(simulation, "scale_2", ticket=future_ticket), InvalidInputError)
     assert isinstance(send_request(simulation, "scale_2", ticket=ticket << 20), InvalidInputError)
     send_request(simulation, "scale_2", ticket=ticket)
     assert isinstance(send_request(simulation, "scale_10", ticket=ticket), ConflictError)

@@ -7,7 +7,7 @@ import pytest
 
 from livestage.coordinator.errors import UnavailableError
 from livestage.coordinator.machine import Coordinator
-from livestage.protocol.commands import TICKETS_PER_TERM, CommandOrder
+from livestage.protocol.commands import CommandOrder
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.health import Severity
 from livestage.protocol.records import ControlKind, ControlRecord
@@ -32,8 +32,8 @@ class StoppedFleet:
         self.simulation, self.cluster = simulation, (cluster := simulation.cluster)
         nodes = cluster.coordinators + cluster.workers
         simulation.warm_up()
-        self._images = {"empty": dict.fromkeys(nodes), "old": {n: n.disk.copy_durable() for n in nodes}}
-        self._backups = {"empty": {}, "old": dict(cluster.store.values)}
+        self._images, self._backups = {"empty": dict.fromkeys(nodes)}, {"empty": {}}
+        self.save_images("old")
         simulation.require_progress("start")
         stop_feed(simulation)
         simulation.scheduler.run_for(2)
@@ -41,10 +41,14 @@ class StoppedFleet:
         self.holders = [cluster.get_holders(stage) for stage in (0, 1)]
         self.spares = [node for node in cluster.workers if node not in self.holders[0] + self.holders[1]]
         self.stop_nodes(nodes)
-        self._images["current"] = {node: node.disk.copy_durable() for node in nodes}
-        self._backups["current"] = dict(cluster.store.values)
+        self.save_images("current")
         cluster.store.on_apply = lambda name, transaction: None  # The checkers assume one history.
         cluster.on_capture = lambda node, image: None
+
+    def save_images(self, image: str) -> None:
+        nodes = self.cluster.coordinators + self.cluster.workers
+        self._images[image] = {node: node.disk.copy_durable() for node in nodes}
+        self._backups[image] = dict(self.cluster.store.values)
 
     def stop_nodes(self, nodes: Sequence[Node]) -> None:
         for node in nodes:
@@ -172,6 +176,7 @@ def test_old_fleet_that_acknowledged_nothing_yields(fleet: StoppedFleet, are_hos
     wait_until(fleet.simulation, fleet.get_status)
     fleet.simulation.scheduler.run_for(5)
     assert fleet.get_status().tail < fleet.head
+    assert call_method(fleet.simulation, "issue_ticket", node=fleet.get_leader()) > 0
     hosts = fleet.cluster.coordinators if are_hosts_restored else [intact]
     fleet.boot_nodes(hosts + current_holders + fleet.spares, "current", are_hosts_restored)
     fleet.assert_one_history(fleet.head + 1)
@@ -236,15 +241,16 @@ def test_idle_leader_stores_a_choice(fleet: StoppedFleet) -> None:
     assert all(machine.node.copy.lineage.abandoned_terms for machine in fleet.list_machines())
 
 
-@pytest.mark.parametrize("expected_scale", [2.0, 3.0])
-def test_ticket_of_another_history_matches_no_receipt(fleet: StoppedFleet, expected_scale: float) -> None:
+@pytest.mark.parametrize("other_image", ["old", "empty"])
+@pytest.mark.parametrize("other_election_count", [1, 3])
+def test_tickets_of_two_histories_are_in_the_order_given(
+    fleet: StoppedFleet, other_image: str, other_election_count: int
+) -> None:
+    """The other history's term is lower than, equal to or higher than that of the receipts."""
     simulation, nodes = fleet.simulation, fleet.cluster.coordinators + fleet.cluster.workers
-    fleet.boot_nodes(nodes, "old", True)
-    other_ticket = call_method(simulation, "issue_ticket", node=fleet.get_leader())
-    fleet.stop_nodes(nodes)
-    fleet.boot_nodes(nodes, "current", True)
-    own_ticket = call_method(simulation, "issue_ticket", node=fleet.get_leader())
-    assert own_ticket // TICKETS_PER_TERM == other_ticket // TICKETS_PER_TERM
+
+    def issue_ticket() -> int:
+        return call_method(simulation, "issue_ticket", node=fleet.get_leader())
 
     def send_scale(scale: float, ticket: int) -> object:
         results: list[object] = []
@@ -253,13 +259,23 @@ def test_ticket_of_another_history_matches_no_receipt(fleet: StoppedFleet, expec
         wait_until(simulation, lambda: results)
         return results[0]
 
-    assert isinstance(send_scale(2.0, own_ticket), ControlRecord)
-    send_scale(5.0, call_method(simulation, "issue_ticket", node=fleet.get_leader()))
-    reply = send_scale(expected_scale, other_ticket)
-    assert "different command" not in str(reply)
+    fleet.boot_nodes(nodes, "current", True)
+    assert isinstance(send_scale(2.0, issue_ticket()), ControlRecord)
+    fleet.stop_nodes(nodes)
+    fleet.save_images("current")
+    fleet.boot_nodes(nodes, other_image, True)
+    for _ in range(other_election_count - 1):
+        fleet.stop_nodes([leader := fleet.get_leader()])
+        fleet.cluster.start_node(leader)
+    first_ticket, second_ticket = issue_ticket(), issue_ticket()
+    fleet.stop_nodes(nodes)
+    fleet.boot_nodes(nodes, "current", True)
+
+    assert isinstance(send_scale(3.0, first_ticket), ControlRecord)
+    assert isinstance(send_scale(5.0, issue_ticket()), ControlRecord)
+    assert "would undo a later" in str(send_scale(4.0, second_ticket))
     fleet.commit_batch("next")
-    is_applied = fleet.get_status().learning_rate_scale == expected_scale
-    assert is_applied == isinstance(reply, ControlRecord)
+    assert fleet.get_status().learning_rate_scale == 5.0
 
 
 def test_holders_of_another_history_are_a_critical_condition_and_keep_their_state(

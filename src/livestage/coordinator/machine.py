@@ -17,7 +17,7 @@ from livestage.coordinator.members import DrainKind
 from livestage.coordinator.node import DiskContents, Node, open_disk
 from livestage.coordinator.placement.roster import Roster
 from livestage.coordinator.transactions import Draft
-from livestage.protocol.commands import TICKETS_PER_TERM, Command, CommandKind, CommandOrder
+from livestage.protocol.commands import Command, CommandKind, CommandOrder
 from livestage.protocol.digests import Buffer
 from livestage.protocol.environment import Environment, FileSystem, Lane
 from livestage.protocol.errors import InvalidInputError, LivestageError
@@ -81,7 +81,6 @@ class Coordinator:
         self._leadership_listeners: list[Callable[[], None]] = []
         self._waiting_requests: dict[object, Callable[[LivestageError], None]] = {}
         self._has_resigned = False
-        self._issued_ticket = 0
         self._store_members: tuple[StoreMemberStatus, ...] = ()
         self._certificate_expiry_time: float | None = None
         self._step_due_time = 0.0
@@ -236,16 +235,16 @@ class Coordinator:
 
     def get_last_ticket(self) -> int:
         """Return a ticket below that of every command that is given after this call, to any leader."""
-        return max(self._issued_ticket, self.get_term() * TICKETS_PER_TERM)
+        leader = None if self.node is None else self.node.leader
+        return 0 if leader is None else leader.tickets.get_stored_ticket()
 
     def issue_ticket(self, callback: ResultCallback[int]) -> None:
         """Pass the ticket for one command. It exceeds those of all commands given before the call."""
 
-        def issue(leader: Leader, done: ResultCallback[int]) -> None:
-            ticket = self._create_ticket()
-            leader.writer.confirm_term(lambda: done(ticket))
+        def request_ticket(leader: Leader, done: ResultCallback[int]) -> None:
+            leader.tickets.request_ticket(done)
 
-        self._run_request(issue, callback)
+        self._run_request(request_ticket, callback)
 
     def get_status(self) -> ClusterStatus:
         leader, node = self._get_working_leader(), self.get_node()
@@ -309,7 +308,7 @@ class Coordinator:
             else:
                 command = Command(CommandKind.DRAIN, tuple(workers), timeout_s)
                 respond = _map_result(done, lambda _: leader.membership.get_forecast().get_statuses(workers))
-                _request_roster_edit(leader, self._create_request(command, order, respond), start_drains)
+                _request_roster_edit(leader, _create_request(leader, command, order, respond), start_drains)
 
         self._run_request(drain, callback)
 
@@ -331,7 +330,7 @@ class Coordinator:
             _check_workers(leader, workers)
             command = Command(CommandKind.UNCORDON, tuple(workers))
             respond = _map_result(done, lambda _: None)
-            _request_roster_edit(leader, self._create_request(command, order, respond), cancel_drains)
+            _request_roster_edit(leader, _create_request(leader, command, order, respond), cancel_drains)
 
         self._run_request(uncordon, callback)
 
@@ -361,7 +360,7 @@ class Coordinator:
                 command = Command(command.kind, value=float(value))
             respond = _map_result(done, lambda first_step: ControlRecord(kind, first_step, command.value))
             leader.controls.request_control(
-                self._create_request(command, order, respond),
+                _create_request(leader, command, order, respond),
                 leader.health.find_halt,
                 leader.list_slow_stages,
             )
@@ -385,7 +384,7 @@ class Coordinator:
                 )
             command = Command(CommandKind.RECOVER, tuple(sorted(set(stages))))
             respond = _map_result(done, lambda _: None)
-            _request_roster_edit(leader, self._create_request(command, order, respond), start_recoveries)
+            _request_roster_edit(leader, _create_request(leader, command, order, respond), start_recoveries)
 
         self._run_request(recover, callback)
 
@@ -475,17 +474,6 @@ class Coordinator:
             listener(record)
         self._step_due_time = self._context.get_time()
 
-    def _create_ticket(self) -> int:
-        # Two histories can have the same term, so its tickets start at an offset that is random per process.
-        offset = self._context.incarnation % (TICKETS_PER_TERM // 2)
-        self._issued_ticket = max(self._issued_ticket, self.get_term() * TICKETS_PER_TERM + offset) + 1
-        return self._issued_ticket
-
-    def _create_request(
-        self, command: Command, order: CommandOrder, callback: ResultCallback[int]
-    ) -> CommandRequest:
-        return CommandRequest(command, order, self._create_ticket(), callback)
-
     def _get_working_leader(self) -> Leader:
         node = self.get_node()
         if (refusal := node.find_refusal()) is not None:
@@ -533,6 +521,12 @@ class Coordinator:
 
 def _map_result(callback: ResultCallback[T], convert: Callable[[int], T]) -> ResultCallback[int]:
     return lambda result: callback(result if isinstance(result, LivestageError) else convert(result))
+
+
+def _create_request(
+    leader: Leader, command: Command, order: CommandOrder, callback: ResultCallback[int]
+) -> CommandRequest:
+    return CommandRequest(command, order, leader.tickets.create_ticket(), callback)
 
 
 def _request_roster_edit(leader: Leader, request: CommandRequest, edit: Callable[[Roster], None]) -> None:

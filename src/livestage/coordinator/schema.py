@@ -29,6 +29,7 @@ GENERATION_KEY = "guard/generation"
 HEAD_KEY = "guard/head"
 TAIL_KEY = "guard/tail"
 ARCHIVED_KEY = "guard/archived"
+TICKET_KEY = "guard/ticket"
 COUNTER_KEYS = (
     MEMBERSHIP_VERSION_KEY,
     SETTINGS_VERSION_KEY,
@@ -36,6 +37,7 @@ COUNTER_KEYS = (
     HEAD_KEY,
     TAIL_KEY,
     ARCHIVED_KEY,
+    TICKET_KEY,
 )
 """Integers that only increase. An absent key is 0."""
 ACKNOWLEDGED_KEYS = frozenset({TAIL_KEY, HEAD_KEY, SETTINGS_VERSION_KEY})

@@ -110,6 +110,7 @@ class TransactionWriter:
             schema.TAIL_KEY: encode_counter(state.tail),
             schema.ARCHIVED_KEY: encode_counter(state.archived_step),
             schema.SETTINGS_VERSION_KEY: encode_counter(state.counters[schema.SETTINGS_VERSION_KEY]),
+            schema.TICKET_KEY: encode_counter(state.counters[schema.TICKET_KEY]),
         }
 
     def _create_transaction(self, draft: Draft) -> Transaction:

@@ -1,15 +1,16 @@
 """Operator commands, and the rule by which each takes effect once and in order.
 
 A sender first takes a ticket from the leader, and sends it with every attempt. Tickets increase across
-terms. The leader stores a receipt in the transaction that applies a command. It answers a repeat from the
-receipt, and refuses a command that would undo one with a higher ticket.
+terms and histories. The leader stores a receipt in the transaction that applies a command. It answers a
+repeat from the receipt, and refuses a command that would undo one with a higher ticket.
 """
 
 import enum
 
 from msgspec import Struct
 
-TICKETS_PER_TERM = 1 << 32
+TICKETS_PER_SECOND = 1_000_000
+"""Keeps tickets below 2^53, which every JSON parser reads exactly."""
 MAX_HISTORY_SIZE = 2048
 """Of receipts and their targets together."""
 

@@ -5,15 +5,17 @@ state on which it rests was current.
 """
 
 from collections.abc import Callable
+from functools import partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from livestage.coordinator import schema
+from livestage.coordinator.context import Context
 from livestage.coordinator.errors import ConflictError, ResultCallback, UnavailableError
 from livestage.coordinator.schema import Settings, StoredState, decode_value, encode_value
 from livestage.coordinator.transactions import Draft
-from livestage.protocol.commands import Command, CommandOrder, Receipt
+from livestage.protocol.commands import TICKETS_PER_SECOND, Command, CommandOrder, Receipt
 from livestage.protocol.errors import InvalidInputError, LivestageError
 
 
@@ -24,6 +26,38 @@ class CommandRequest(NamedTuple):
     """Issued when the request arrived."""
     callback: ResultCallback[int]
     """Receives the first step that the command affects."""
+
+
+class TicketIssuer:
+    """A hybrid logical clock. The stored counter orders one history's tickets, whatever the clocks show.
+
+    Two histories share no counter, so only the Unix time can order their tickets.
+    """
+
+    def __init__(self, context: Context, state: StoredState) -> None:
+        self._context = context
+        self._state = state
+        self._last_ticket = self.get_stored_ticket()
+        self._replies: list[Callable[[], None]] = []
+
+    def get_stored_ticket(self) -> int:
+        return self._state.counters[schema.TICKET_KEY]
+
+    def create_ticket(self) -> int:
+        """Return a ticket, which the next transaction stores."""
+        clock_ticket = int(self._context.environment.get_unix_time() * TICKETS_PER_SECOND)
+        self._last_ticket = max(self._last_ticket + 1, clock_ticket)
+        return self._last_ticket
+
+    def request_ticket(self, callback: Callable[[int], None]) -> None:
+        """Pass a ticket once it is stored, so that every later leader issues higher ones."""
+        self._replies.append(partial(callback, self.create_ticket()))
+
+    def add_tickets(self, draft: Draft) -> None:
+        if self._last_ticket > self.get_stored_ticket():
+            draft.counters[schema.TICKET_KEY] = self._last_ticket
+            draft.on_applied += self._replies
+            self._replies = []
 
 
 def add_command_once(

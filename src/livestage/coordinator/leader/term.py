@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from livestage.coordinator import schema
 from livestage.coordinator.context import Context
 from livestage.coordinator.leader.assignments import Assignments
+from livestage.coordinator.leader.commands import TicketIssuer
 from livestage.coordinator.leader.committer import Committer, VoteCheck, VotePhase
 from livestage.coordinator.leader.controls import PIPELINE_DEPTH, Controls, get_last_runnable_step
 from livestage.coordinator.leader.extra_holders import ExtraHolders
@@ -69,6 +70,7 @@ class Leader:
         self.fleet = Fleet(context, state, set(peers.list_workers()))
         self.sequencer = Sequencer(context, state, self.writer, peers, pending, log)
         self.committer = Committer(context, state, self.fleet, log)
+        self.tickets = TicketIssuer(context, state)
         self.controls = Controls(context, state, self.committer.discard_votes)
         self.migrations = Migrations(context, state, self.fleet)
         self.health = Health(context, state, peers, self.fleet, self.clock, self.committer)
@@ -212,11 +214,13 @@ class Leader:
         """Add one proposal, since each reads what the others write. Commits and passes take turns."""
         if self.fleet.get_rollback_evidence() is not None:
             self.controls.add_command(draft)  # A worker that reports falsely can still be revoked.
+            self.tickets.add_tickets(draft)
             return
         proposers = [self._add_commit, self._add_membership_change][:: -1 if self._was_commit_last else 1]
         any(propose(draft) for propose in (self.controls.add_command, *proposers, self._add_floor))
         self._was_commit_last = schema.HEAD_KEY in draft.counters
         self.sequencer.add_accepted_batches(draft)
+        self.tickets.add_tickets(draft)
         # Archiving joins another write. Confirmations of the term do not count, or polling would prevent it.
         if draft.counters or self.context.get_time() - self._write_time > TIMEOUTS.retry_s:
             self.sequencer.add_archived_records(draft)
