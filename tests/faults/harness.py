@@ -37,6 +37,8 @@ DEFAULT_SHARD_COUNT = 1
 class Setup:
     stage_count: int = 2
     holders_per_stage: int = 2
+    has_exact_holders: bool = False
+    """The test needs `holders_per_stage` holders with shards too, for example to make each vote necessary."""
     spare_count: int = 1
     stopped_count: int = 0
     """That many of the servers are not started."""
@@ -54,22 +56,19 @@ class Setup:
         return phase if self.shard_count == 1 else "step_end"
 
     @property
-    def computation_count(self):
-        """A shard is computed twice, unless that would turn the test's spares into holders."""
-        return 1 if self.spare_count > 0 and self.holders_per_stage < 2 * self.shard_count else 2
-
-    @property
-    def serial_shard_count(self):
-        """The most shards that a holder computes. It multiplies the step period, which keeps the load."""
-        return -(-self.shard_count * self.computation_count // self.holders_per_stage)
+    def holder_count(self):
+        """Of a stage. Where the leader would promote the spares, each shard gets `holders_per_stage`."""
+        if self.spare_count == 0 or self.has_exact_holders or self.holders_per_stage >= 2 * self.shard_count:
+            return self.holders_per_stage
+        return self.holders_per_stage * self.shard_count
 
     def get_job_keys(self):
         if self.shard_count == 1:
             return {"model": f"{model.__name__}:GatedModel"}
+        module_name = "tests.faults.exact_holders" if self.has_exact_holders else model.__name__
         return {
-            "model": f"{model.__name__}:ShardedGatedModel",
+            "model": f"{module_name}:ShardedGatedModel",
             "data_parallel_size": self.shard_count,
-            "computations_per_shard": self.computation_count,
             "gradient_bits": self.gradient_bits,
             "matmul_precision": "int8",
             "boundary_bits": 16,
@@ -132,12 +131,12 @@ class FaultRun(ScenarioRunner):
         """Replace the next generated batches."""
         self._gate_directory = output_directory / "gates"
         self._gate_directory.mkdir()
-        server_count = setup.stage_count * setup.holders_per_stage + setup.spare_count
+        server_count = setup.stage_count * setup.holder_count + setup.spare_count
         job = ScenarioJob(
             stage_count=setup.stage_count,
             stage_state_mb=1.0,
-            step_period_s=setup.step_period_s * setup.serial_shard_count,
-            holders_per_stage=setup.holders_per_stage,
+            step_period_s=setup.step_period_s,
+            holders_per_stage=setup.holder_count,
         )
         fleet = ScenarioFleet(server_count=server_count, link_mbps=(setup.link_mbps,))
         scenario = Scenario(name=body.__name__, duration_s=MAX_DURATION_S, job=job, fleet=fleet)
@@ -151,7 +150,7 @@ class FaultRun(ScenarioRunner):
             name="faults",
             stage_count=setup.stage_count,
             microbatch_count=model.MICROBATCH_COUNT * setup.shard_count,
-            holders_per_stage=setup.holders_per_stage,
+            holders_per_stage=setup.holder_count,
             options={
                 "gate_directory": str(self._gate_directory),
                 "width": setup.width,
@@ -243,7 +242,7 @@ class FaultRun(ScenarioRunner):
 
         def is_steady():
             status, cluster = self.client.get_status(), self.cluster
-            holder_count = self.setup.holders_per_stage
+            holder_count = self.setup.holder_count
             live_names = {*status.live_coordinators, *(w.name for w in status.workers if w.is_live)}
             return (
                 live_names == set(filter(cluster.is_running, cluster.node_names))

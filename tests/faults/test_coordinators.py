@@ -211,7 +211,7 @@ def test_frozen_holder_and_leader_are_replaced_and_count_no_more(tmp_path):
         steps = range(first_step, run.recorder.head + 1)
         assert min(run.client.get_commit_record(step).term for step in steps) >= new.term
 
-    run_fault_test(tmp_path, run_body)
+    run_fault_test(tmp_path, run_body, has_exact_holders=True)
 
 
 def test_both_sides_of_a_partition_have_a_leader_and_two_holders_of_every_stage(tmp_path):
@@ -263,4 +263,4 @@ def test_clone_of_a_running_holder_is_not_a_second_copy(tmp_path):
             shutil.rmtree(cluster.get_data_directory(host))
             run.wait_for_commits()
 
-    run_fault_test(tmp_path, run_body, stopped_count=1)
+    run_fault_test(tmp_path, run_body, stopped_count=1, has_exact_holders=True)

@@ -89,7 +89,7 @@ def test_flipped_bit_in_a_chunk(tmp_path):
         run.wait_for_commits()
         assert learner in run.history.commits[-1].summary.voters[1]
 
-    run_fault_test(tmp_path, run_body)
+    run_fault_test(tmp_path, run_body, has_exact_holders=True)
 
 
 def flip_bit_and_restart(run, name, pattern, index):

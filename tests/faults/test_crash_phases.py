@@ -84,7 +84,7 @@ def test_crash_in_each_phase_of_a_migration(tmp_path, role):
     def run_body(run):
         crash_in_each_migration_phase(run, role)
 
-    run_fault_test(tmp_path, run_body)
+    run_fault_test(tmp_path, run_body, has_exact_holders=True)
 
 
 @contextlib.contextmanager
@@ -120,7 +120,7 @@ def test_holder_crash_in_each_phase_of_a_commit(tmp_path):
             run.start_nodes([victim, learner])
             run.wait_for_commits(crash_s)
 
-    run_fault_test(tmp_path, run_body)
+    run_fault_test(tmp_path, run_body, has_exact_holders=True)
 
 
 def list_etcd_members(names):

@@ -73,7 +73,7 @@ def test_holder_that_reaches_the_coordinators_but_not_its_neighbors(tmp_path, ho
             assert count_copies(run) <= copy_count + 1
             assert count_stuck_incidents(run) <= stuck_count + (holder_count == 2)
 
-    run_fault_test(tmp_path, run_body, stage_count=3, holders_per_stage=holder_count)
+    run_fault_test(tmp_path, run_body, stage_count=3, holders_per_stage=holder_count, has_exact_holders=True)
 
 
 def list_connections(run, name, peers):
@@ -132,7 +132,9 @@ def test_handoffs_that_compete_with_activations_keep_the_bits(tmp_path):
         assert run.history.faults == []
 
     settings = {"stage_count": 3, "spare_count": 2, "row_count": 256, "hidden_width": 2048}
-    report = run_fault_test(tmp_path, run_body, **settings, step_period_s=0, link_mbps=link_mbps)
+    report = run_fault_test(
+        tmp_path, run_body, **settings, has_exact_holders=True, step_period_s=0, link_mbps=link_mbps
+    )
     assert [migration["completed"] for migration in report["migrations"]] == [True, True]
 
 
@@ -182,7 +184,7 @@ def test_copy_that_outlasts_the_timeouts_finishes_once_or_fails_clearly(tmp_path
 
     # With 8 bits, a sharded step's record is as large as an unsharded one.
     settings = {"spare_count": 2, "stopped_count": 2, "row_count": 512, "gradient_bits": 8}
-    run_fault_test(tmp_path, run_body, holders_per_stage=holder_count, **settings)
+    run_fault_test(tmp_path, run_body, holders_per_stage=holder_count, has_exact_holders=True, **settings)
 
 
 def read_resources(run, name):
