@@ -108,9 +108,10 @@ def create_client(network, tls, members, digests, state_bytes):
     status = SimpleNamespace(
         head=STEP,
         summary="idle",
+        throttle_s=0.0,
         stages=[SimpleNamespace(holders=names) for names in members],
         workers=[
-            SimpleNamespace(name=name, address=f"{network.get_address(name)}:{PORT}")
+            SimpleNamespace(name=name, address=f"{network.get_address(name)}:{PORT}", is_draining=False)
             for names in members
             for name in names
         ],

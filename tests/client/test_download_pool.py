@@ -54,7 +54,7 @@ class FakeClient:
 
         peer.environment.set_message_handler(handle_message)
         port = peer.call(lambda: peer.environment.listen("127.0.0.1:0"))
-        self.workers.append(SimpleNamespace(name=name, address=f"127.0.0.1:{port}"))
+        self.workers.append(SimpleNamespace(name=name, is_draining=False, address=f"127.0.0.1:{port}"))
 
     def get_manifest(self):
         return SimpleNamespace(job_id="job", stages=self.members)

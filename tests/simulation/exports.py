@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 from livestage.protocol.digests import Buffer
 from livestage.protocol.state import StateDescriptor, describe_state
-from livestage.transfer.export import Exporter, ExportPhase
+from livestage.transfer.export import Exporter, ExportPhase, rank_export_sources
 from tests.simulation.cluster import Cluster
 from tests.simulation.scheduler import Violation
 
@@ -59,7 +59,7 @@ class ExportClient:
         if status := self._cluster.get_status():
             for worker in status.workers:
                 self._process.set_address(worker.name, worker.address)
-            members = [stage.holders + stage.learners for stage in status.stages]
+            members = rank_export_sources(status)
             self._process.call_later(
                 API_LATENCY_S,
                 self.exporter.update_cluster,

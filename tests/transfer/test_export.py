@@ -228,3 +228,12 @@ def test_progress_timeout_is_suspended_while_steps_are_throttled(path):
     assert cluster.exporter.phase is ExportPhase.DOWNLOADING
     cluster.finish()
     assert "no progress" in str(cluster.exporter.error)
+
+
+def test_other_members_are_asked_if_the_preferred_ones_do_not_answer(path):
+    cluster = ExportCluster(path, 0.5)
+    for name in cluster.members[1]:
+        cluster.silence_holder(name)
+    cluster.members[1].insert(0, "leading")
+    cluster.start_holder("leading", 1)
+    assert cluster.check_snapshot() > 5

@@ -24,6 +24,7 @@ def test_late_offer_decides_whether_a_copy_is_published(
 ) -> None:
     outbox = Mock(now=0.0)
     view = Mock(head=HEAD, is_urgent=is_urgent, is_copy_deferred=False, get_copy_sources=lambda: ["source"])
+    view.get_other_members = list
     copy = StateCopy(Mock(outbox=outbox, stage=0, state_bytes=0), Mock())
     copy.partial = Mock(header=Mock(version=COPIED_VERSION), find_dirty_chunks=lambda descriptor: [0])
     copy.phase = CopyPhase.DOWNLOADING

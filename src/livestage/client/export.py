@@ -17,7 +17,7 @@ from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.job import JobManifest
 from livestage.protocol.status import ClusterStatus
 from livestage.storage.files import LocalFileSystem, lock_directory, publish_file
-from livestage.transfer.export import DEFAULT_PROGRESS_TIMEOUT_S, Exporter, ExportPhase
+from livestage.transfer.export import DEFAULT_PROGRESS_TIMEOUT_S, Exporter, ExportPhase, rank_export_sources
 
 ProgressCallback = Callable[[int, int], None]
 """Receives the bytes downloaded and the total."""
@@ -160,8 +160,7 @@ class _ExportDriver:
     def _update_cluster(self, status: ClusterStatus) -> None:
         self._status_time = time.monotonic()
         self._peer.update_addresses(status)
-        # A learner would delay its own catch-up, so it serves only a stage that has no live holder.
-        members = [stage.holders or stage.learners for stage in status.stages]
+        members = rank_export_sources(status)
         is_throttled = status.throttle_s > 0 and status.halt is None
         self._peer.call(partial(self._exporter.update_cluster, status.head, members, is_throttled))
 

@@ -6,6 +6,9 @@ A member pins the oldest version that it has at or after the requested step. The
 the head. If a stage has already passed it, the exporter asks for a step ahead of the head, further ahead
 each time, and returns to the head if the head stops short of that step.
 
+A pin costs its member an image, and often a checkpoint or a spill. So only `PINNING_MEMBER_COUNT` members of
+each stage are asked, and the others only if those do not answer.
+
 Invariant: every chunk that reaches the sink after `begin(step, ...)` matches the commit record of `step`.
 """
 
@@ -21,7 +24,10 @@ from livestage.protocol.digests import Buffer
 from livestage.protocol.environment import Environment, Lane
 from livestage.protocol.errors import LivestageError
 from livestage.protocol.messages import NO_VERSION, Message, PinRelease, PinRequest, PinResponse, ReadResponse
+from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.protocol.state import StateDescriptor
+from livestage.protocol.status import ClusterStatus
+from livestage.protocol.timeouts import TIMEOUTS
 from livestage.transfer.download import StateDownload, is_descriptor_valid
 from livestage.transfer.pins import PIN_LEASE_S
 from livestage.transfer.reader import RangeReader
@@ -32,6 +38,7 @@ DEFAULT_PROGRESS_TIMEOUT_S = 60.0
 MAX_DOWNLOAD_ATTEMPTS = 5
 MAX_UNWRITTEN_BYTES = 64 << 20
 MAX_LEAD_STEPS = 1024
+PINNING_MEMBER_COUNT = 2
 TICK_INTERVAL_S = 0.1
 PIN_RETRY_INTERVAL_S = 0.5
 PIN_RENEWAL_INTERVAL_S = PIN_LEASE_S / 6
@@ -40,6 +47,15 @@ IDLE_HEAD_S = 1.0
 MISSED_PIN_TIMEOUT_S = 0.3
 LOST_PIN_TIMEOUT_S = 5.0
 """How long a stage may offer only newer versions, before and during the download."""
+
+
+def rank_export_sources(status: ClusterStatus) -> list[list[str]]:
+    """Return each stage's possible sources, with those last that stay and that commits need least.
+
+    A learner would delay its own catch-up, so it serves only a stage that has no live holder.
+    """
+    staying = {worker.name for worker in status.workers if not worker.is_draining}
+    return [sorted(stage.holders or stage.learners, key=staying.__contains__) for stage in status.stages]
 
 
 class ExportSink(Protocol):
@@ -105,14 +121,23 @@ class _Stage:
     passed_since_s: float = math.inf
     """Since when members offer only newer versions."""
     download: Download | None = None
+    waiting_since_s: float = math.inf
+    """Since when the chosen step is committed, and the stage has no source with a verified offer."""
+    asks_all_members: bool = False
 
     @property
     def is_complete(self) -> bool:
         return self.download is not None and self.download.is_complete
 
     def get_reserved_sources(self) -> Sequence[str]:
-        """An export loads every stage at once, so it keeps to one pipeline replica."""
-        return self.members[:-1]
+        """An export loads every stage at once, so it avoids the leading replicas, or at least one of them."""
+        return self.members[:-1][:QUORUM_SIZE]
+
+    def select_pinning_members(self, has_source: bool) -> list[str]:
+        """A source keeps its pin while it is missing from the leader's status, or has been released."""
+        asked = [name for name in self.members if name in self.request_times_s]
+        preferred = self.members if self.asks_all_members else self.members[-PINNING_MEMBER_COUNT:]
+        return list(dict.fromkeys([*asked, *self.offers, *(() if has_source else preferred)]))
 
     def has_source(self, member: str) -> bool:
         if self.download is None or self.download.is_complete:
@@ -172,7 +197,7 @@ class Exporter:
         return self.phase in (ExportPhase.PINNING, ExportPhase.DOWNLOADING)
 
     def update_cluster(self, head: int, members: Sequence[Sequence[str]], is_throttled: bool = False) -> None:
-        """`members` has the live members of each stage, whose addresses the environment knows.
+        """`members` is the result of `rank_export_sources`. The environment knows their addresses.
 
         `is_throttled` suspends the progress timeout, since members may then serve only learners.
         """
@@ -239,8 +264,12 @@ class Exporter:
         now_s = self._environment.get_time()
         for stage in self._stages:
             has_source = any(map(stage.has_source, stage.offers))
-            # A source keeps its pin while it is missing from the leader's status, or has been released.
-            for name in dict.fromkeys([*stage.members, *stage.offers]):
+            is_waiting = self.step <= self._head and not (
+                has_source and self.phase is ExportPhase.DOWNLOADING
+            )
+            stage.waiting_since_s = min(stage.waiting_since_s, now_s) if is_waiting else math.inf
+            stage.asks_all_members |= not has_source and now_s - stage.waiting_since_s >= TIMEOUTS.demotion_s
+            for name in stage.select_pinning_members(has_source):
                 is_settled = stage.has_source(name) or (has_source and name not in stage.offers)
                 is_renewal = is_settled and self.phase is ExportPhase.DOWNLOADING
                 interval_s = PIN_RENEWAL_INTERVAL_S if is_renewal else PIN_RETRY_INTERVAL_S
@@ -273,6 +302,7 @@ class Exporter:
         stage.offers.pop(sender, None)
         if any(map(stage.has_source, stage.offers)):
             self._environment.send(sender, PinRelease())
+            del stage.request_times_s[sender]
         else:
             stage.passed_since_s = min(stage.passed_since_s, now_s)
 

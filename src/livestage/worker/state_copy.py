@@ -18,6 +18,7 @@ from livestage.protocol.catch_up import estimate_catch_up
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import check_invariant
 from livestage.protocol.messages import NO_VERSION, PinRelease, PinRequest, PinResponse, View
+from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.protocol.state import StateImage
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.storage.checkpoints import CheckpointHeader
@@ -59,6 +60,21 @@ def is_chunk_round_faster(offer: PinResponse, version: int, dirty_bytes: int, by
         0, offer.version - version, offer.record_bytes, offer.step_compute_s, bytes_per_s
     )
     return offer.first_record_step > version + 1 or dirty_bytes / bytes_per_s < replay.work_s
+
+
+def find_surplus_sources(view: View) -> list[str]:
+    """Return the first holders, which a copy does not ask for a pin while the others answer.
+
+    A pin costs an image, and often a checkpoint or a spill. The others include one staying holder for each
+    learner and two more. If all those fail, the copy starts again, so the surplus must be able to commit.
+    """
+    members = view.get_other_members()
+    holders = [peer for peer in members if peer.is_holder]
+    missing_count = 1 + len(members) - len(holders) + QUORUM_SIZE
+    while holders and missing_count:
+        missing_count -= not holders.pop().is_draining
+    can_commit = sum(not peer.is_draining for peer in holders) >= QUORUM_SIZE
+    return [peer.name for peer in holders] if can_commit else []
 
 
 class StateCopy:
@@ -183,13 +199,14 @@ class StateCopy:
         interval_s = PIN_RENEWAL_INTERVAL_S if self.is_receiving else TIMEOUTS.retry_s
         # While no source reaches the head, any version from the floor on is a start from which steps can run.
         self._first_request_time = min(self._first_request_time, self._outbox.now)
-        is_unanswered = (
-            self.partial is None and self._outbox.now - self._first_request_time > TIMEOUTS.demotion_s
-        )
-        min_version = view.retention_floor if is_unanswered else view.head
+        unanswered_s = self._outbox.now - self._first_request_time if self.partial is None else 0.0
+        min_version = view.retention_floor if unanswered_s > TIMEOUTS.demotion_s else view.head
         request = PinRequest(self._context.stage, self.version if is_downloading else min_version)
-        # Unused sources keep their pins too, so that the departure of the others costs nothing.
+        lacks_source = not self.is_receiving if is_downloading else self._are_records_missing
+        surplus = [] if lacks_source or unanswered_s > TIMEOUTS.silence_s else find_surplus_sources(view)
         for name in view.get_copy_sources():
+            if name in surplus and name not in self._request_times:
+                continue
             if self._outbox.now - self._request_times.get(name, -math.inf) >= interval_s:
                 self._request_times[name] = self._outbox.now
                 self._outbox.send(name, request)
