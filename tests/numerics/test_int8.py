@@ -8,7 +8,8 @@ import pytest
 import torch
 
 from livestage.compute.numerics import _native, activate_profile
-from livestage.compute.numerics.int8 import QuantizedWeight, compute_parameter_gradients
+from livestage.compute.numerics.int8 import QuantizedWeight, WeightGradient, compute_parameter_gradients
+from livestage.compute.step.gradient_codec import GradientCodec
 
 BLOCK_DEPTH = 1024
 SHAPES = [
@@ -138,6 +139,23 @@ def test_denormal_mode_of_the_caller_changes_no_bit() -> None:
     actual = compute_products(*operands)
     torch.set_flush_denormal(False)
     assert all(map(torch.equal, actual, expected))
+
+
+@pytest.mark.parametrize("bits", [32, 2])
+@pytest.mark.parametrize("shape", [(1, 1, 64), (37, 301, 192), (1100, 21, 1664)], ids=str)
+def test_encoded_product_equals_the_encoding_of_the_product(shape, bits) -> None:
+    inputs, weight, gradients = create_operands(*shape)
+    gradient, codec = WeightGradient([gradients], [inputs]), GradientCodec(bits, 7)
+    gradient.write_values(weight, accumulate=False)
+    block_count = weight.numel() // 64
+    bounds = sorted({64 * index for index in (0, 1, block_count // 3, block_count - 1, block_count)})
+    for start, stop in itertools.pairwise(bounds):
+        actual, expected = (memoryview(bytearray(codec.get_encoded_size(stop - start))) for _ in range(2))
+        codec.encode_product(gradient, range(start, stop), 640 + start, 3, actual)
+        codec.encode(weight.numpy().ravel()[start:stop], 640 + start, 3, expected)
+        assert actual == expected
+    with pytest.raises(ValueError, match=f"start={start + 64}"):
+        codec.encode_product(gradient, range(start + 64, stop + 64), 0, 3, actual)
 
 
 def test_mismatched_operands_are_refused() -> None:

@@ -117,6 +117,8 @@ class TorchStageExecutor:
             with torch.enable_grad():
                 flags = read_flags()
         gradients.select_layers()
+        if config.matmul_precision == "int8":  # Otherwise the stages would quantize one after another.
+            gradients.set_quantized_weights(state.quantized_weights)
         if config.data_parallel_size > 1:
             state.attributes.enable_write_tracking()
         self.built = BuiltStage(config, self._stage, self._model, module, state, gradients, flags)

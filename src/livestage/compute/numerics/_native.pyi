@@ -90,13 +90,15 @@ def compute_int8_input_gradient(
 ) -> None:
     """Write `output_gradients @ weight` to `input_gradients`."""
 
-def compute_int8_weight_gradient(
-    shape: tuple[int, int],
-    output_gradients: list[_Floats],
-    inputs: list[_Floats],
-    accumulate: bool,
-    weight_gradient: _Floats,
-    bias_gradient: _Floats,
-    /,
+def pack_int8_weight_gradient(
+    shape: tuple[int, int], output_gradients: list[_Floats], inputs: list[_Floats], bias_gradient: _Floats, /
+) -> object:
+    """Quantize the rows in two lists, and return them as `operands`. Write `bias_gradient`."""
+
+def write_int8_weight_gradient(operands: object, accumulate: bool, target: _Floats, /) -> None:
+    """See `WeightGradient.write_values`."""
+
+def encode_int8_weight_gradient(
+    operands: object, bits: int, seed: int, offset: int, start: int, count: int, shard: int, output: Buffer, /
 ) -> None:
-    """Write both gradients, given the rows in two lists. With `accumulate`, add to `weight_gradient`."""
+    """See `GradientCodec.encode_product`."""

@@ -53,27 +53,37 @@ class QuantizedWeight:
         return result
 
 
+class WeightGradient:
+    """`output_gradients.T @ inputs`, kept as its quantized operands.
+
+    The bits depend on the sequence of rows, and not on its division into tensors.
+    """
+
+    def __init__(self, output_gradients: Sequence[torch.Tensor], inputs: Sequence[torch.Tensor]) -> None:
+        shape = output_gradients[0].shape[-1], inputs[0].shape[-1]
+        self.bias_gradient = inputs[0].new_empty(shape[0])
+        self.operands = _native.pack_int8_weight_gradient(
+            shape,
+            list(map(_read_array, output_gradients)),
+            list(map(_read_array, inputs)),
+            self.bias_gradient.numpy(),
+        )
+
+    def write_values(self, out: torch.Tensor, accumulate: bool) -> None:
+        """Store the product in the contiguous `out` or, with `accumulate`, add it."""
+        _native.write_int8_weight_gradient(self.operands, accumulate, out.detach().numpy())
+
+
 def compute_parameter_gradients(
     output_gradients: Sequence[torch.Tensor],
     inputs: Sequence[torch.Tensor],
     out: torch.Tensor,
     accumulate: bool,
 ) -> torch.Tensor:
-    """Store the weight gradient in the contiguous `out` or, with `accumulate`, add it. Return the bias's.
-
-    The bits depend on the sequence of rows, and not on its division into tensors.
-    """
-    output_count, input_count = out.shape
-    bias_gradient = out.new_empty(output_count)
-    _native.compute_int8_weight_gradient(
-        (output_count, input_count),
-        list(map(_read_array, output_gradients)),
-        list(map(_read_array, inputs)),
-        accumulate,
-        out.detach().numpy(),
-        bias_gradient.numpy(),
-    )
-    return bias_gradient
+    """Write the `WeightGradient` to `out`, and return the bias's gradient."""
+    gradient = WeightGradient(output_gradients, inputs)
+    gradient.write_values(out, accumulate)
+    return gradient.bias_gradient
 
 
 def _read_array(tensor: torch.Tensor) -> NDArray[np.float32]:

@@ -8,6 +8,7 @@ import numpy as np
 import numpy.typing as npt
 
 from livestage.compute.numerics import _native
+from livestage.compute.numerics.int8 import WeightGradient
 from livestage.protocol.digests import Buffer
 
 BLOCK_ELEMENT_COUNT = 64
@@ -37,6 +38,14 @@ class GradientCodec:
 
     def encode(self, values: Floats, offset: int, shard: int, output: memoryview) -> None:
         _native.encode_gradient(self.bits, self.seed, offset, values, shard, output)
+
+    def encode_product(
+        self, gradient: WeightGradient, elements: range, offset: int, shard: int, output: memoryview
+    ) -> None:
+        """Like `encode`, but `elements` are computed in the cache. Rows must consist of whole blocks."""
+        _native.encode_int8_weight_gradient(
+            gradient.operands, self.bits, self.seed, offset, elements.start, len(elements), shard, output
+        )
 
     def add(self, pieces: Sequence[Buffer], offset: int, element_count: int, output: memoryview) -> float:
         """Encode the sum of `pieces`, added in order. Return the squared norm of what `output` decodes to."""

@@ -66,7 +66,9 @@ class GradientSlices:
         segments, state = self._get_segments(slice_index), self._stage.state
         parameters = {segment.parameter for segment in segments}
         self._stage.gradients.compute_selected(parameters, state.find_gradient_storage)
-        header = _Header(slice_index, [segment.parameter.grad is not None for segment in segments])
+        packed = self._stage.gradients.packed_gradients
+        presence = [item.parameter in packed or item.parameter.grad is not None for item in segments]
+        header = _Header(slice_index, presence)
         reduction = Reduction()
         if slice_index == 0 and state.has_overflowed_buffer():
             reduction = Reduction(loss, math.inf)
@@ -76,7 +78,10 @@ class GradientSlices:
             header.state = encode_shard_state(state, attributes) if shard == 0 else None
         payload, outputs = self._allocate_payload(header)
         for segment in segments:
-            if (gradient := segment.parameter.grad) is not None:
+            if (product := packed.get(segment.parameter)) is not None:
+                elements = range(segment.start, segment.stop)
+                self._codec.encode_product(product, elements, segment.offset, shard, outputs[segment])
+            elif (gradient := segment.parameter.grad) is not None:
                 gradient = segment.parameter.grad = gradient.detach().to_dense().contiguous()
                 values = gradient.view(-1)[segment.start : segment.stop].float().numpy()
                 self._codec.encode(values, segment.offset, shard, outputs[segment])

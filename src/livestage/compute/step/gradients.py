@@ -6,6 +6,7 @@ over all rows also writes the gradient once, where autograd reads and writes it 
 
 import contextlib
 import functools
+from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Set
 from typing import Any
 
@@ -14,9 +15,11 @@ from torch import nn
 from torch.overrides import TorchFunctionMode, redispatch_function
 
 from livestage.compute.numerics import compute_squared_norm
+from livestage.compute.numerics.int8 import WeightGradient
 from livestage.compute.state.quantized_weights import QuantizedWeights
 from livestage.compute.step.dense_block import FusedBlock, fuse_dense_blocks
 from livestage.compute.step.flat_gradient import FlatGradient
+from livestage.compute.step.gradient_codec import BLOCK_ELEMENT_COUNT
 from livestage.compute.step.linear import DeferredLinear, LinearMode
 
 
@@ -28,6 +31,7 @@ class StageGradients:
         self._parameters = list(module.parameters())
         self.trainable_parameters: list[nn.Parameter] = []
         """As the build left them. A pass can change `requires_grad`."""
+        self.packed_gradients: dict[nn.Parameter, WeightGradient] = {}
         self._flat_gradients: dict[int, FlatGradient] = {}
         self.direct_blocks: list[FusedBlock] = []
         """All layers of the stage, if its int8 passes need neither model code nor autograd."""
@@ -89,6 +93,7 @@ class StageGradients:
                 gradients[index] = gradients[index].clone()
 
     def clear(self) -> None:
+        self.packed_gradients.clear()
         for parameter in self._parameters:
             parameter.grad = None
         for layer in self._layers:
@@ -103,15 +108,20 @@ class StageGradients:
     def compute_selected(
         self, parameters: Set[nn.Parameter], find_storage: Callable[[], Mapping[nn.Parameter, torch.Tensor]]
     ) -> None:
-        """Like `compute_deferred`, for only the layers that use one of `parameters`."""
-        layers = [
-            layer
-            for layer in self._layers
-            if layer.inputs and (layer.weight in parameters or layer.bias in parameters)
-        ]
-        storage = find_storage() if layers else {}
+        """Like `compute_deferred`, for only the layers that use one of `parameters`.
+
+        A gradient that the codec can take straight from an int8 product goes to `packed_gradients` instead.
+        """
+        layers = [layer for layer in self._layers if layer.inputs]
+        use_counts, find_storage = Counter(layer.weight for layer in layers), functools.cache(find_storage)
         for layer in layers:
-            layer.compute_gradients(storage)
+            if (weight := layer.weight) in parameters or layer.bias in parameters:
+                is_only_term = use_counts[weight] == 1 and weight.grad is None
+                is_packable = is_only_term and weight.shape[1] % BLOCK_ELEMENT_COUNT == 0
+                if is_packable and (gradient := layer.pack_gradient()) is not None:
+                    self.packed_gradients[weight] = gradient
+                else:
+                    layer.compute_gradients(find_storage())
 
     def get_flat_gradient(self, slice_count: int) -> FlatGradient:
         if slice_count not in self._flat_gradients:

@@ -9,7 +9,7 @@ import torch
 from torch import nn
 
 from livestage.compute.numerics import multiply_matrices
-from livestage.compute.numerics.int8 import compute_parameter_gradients
+from livestage.compute.numerics.int8 import WeightGradient, compute_parameter_gradients
 from livestage.compute.state.quantized_weights import QuantizedWeights
 from livestage.storage.files import allocate_buffer
 
@@ -88,10 +88,21 @@ class DeferredLinear:
             inputs, output_gradients = map(_concatenate_rows, (self.inputs, self.output_gradients))
             multiply_matrices(output_gradients.T, inputs, out=self.weight.grad, accumulate=accumulate)
             gradient = None if self.bias is None else output_gradients.sum(0)
+        self._finish_gradients(gradient)
+
+    def pack_gradient(self) -> WeightGradient | None:
+        """Like `compute_gradients`, but leave an int8 product to the caller. Otherwise do nothing."""
+        if self.quantized_weights is None or not any(input.numel() for input in self.inputs):
+            return None
+        gradient = WeightGradient(self.output_gradients, self.inputs)
+        self._finish_gradients(gradient.bias_gradient)
+        return gradient
+
+    def _finish_gradients(self, bias_gradient: torch.Tensor | None) -> None:
         self.inputs.clear()
         self.output_gradients.clear()
-        if self.bias is not None and gradient is not None:
-            self.bias.grad = gradient if self.bias.grad is None else gradient + self.bias.grad
+        if self.bias is not None and bias_gradient is not None:
+            self.bias.grad = bias_gradient if self.bias.grad is None else bias_gradient + self.bias.grad
 
 
 class _LinearFunction(torch.autograd.Function):

@@ -69,17 +69,21 @@ void decode_range(const GradientRange range, const uint8_t* payload, bool accumu
 
 }  // namespace
 
+void encode_gradient_part(const GradientRange& range, const UnalignedFloat* values, int shard,
+                          uint8_t* output) {
+  encode_range(range, values, 1 + shard % (ROTATION_COUNT - 1), output);
+}
+
 void encode_gradient(const GradientRange& range, const UnalignedFloat* values, int shard, uint8_t* output) {
   run_tasks(count_tasks(range), [&](int task) {
     const IeeeModeGuard guard;
     const int64_t start = task * TASK_ELEMENTS;
-    encode_range(slice_range(range, start, TASK_ELEMENTS), values + start, 1 + shard % (ROTATION_COUNT - 1),
-                 output + get_encoded_size(range.bits, start));
+    encode_gradient_part(slice_range(range, start, TASK_ELEMENTS), values + start, shard,
+                         output + get_encoded_size(range.bits, start));
   });
 }
 
 void decode_gradient(const GradientRange& range, const uint8_t* payload, UnalignedFloat* output) {
-  const IeeeModeGuard guard;
   decode_range(range, payload, false, output);
 }
 

@@ -1,6 +1,7 @@
 #include "codec_module.h"
 
 #include "python_arguments.h"
+#include "thread_pool.h"
 
 namespace livestage::python {
 
@@ -29,10 +30,10 @@ PyObject* decode_gradient(PyObject*, PyObject* arguments) {
   }
   range.element_count = output.len / sizeof(float);
   if (!check_payload(range, payload)) return nullptr;
-  PyThreadState* state = PyEval_SaveThread();
-  livestage::decode_gradient(range, payload.get_bytes(), static_cast<UnalignedFloat*>(output.buf));
-  PyEval_RestoreThread(state);
-  Py_RETURN_NONE;
+  return run_without_gil([&] {
+    const IeeeModeGuard guard;
+    livestage::decode_gradient(range, payload.get_bytes(), static_cast<UnalignedFloat*>(output.buf));
+  });
 }
 
 PyObject* add_gradients(PyObject*, PyObject* arguments) {

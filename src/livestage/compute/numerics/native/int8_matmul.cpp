@@ -24,6 +24,7 @@ struct Int8Product {
   const float* addend;
   int64_t addend_row_stride;
   float* c;
+  int64_t c_row_stride = b.row_count;
 };
 
 // Runs a tile of which only `height` rows and `width` columns are inside C.
@@ -50,10 +51,10 @@ void multiply_block(const Int8Product& p, int64_t first_row, int64_t stop_row, i
   tile.panel_count = divide_up(width, PANEL_ROWS);
   tile.b = p.b.get_panel(block, column / PANEL_ROWS);
   tile.b_scales = p.b.get_scales(block) + column;
-  tile.c_row_stride = column_count;
+  tile.c_row_stride = p.c_row_stride;
   tile.is_b_read_once = stop_row - first_row == p.a.row_count && p.b.count_bytes() >= MIN_STREAMED_BYTES;
   const float* addend = block > 0 ? p.c : p.addend;
-  tile.addend_row_stride = block > 0 ? column_count : p.addend_row_stride;
+  tile.addend_row_stride = block > 0 ? p.c_row_stride : p.addend_row_stride;
 
   const int64_t next_block = (block + 1) % p.b.block_count;
   const int64_t next_column = next_block > 0 ? column : (column + width) % column_count;
@@ -69,7 +70,7 @@ void multiply_block(const Int8Product& p, int64_t first_row, int64_t stop_row, i
     tile.a_scales = p.a.get_scales(block) + row;
     tile.a_sums = p.a.get_sums(block) + row;
     tile.addend = addend == nullptr ? ZEROS : addend + row * tile.addend_row_stride + column;
-    tile.c = p.c + row * column_count + column;
+    tile.c = p.c + row * p.c_row_stride + column;
     if (row + INT8_TILE_ROWS <= stop_row && width % PANEL_ROWS == 0) {
       multiply_tile(tile);
     } else {
@@ -117,16 +118,52 @@ void compute_int8_input_gradient(const float* output_gradients, int64_t row_coun
                 input_gradients);
 }
 
-void compute_int8_weight_gradient(const RowList& output_gradients, const RowList& inputs, bool accumulate,
-                                  float* weight_gradient, float* bias_gradient) {
-  PackedMatrix a(output_gradients.column_count, inputs.rows.size()),
-      b(inputs.column_count, inputs.rows.size());
-  a.data = operand_buffer.reserve<uint8_t>(a.count_bytes() + b.count_bytes());
-  b.data = a.data + a.count_bytes();
-  pack_columns(output_gradients.rows, 0, a, bias_gradient);
-  pack_columns(inputs.rows, UNSIGNED_OFFSET, b, nullptr);
-  multiply_packed(
-      {a, b, accumulate ? weight_gradient : nullptr, accumulate ? b.row_count : 0, weight_gradient});
+WeightGradient::WeightGradient(const RowList& output_gradients, const RowList& inputs, float* bias_gradient)
+    : row_count(output_gradients.column_count),
+      column_count(inputs.column_count),
+      a_(row_count, inputs.rows.size()),
+      b_(column_count, inputs.rows.size()) {
+  a_.data = memory_.reserve<uint8_t>(a_.count_bytes() + b_.count_bytes());
+  b_.data = a_.data + a_.count_bytes();
+  pack_columns(output_gradients.rows, 0, a_, bias_gradient);
+  pack_columns(inputs.rows, UNSIGNED_OFFSET, b_, nullptr);
+}
+
+void WeightGradient::write_values(bool accumulate, float* target) const {
+  multiply_packed({a_, b_, accumulate ? target : nullptr, accumulate ? column_count : 0, target});
+}
+
+void WeightGradient::encode_values(const GradientRange& range, int64_t start, int shard,
+                                   uint8_t* output) const {
+  // A task's part of the product stays in the L2 cache. Its width is whole tiles and codec blocks.
+  constexpr int64_t MAX_HEIGHT = 128, WIDTH = 768;
+  static_assert(WIDTH % TILE_COLUMNS == 0 && WIDTH % CODEC_BLOCK_ELEMENTS == 0);
+  // The padding keeps the rows in different cache sets.
+  constexpr int64_t STRIDE = WIDTH + CACHE_LINE_BYTES / sizeof(float);
+  const int64_t stop = start + range.element_count;
+  const int64_t first_row = start / column_count / INT8_TILE_ROWS * INT8_TILE_ROWS;
+  const int64_t stop_row = std::min(row_count, round_up(divide_up(stop, column_count), INT8_TILE_ROWS));
+  const int64_t height = choose_block_size(stop_row - first_row, MAX_HEIGHT, INT8_TILE_ROWS);
+  const int64_t strip_count = divide_up(stop_row - first_row, height);
+  run_tasks(strip_count * divide_up(column_count, WIDTH), [&](int task) {
+    const IeeeModeGuard guard;
+    const int64_t top = first_row + task % strip_count * height, bottom = std::min(stop_row, top + height);
+    const int64_t left = task / strip_count * WIDTH, right = std::min(column_count, left + WIDTH);
+    float* origin = operand_buffer.reserve<float>(height * STRIDE) - (top * STRIDE + left);
+    for (int64_t column = left; column < right; column += TILE_COLUMNS) {
+      for (int64_t block = 0; block < a_.block_count; ++block) {
+        multiply_block({a_, b_, nullptr, 0, origin, STRIDE}, top, bottom, column, block);
+      }
+    }
+    for (int64_t row = top; row < bottom; ++row) {
+      const int64_t row_start = row * column_count, first = std::max(start, row_start + left);
+      const int64_t count = std::min(stop, row_start + right) - first;
+      if (count <= 0) continue;
+      encode_gradient_part({range.bits, range.seed, range.offset + first - start, count},
+                           origin + row * STRIDE + first - row_start, shard,
+                           output + get_encoded_size(range.bits, first - start));
+    }
+  });
 }
 
 }  // namespace livestage

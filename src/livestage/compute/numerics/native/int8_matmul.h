@@ -5,6 +5,7 @@
 // All matrices are contiguous, and no dimension is 0.
 #pragma once
 
+#include "codec.h"
 #include "int8_packing.h"
 
 namespace livestage {
@@ -23,9 +24,24 @@ struct RowList {
   int64_t column_count;
 };
 
-// Stores output_gradients^T inputs in `weight_gradient` or, with `accumulate`, adds it. Unless
-// `bias_gradient` is null, it gets the sum of the unquantized rows of `output_gradients`.
-void compute_int8_weight_gradient(const RowList& output_gradients, const RowList& inputs, bool accumulate,
-                                  float* weight_gradient, float* bias_gradient);
+// output_gradients^T inputs, kept as its two quantized operands.
+class WeightGradient {
+ public:
+  // `bias_gradient` gets the sum of the unquantized rows of `output_gradients`.
+  WeightGradient(const RowList& output_gradients, const RowList& inputs, float* bias_gradient);
+
+  // Stores the product in `target` or, with `accumulate`, adds it.
+  void write_values(bool accumulate, float* target) const;
+
+  // Like `encode_gradient` on the product's elements from `start` on, which never leave the cache. Rows and
+  // `range` must consist of whole codec blocks.
+  void encode_values(const GradientRange& range, int64_t start, int shard, uint8_t* output) const;
+
+  const int64_t row_count, column_count;
+
+ private:
+  PackedMatrix a_, b_;
+  ScratchBuffer memory_;
+};
 
 }  // namespace livestage

@@ -73,20 +73,29 @@ PyObject* compute_input_gradient(PyObject*, PyObject* arguments) {
       [&] { compute_int8_input_gradient(gradients.get_floats(), row_count, weight, results.get_floats()); });
 }
 
-PyObject* compute_weight_gradient(PyObject*, PyObject* arguments) try {
+constexpr char GRADIENT_CAPSULE_NAME[] = "WeightGradient";
+
+int parse_gradient(PyObject* capsule, WeightGradient** gradient) {
+  *gradient = static_cast<WeightGradient*>(PyCapsule_GetPointer(capsule, GRADIENT_CAPSULE_NAME));
+  return *gradient != nullptr;
+}
+
+void delete_gradient(PyObject* capsule) {
+  if (WeightGradient* gradient; parse_gradient(capsule, &gradient)) delete gradient;
+}
+
+PyObject* pack_weight_gradient(PyObject*, PyObject* arguments) try {
   WeightShape shape;
   PyObject *gradient_arrays, *input_arrays;
-  int accumulate;
-  Buffer weight_gradient, bias_gradient;
-  if (!PyArg_ParseTuple(arguments, "O&O!O!pw*w*", parse_shape, &shape, &PyList_Type, &gradient_arrays,
-                        &PyList_Type, &input_arrays, &accumulate, &weight_gradient, &bias_gradient)) {
+  Buffer bias_gradient;
+  if (!PyArg_ParseTuple(arguments, "O&O!O!w*", parse_shape, &shape, &PyList_Type, &gradient_arrays,
+                        &PyList_Type, &input_arrays, &bias_gradient)) {
     return nullptr;
   }
   std::deque<Buffer> buffers;
   RowList gradients{{}, shape.output_count}, inputs{{}, shape.input_count};
   if (!collect_rows(gradient_arrays, "an array in output_gradients", buffers, gradients) ||
       !collect_rows(input_arrays, "an array in inputs", buffers, inputs) ||
-      !weight_gradient.check_shape("weight_gradient", shape.output_count, shape.input_count) ||
       !bias_gradient.check_shape("bias_gradient", 1, shape.output_count)) {
     return nullptr;
   }
@@ -95,12 +104,45 @@ PyObject* compute_weight_gradient(PyObject*, PyObject* arguments) try {
                         "inputs has %zu rows and output_gradients has %zu, expected equal positive counts",
                         inputs.rows.size(), gradients.rows.size());
   }
-  return run_without_gil([&] {
-    compute_int8_weight_gradient(gradients, inputs, accumulate, weight_gradient.get_floats(),
-                                 bias_gradient.get_floats());
-  });
+  WeightGradient* gradient = nullptr;
+  Py_XDECREF(
+      run_without_gil([&] { gradient = new WeightGradient(gradients, inputs, bias_gradient.get_floats()); }));
+  PyObject* capsule = gradient ? PyCapsule_New(gradient, GRADIENT_CAPSULE_NAME, delete_gradient) : nullptr;
+  if (capsule == nullptr) delete gradient;
+  return capsule;
 } catch (const std::bad_alloc&) {
   return PyErr_NoMemory();
+}
+
+PyObject* write_weight_gradient(PyObject*, PyObject* arguments) {
+  WeightGradient* gradient;
+  int accumulate;
+  Buffer target;
+  if (!PyArg_ParseTuple(arguments, "O&pw*", parse_gradient, &gradient, &accumulate, &target) ||
+      !target.check_shape("target", gradient->row_count, gradient->column_count)) {
+    return nullptr;
+  }
+  return run_without_gil([&] { gradient->write_values(accumulate, target.get_floats()); });
+}
+
+PyObject* encode_weight_gradient(PyObject*, PyObject* arguments) {
+  WeightGradient* gradient;
+  GradientRange range;
+  int64_t start;
+  int shard;
+  Buffer output;
+  if (!PyArg_ParseTuple(arguments, "O&ikllliw*", parse_gradient, &gradient, &range.bits, &range.seed,
+                        &range.offset, &start, &range.element_count, &shard, &output) ||
+      !check_payload(range, output)) {
+    return nullptr;
+  }
+  const int64_t count = range.element_count, column_count = gradient->column_count;
+  if (shard < 0 || start < 0 || count == 0 || start > gradient->row_count * column_count - count ||
+      (start | count | column_count) % CODEC_BLOCK_ELEMENTS != 0) {
+    return PyErr_Format(PyExc_ValueError, "shard=%d, start=%ld or element_count=%ld is invalid for %ld x %ld",
+                        shard, start, count, gradient->row_count, column_count);
+  }
+  return run_without_gil([&] { gradient->encode_values(range, start, shard, output.get_bytes()); });
 }
 
 }  // namespace
@@ -110,7 +152,9 @@ PyMethodDef int8_methods[] = {
     {"pack_int8_weight", pack_weight, METH_VARARGS, nullptr},
     {"compute_int8_output", compute_output, METH_VARARGS, nullptr},
     {"compute_int8_input_gradient", compute_input_gradient, METH_VARARGS, nullptr},
-    {"compute_int8_weight_gradient", compute_weight_gradient, METH_VARARGS, nullptr},
+    {"pack_int8_weight_gradient", pack_weight_gradient, METH_VARARGS, nullptr},
+    {"write_int8_weight_gradient", write_weight_gradient, METH_VARARGS, nullptr},
+    {"encode_int8_weight_gradient", encode_weight_gradient, METH_VARARGS, nullptr},
     {},
 };
 
