@@ -27,9 +27,16 @@ def describe_update(state, gradients, coefficients):
     return ParameterUpdate(0, count, 192, list(state), offsets[:3], step, None), mmap.mmap(-1, offsets[3])
 
 
+def run_update(update, target, chunk_size=1024):
+    chunk_count = -(-len(target) // chunk_size)
+    written_sizes, digests = np.zeros(chunk_count, np.int64), np.zeros((chunk_count, 16), np.uint8)
+    _native.update_parameters([update], target, chunk_size, written_sizes, digests)
+    return {index: bytes(digests[index]) for index in np.flatnonzero(written_sizes == chunk_size)}
+
+
 def update_state(state, gradients, group, step, divisor):
     update, target = describe_update(state, gradients, compute_coefficients(group, step, divisor))
-    _native.update_parameters([update], target, 1024)
+    run_update(update, target)
     return np.stack([np.frombuffer(target, np.float32, update.stop, at) for at in update.target_offsets])
 
 
@@ -75,11 +82,8 @@ def test_update_gives_the_digests_of_the_library(form, chunk_size, core_count):
     activate_profile(core_count)
     values = np.random.default_rng(4).random((4, 3 * chunk_size + 5), np.float32)
     update, target = describe_update(values[1:], values[0], (0.5,) * 9)
-    digests = _native.update_parameters([update], target, chunk_size)
-    assert not digests[0] and not digests[-1], "a partly written chunk has no digest"
-    assert sum(map(bool, digests)) >= 3 * (12 - core_count), "each task leaves one chunk of each tensor"
-    for index, digest in enumerate(digests):
-        assert digest in (b"", compute_digest(target[index * chunk_size : (index + 1) * chunk_size]))
+    chunks = [target[start : start + chunk_size] for start in range(0, len(target), chunk_size)]
+    assert run_update(update, target, chunk_size) == dict(enumerate(map(compute_digest, chunks[1:-1]), 1))
 
 
 @pytest.mark.parametrize(
@@ -94,7 +98,7 @@ def test_update_gives_the_digests_of_the_library(form, chunk_size, core_count):
 def test_update_refuses_ranges_beyond_its_arrays(change, message):
     update, target = describe_update(np.zeros((3, 4), np.float32), np.zeros(4, np.float32), (1.0,) * 9)
     with pytest.raises(ValueError, match=message):
-        _native.update_parameters([update._replace(**change)], target, 1024)
+        run_update(update._replace(**change), target)
 
 
 @pytest.mark.parametrize("dtype", [torch.float32, torch.float64, torch.bfloat16])

@@ -37,8 +37,15 @@ def add_gradients(
 def run_fma_loop(iteration_count: int, /) -> float:
     """Run register-only FMA chains in the selected form, and return the float32 operation count."""
 
-def update_parameters(updates: list[ParameterUpdate], target: memoryview, chunk_size: int, /) -> list[bytes]:
-    """Write `updates` to the image `target`. Return each chunk's digest, or `b""`. Releases the GIL."""
+def update_parameters(
+    updates: list[ParameterUpdate],
+    target: memoryview,
+    chunk_size: int,
+    written_sizes: NDArray[np.int64],
+    digests: NDArray[np.uint8],
+    /,
+) -> None:
+    """Write `updates` to an image. See `TargetImage` in `native/image_writer.h`. Releases the GIL."""
 
 def compute_squared_norm(values: _Floats, /) -> float:
     """Return the sum of the squares of a contiguous array, in a fixed order. Releases the GIL."""

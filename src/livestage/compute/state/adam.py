@@ -4,7 +4,8 @@ The division of an update into ranges and threads does not change the bits.
 """
 
 import math
-from collections.abc import Iterator, Mapping
+from collections import defaultdict
+from collections.abc import Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -16,6 +17,7 @@ from livestage.compute.numerics.int8 import PANEL_ROW_COUNT
 from livestage.compute.state.images import ImageBuffer
 from livestage.compute.state.quantized_weights import QuantizedWeights
 from livestage.compute.step.gradient_codec import BLOCK_ELEMENT_COUNT, EncodedGradient, Floats
+from livestage.protocol.digests import DIGEST_SIZE
 from livestage.storage.state_layout import StateLayout, TensorEntry, TensorKind
 
 _MOMENT_KEYS = ("exp_avg", "exp_avg_sq")
@@ -124,27 +126,34 @@ class ImageUpdate:
         self._adam = adam
         self._source = source
         self._quantized_weights = quantized_weights.entries
-        self._early_ranges: dict[tuple[nn.Parameter, AdamCoefficients], list[tuple[int, int]]] = {}
-        self._digests: dict[int, bytes] = {}
+        self._known_ranges: dict[nn.Parameter, list[range]] = defaultdict(list)
+        self._discard_progress()
+
+    def _discard_progress(self) -> None:
+        chunk_count = -(-len(self.target.memory) // self.target.chunk_size)
+        self._written_ranges: dict[nn.Parameter, list[range]] = defaultdict(list)
+        self._used_coefficients: set[tuple[nn.Parameter, AdamCoefficients]] = set()
+        self._written_sizes = np.zeros(chunk_count, np.int64)
+        self._digests = np.zeros((chunk_count, DIGEST_SIZE), np.uint8)
 
     def update_early(
         self, groups: list[dict[str, Any]], gradients: Gradients, elements: Mapping[nn.Parameter, range]
     ) -> None:
-        """Update the units within `elements`, assuming no clipping. The int8 weights become stale."""
+        """Update the units that `elements` complete, assuming no clipping. The int8 weights become stale."""
         self._check_quantized_weights()
-        all_coefficients = self._advance_steps(groups, gradients, 1.0)
-        updates, chunks, chunk_size = [], list[int](), self.target.chunk_size
-        for parameter, known in elements.items():
-            unit_size = self._get_unit_size(parameter)
-            start = known.start + -known.start % unit_size
-            stop = known.stop if known.stop == parameter.numel() else known.stop - known.stop % unit_size
-            if start < stop and (coefficients := all_coefficients.get(parameter)) is not None:
-                updates.append(self._describe_update(parameter, start, stop, gradients, coefficients))
-                self._early_ranges.setdefault((parameter, coefficients), []).append((start, stop))
-                for offset in updates[-1].target_offsets:
-                    first_chunk = -(-(offset + start * _FLOAT_SIZE) // chunk_size)
-                    chunks += range(first_chunk, (offset + stop * _FLOAT_SIZE) // chunk_size)
-        self._digests |= self.target.hash_chunks(chunks, self._run_updates(updates))
+        all_coefficients, updates = self._advance_steps(groups, gradients, 1.0), []
+        for parameter in filter(all_coefficients.__contains__, elements):
+            size, coefficients = self._get_unit_size(parameter), all_coefficients[parameter]
+            self._known_ranges[parameter].append(elements[parameter])
+            self._used_coefficients.add((parameter, coefficients))
+            incomplete_units = [
+                range(gap.start - gap.start % size, gap.stop + -gap.stop % size)
+                for gap in _list_gaps(self._known_ranges[parameter], parameter.numel())
+            ]
+            for gap in _list_gaps(incomplete_units + self._written_ranges[parameter], parameter.numel()):
+                updates.append(self._describe_update(parameter, gap, gradients, coefficients))
+                self._written_ranges[parameter].append(gap)
+        self._run_updates(updates)
 
     def finish_update(
         self,
@@ -166,25 +175,25 @@ class ImageUpdate:
                 gradients[parameter] = EncodedGradient(32, 0, 0, values.data)
         self._check_quantized_weights()
         all_coefficients = self._advance_steps(groups, gradients, gradient_divisor)
-        if written_weights or not self._early_ranges.keys() <= set(all_coefficients.items()):
-            self._early_ranges, self._digests = {}, {}
-        early_ranges = {parameter: ranges for (parameter, _), ranges in self._early_ranges.items()}
+        if written_weights or not self._used_coefficients <= set(all_coefficients.items()):
+            self._discard_progress()
         updates = []
         for parameter in self._adam.byte_ranges:
             coefficients = all_coefficients.get(parameter)
-            for start, stop in _iterate_gaps(early_ranges.get(parameter, []), parameter.numel()):
-                updates.append(self._describe_update(parameter, start, stop, gradients, coefficients))
+            for gap in _list_gaps(self._written_ranges[parameter], parameter.numel()):
+                updates.append(self._describe_update(parameter, gap, gradients, coefficients))
                 if parameter in written_weights:
                     updates[-1].sources[0] = written_weights[parameter].numpy().ravel()
-        digests = self._digests | self._run_updates(updates)
+        self._run_updates(updates)
         for parameter, entry in self._quantized_weights.items():
             entry.is_stale = parameter not in self._adam.byte_ranges
-        return digests
+        indices = np.flatnonzero(self._written_sizes == self.target.chunk_size).tolist()
+        return {index: self._digests[index].tobytes() for index in indices}
 
     def _check_quantized_weights(self) -> None:
         """A product since `update_early` has quantized the source's weights again."""
         if not all(entry.is_stale for entry in self._quantized_weights.values()):
-            self._early_ranges, self._digests = {}, {}
+            self._discard_progress()
 
     def _advance_steps(
         self, groups: list[dict[str, Any]], gradients: Gradients, gradient_divisor: float
@@ -208,15 +217,14 @@ class ImageUpdate:
     def _describe_update(
         self,
         parameter: nn.Parameter,
-        start: int,
-        stop: int,
+        elements: range,
         gradients: Gradients,
         coefficients: AdamCoefficients | None,
     ) -> ParameterUpdate:
         ranges, entry = self._adam.byte_ranges[parameter], self._quantized_weights.get(parameter)
         return ParameterUpdate(
-            start,
-            stop,
+            elements.start,
+            elements.stop,
             self._get_unit_size(parameter),
             [self._source.bytes[span].view(np.float32) for span in ranges],
             [span.start for span in ranges],
@@ -224,16 +232,20 @@ class ImageUpdate:
             None if entry is None else entry.native_arguments,
         )
 
-    def _run_updates(self, updates: list[ParameterUpdate]) -> dict[int, bytes]:
+    def _run_updates(self, updates: list[ParameterUpdate]) -> None:
         for entry in self._quantized_weights.values():
             entry.invalidate_rows()
-        digests = _native.update_parameters(updates, self.target.memory, self.target.chunk_size)
-        return {index: digest for index, digest in enumerate(digests) if digest}
+        target = self.target
+        _native.update_parameters(
+            updates, target.memory, target.chunk_size, self._written_sizes, self._digests
+        )
 
 
-def _iterate_gaps(ranges: list[tuple[int, int]], element_count: int) -> Iterator[tuple[int, int]]:
-    gap_start = 0
-    for start, stop in [*sorted(ranges), (element_count, element_count)]:
-        if gap_start < start:
-            yield gap_start, start
-        gap_start = stop
+def _list_gaps(ranges: list[range], element_count: int) -> list[range]:
+    """Return the parts of `range(element_count)` that are in none of `ranges`."""
+    gaps, gap_start = [], 0
+    for item in [*sorted(ranges, key=lambda item: item.start), range(element_count, element_count)]:
+        if gap_start < item.start:
+            gaps.append(range(gap_start, item.start))
+        gap_start = max(gap_start, item.stop)
+    return gaps

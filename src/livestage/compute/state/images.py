@@ -5,7 +5,6 @@ The first write to a page costs several times as much as copying it, so a step a
 
 import functools
 import weakref
-from collections.abc import Iterable
 
 import numpy as np
 import torch
@@ -102,24 +101,19 @@ class ImageBuffer:
     def contains(self, tensor: torch.Tensor) -> bool:
         return 0 <= tensor.data_ptr() - self.floats.data_ptr() < self.capacity
 
-    def hash_chunks(self, indices: Iterable[int], known_digests: dict[int, bytes]) -> dict[int, bytes]:
-        """Return `known_digests`, and the digests of the other chunks of `indices`."""
-        missing = [index for index in indices if index not in known_digests]
-        digests, size = dict(known_digests), self.chunk_size
-
-        def hash_part(part: list[int]) -> None:
-            for index in part:
-                digests[index] = compute_digest(self.memory[index * size : (index + 1) * size])
-
-        part_count = min(get_core_count(), -(-len(missing) * size // _MIN_HASHED_BYTES_PER_THREAD))
-        run_parallel([functools.partial(hash_part, missing[at::part_count]) for at in range(part_count)])
-        return digests
-
     def publish(self, known_digests: dict[int, bytes]) -> StateImage:
         """Hash the chunks that `known_digests` lacks. The buffer is immutable until the image is released."""
-        size = len(self.bytes)
-        indices = range(-(-size // self.chunk_size))
-        digests = self.hash_chunks(indices, known_digests)
+        size, chunk_size = len(self.bytes), self.chunk_size
+        indices = range(-(-size // chunk_size))
+        missing = [index for index in indices if index not in known_digests]
+        digests = dict(known_digests)
+
+        def hash_chunks(part: list[int]) -> None:
+            for index in part:
+                digests[index] = compute_digest(self.memory[index * chunk_size : (index + 1) * chunk_size])
+
+        part_count = min(get_core_count(), -(-len(missing) * chunk_size // _MIN_HASHED_BYTES_PER_THREAD))
+        run_parallel([functools.partial(hash_chunks, missing[at::part_count]) for at in range(part_count)])
         if self._shared_memory is not None:
             self._shared_memory.set_writable(False)
         data = export_memory(self.memory)

@@ -131,6 +131,8 @@ class GradientSlices:
             self._shard_state = decode_shard_state(self._stage.state, parsed.header.state)
         elif slice_index == 0 and math.isfinite(parsed.reduction.squared_norm):
             raise CorruptDataError("the sum of slice 0 lacks the buffers and attributes of shard 0")
+        if slice_index in self._sum_headers:
+            self._stage.state.discard_early_update()
         self._sum_headers[slice_index], codec = parsed.header, self._codec
         for segment, data in parsed.segments.items():
             if (gradient := self._gradients.get(segment.parameter)) is None:

@@ -39,7 +39,7 @@ constexpr uint64_t BLOCK_LINES = HASH_BLOCK_BYTES / CACHE_LINE_BYTES;
 // Consecutive cache lines of one chunk. XXH3 calls them stripes.
 struct Lines {
   const uint8_t* source;
-  uint8_t* target;
+  uint8_t* target;  // If null, the lines are only hashed.
   uint64_t start, stop, chunk_line_count;
   uint64_t* accumulators;
 };
@@ -57,7 +57,7 @@ struct Lines {
       const uint8_t* key = is_last ? LAST_LINE_KEY : SECRET + line % BLOCK_LINES * sizeof(uint64_t);         \
       _Pragma("GCC unroll 4") for (int i = 0; i < VECTOR_COUNT; ++i) {                                       \
         const Vector data = *source++;                                                                       \
-        prefix##_stream_si##bits(target++, data);                                                            \
+        if (lines.target != nullptr) prefix##_stream_si##bits(target++, data);                               \
         const Vector keyed = data ^ prefix##_loadu_si##bits(reinterpret_cast<const Vector*>(key) + i);       \
         const Vector product = prefix##_mul_epu32(keyed, prefix##_srli_epi64(keyed, 32));                    \
         const Vector term = prefix##_add_epi64(product, prefix##_shuffle_epi32(data, _MM_PERM_BADC));        \
@@ -100,25 +100,33 @@ Digest finish_digest(const uint64_t* accumulators, uint64_t size) {
 
 }  // namespace
 
-ImageWriter::~ImageWriter() { _mm_sfence(); }
-
-void ImageWriter::write_lines(const void* source, int64_t offset, int64_t size) {
+// `start` and `stop` are offsets in the chunk.
+void ImageWriter::hash_lines(const uint8_t* source, uint8_t* target, uint64_t start, uint64_t stop) {
   const int lane_count = get_selected_form().float32.lane_count;
   const auto store_lines =
       lane_count == 16 ? store_avx512_lines : (lane_count == 8 ? store_avx2_lines : store_portable_lines);
+  if (start == 0) accumulators_ = INITIAL_ACCUMULATORS;
+  store_lines({source, target, start / CACHE_LINE_BYTES, stop / CACHE_LINE_BYTES,
+               uint64_t(image_.chunk_size) / CACHE_LINE_BYTES, accumulators_.data()});
+}
+
+void ImageWriter::write_lines(const void* source, int64_t offset, int64_t size) {
   const uint8_t* bytes = static_cast<const uint8_t*>(source);
-  const uint64_t chunk_size = image_.chunk_size;
   while (size > 0) {
-    const uint64_t start = offset % chunk_size, count = std::min<uint64_t>(size, chunk_size - start);
-    if (start == 0) accumulators_ = INITIAL_ACCUMULATORS, hashed_offset_ = offset;
-    store_lines({bytes, image_.data + offset, start / CACHE_LINE_BYTES, (start + count) / CACHE_LINE_BYTES,
-                 chunk_size / CACHE_LINE_BYTES, accumulators_.data()});
-    hashed_offset_ = hashed_offset_ == offset ? offset + count : -1;
-    if (hashed_offset_ >= 0 && start + count == chunk_size) {
-      image_.digests[offset / chunk_size] = finish_digest(accumulators_.data(), chunk_size);
-    }
-    bytes += count, offset += count, size -= count;
+    const int64_t start = offset % image_.chunk_size, count = std::min(size, image_.chunk_size - start);
+    if (start == 0 || offset != run_stop_) finish_run(), run_start_ = offset;
+    hash_lines(bytes, image_.data + offset, start, start + count);
+    bytes += count, offset += count, size -= count, run_stop_ = offset;
   }
+}
+
+void ImageWriter::finish_run() {
+  const int64_t chunk_size = image_.chunk_size, chunk = run_start_ / chunk_size, size = run_stop_ - run_start_;
+  if (size == 0) return;
+  _mm_sfence();
+  if (__atomic_add_fetch(&image_.written_sizes[chunk], size, __ATOMIC_ACQ_REL) != chunk_size) return;
+  if (size < chunk_size) hash_lines(image_.data + chunk * chunk_size, nullptr, 0, chunk_size);
+  image_.digests[chunk] = finish_digest(accumulators_.data(), chunk_size);
 }
 
 }  // namespace livestage

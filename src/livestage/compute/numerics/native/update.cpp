@@ -8,7 +8,7 @@ namespace {
 
 constexpr int64_t BLOCK_ELEMENTS = 512;
 constexpr int64_t LINE_ELEMENTS = CACHE_LINE_BYTES / sizeof(float);
-// The caller must read back the chunks that two tasks share.
+// A chunk that two tasks share is read back from memory.
 constexpr int64_t MIN_CHUNKS_PER_TASK = 4;
 
 thread_local ScratchBuffer weight_buffer;
@@ -57,7 +57,7 @@ void update_unit(const ParameterUpdate& update, int64_t start, ImageWriter* writ
 
 }  // namespace
 
-void update_parameters(const std::vector<ParameterUpdate>& updates, TargetImage& target) {
+void update_parameters(const std::vector<ParameterUpdate>& updates, const TargetImage& target) {
   int64_t total_count = 0;
   for (const ParameterUpdate& update : updates) total_count += update.stop - update.start;
   // A task updates the units that begin in its range of the concatenated updates.

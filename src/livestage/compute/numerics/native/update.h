@@ -1,6 +1,8 @@
 // Adam as one pass over memory. Each block is decoded, updated, hashed and quantized while it is in the cache.
 #pragma once
 
+#include <optional>
+
 #include "codec.h"
 #include "image_writer.h"
 #include "int8_packing.h"
@@ -20,6 +22,6 @@ struct ParameterUpdate {
   std::optional<PackedWeight> packed;
 };
 
-void update_parameters(const std::vector<ParameterUpdate>& updates, TargetImage& target);
+void update_parameters(const std::vector<ParameterUpdate>& updates, const TargetImage& target);
 
 }  // namespace livestage

@@ -56,29 +56,28 @@ bool parse_update(PyObject* item, const Buffer& target, std::deque<Buffer>& buff
 
 PyObject* update_image(PyObject*, PyObject* arguments) try {
   PyObject* items;
-  Buffer target;
+  Buffer target, written_sizes, digests;
   int64_t chunk_size;
-  if (!PyArg_ParseTuple(arguments, "O!w*l", &PyList_Type, &items, &target, &chunk_size)) return nullptr;
+  if (!PyArg_ParseTuple(arguments, "O!w*lw*w*", &PyList_Type, &items, &target, &chunk_size, &written_sizes,
+                        &digests)) {
+    return nullptr;
+  }
   if (chunk_size <= 0 || chunk_size % HASH_BLOCK_BYTES != 0 || uintptr_t(target.buf) % CACHE_LINE_BYTES != 0) {
     return PyErr_Format(PyExc_ValueError, "chunk_size=%ld or target at %p is unaligned", chunk_size, target.buf);
+  }
+  const int64_t chunk_count = divide_up(target.len, chunk_size);
+  if (!written_sizes.check_size("written_sizes", chunk_count * sizeof(int64_t)) ||
+      !digests.check_size("digests", chunk_count * sizeof(Digest))) {
+    return nullptr;
   }
   std::deque<Buffer> buffers;
   std::vector<ParameterUpdate> updates(PyList_Size(items));
   for (size_t index = 0; index < updates.size(); ++index) {
     if (!parse_update(PyList_GetItem(items, index), target, buffers, updates[index])) return nullptr;
   }
-  TargetImage image{target.get_bytes(), chunk_size, {}};
-  image.digests.resize(divide_up(target.len, chunk_size));
-  PyObject* result = run_without_gil([&] { update_parameters(updates, image); });
-  if (result == nullptr) return nullptr;
-  Py_DECREF(result);
-  result = PyList_New(image.digests.size());
-  for (size_t index = 0; result != nullptr && index < image.digests.size(); ++index) {
-    const std::optional<Digest>& digest = image.digests[index];
-    PyObject* item = PyBytes_FromStringAndSize(digest ? digest->data() : "", digest ? digest->size() : 0);
-    if (item == nullptr || PyList_SetItem(result, index, item) != 0) Py_CLEAR(result);
-  }
-  return result;
+  const TargetImage image{target.get_bytes(), chunk_size, static_cast<int64_t*>(written_sizes.buf),
+                          static_cast<Digest*>(digests.buf)};
+  return run_without_gil([&] { update_parameters(updates, image); });
 } catch (const std::bad_alloc&) {
   return PyErr_NoMemory();
 }
