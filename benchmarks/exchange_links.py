@@ -1,8 +1,8 @@
 """Times the reference job's gradient exchange among four namespaces, with the transport and no tensor math.
 
-Each node produces 20 pieces on the schedule of a trace, starting at a random time. It sends each to the
-slice's reducer, which sends the sum to all others. The figure is the time from the last piece's production to
-the last sum's arrival. A process emulates the links, with packets of 60,000 bytes.
+Each node produces its pieces at an even rate, from a random time. It sends each to the slice's reducer,
+which sends the sum to all others. The figure is the time from the last node's start to the last sum's
+arrival. A process emulates the links, with packets of 60,000 bytes.
 """
 
 import argparse
@@ -31,30 +31,8 @@ from livestage.transport.identity import CertificateRole
 
 TUNSETIFF, IFF_TUN, IFF_NO_PI = 0x400454CA, 0x1, 0x1000
 NODE_COUNT = 4
-PIECE_BYTES = 1_160_000
-PIECE_TIMES_MS = (
-    40,
-    43,
-    46,
-    50,
-    53,
-    70,
-    120,
-    123,
-    127,
-    130,
-    134,
-    137,
-    140,
-    195,
-    198,
-    202,
-    205,
-    209,
-    212,
-    215,
-)
-SUM_S = 0.008
+GRADIENT_BYTES = 23_200_000
+ALL_SUMS_S = 0.16
 STATE_BYTES = 1 << 40
 
 
@@ -96,18 +74,20 @@ def forward_packets(tunnels, options):
                 os.write(tunnel, packet)
 
 
-async def run_node(index, tls, start_times, results):
+async def run_node(index, tls, start_times, results, options):
     environment = AsyncioEnvironment(f"n{index}", tls, "job", log_stream=open(os.devnull, "w"))  # noqa: SIM115
-    payload, counts = memoryview(os.urandom(PIECE_BYTES)), Counter()
+    payload, counts, ready_sums = memoryview(os.urandom(GRADIENT_BYTES)), Counter(), asyncio.Queue()
 
     def send_part(receiver, step, part):
-        message = GradientPayload(0, 0, step, part, payload)
+        message = GradientPayload(0, 0, step, part, payload[: GRADIENT_BYTES // options.slices])
         if receiver == index:
             handle_part("", message)
         else:
             environment.send(f"n{receiver}", message)
 
-    def send_sum(step, slice_index):
+    async def send_sum():
+        step, slice_index = await ready_sums.get()
+        await asyncio.sleep(ALL_SUMS_S / options.slices)
         for offset in range(NODE_COUNT):
             send_part((index + 1 + offset) % NODE_COUNT, step, (SUM_SHARD, slice_index))
 
@@ -117,10 +97,10 @@ async def run_node(index, tls, start_times, results):
             return
         is_sum = message.part[0] == SUM_SHARD
         counts[key := (message.step, None if is_sum else message.part[1])] += 1
-        if is_sum and counts[key] == len(PIECE_TIMES_MS):
+        if is_sum and counts[key] == options.slices:
             results.put((message.step, time.monotonic()))
         elif not is_sum and counts[key] == NODE_COUNT:
-            environment.call_later(SUM_S, partial(send_sum, *key))
+            ready_sums.put_nowait(key)
 
     environment.set_message_handler(handle_part)
     environment.listen(f"{get_address(index)}:7000")
@@ -134,9 +114,16 @@ async def run_node(index, tls, start_times, results):
         await asyncio.sleep(duration_s := min(start_times[-1]) - time.monotonic())
         print(f"copy {reader.received_bytes / duration_s / 1e6:.0f} MB/s", end=", ", flush=True)
     for step, times in enumerate(start_times if index < NODE_COUNT else ()):
-        for slice_index, time_ms in enumerate(PIECE_TIMES_MS):
-            await asyncio.sleep(times[index] + time_ms / 1e3 - time.monotonic())
+        await asyncio.sleep(times[index] - time.monotonic())
+        own_slices = deque(range(index, options.slices, NODE_COUNT))
+        for slice_index in range(options.slices):
+            if not ready_sums.empty() and own_slices[0] + options.sum_lag * options.slices < slice_index:
+                own_slices.popleft()
+                await send_sum()
+            await asyncio.sleep(options.pieces_ms / 1e3 / options.slices)
             send_part(slice_index % NODE_COUNT, step, (index, slice_index))
+        for _ in own_slices:
+            await send_sum()
     await asyncio.Event().wait()
 
 
@@ -159,7 +146,7 @@ def measure_exchange(options):
             tls = authority.issue_certificate(
                 f"n{index}", CertificateRole.WORKER, Path(directory, str(index))
             )
-            create_node = partial(run_node, index, tls, start_times, results)
+            create_node = partial(run_node, index, tls, start_times, results, options)
             functions.append(partial(namespace.call, lambda create=create_node: run_event_loop(create())))
         for function in (partial(forward_packets, tunnels, options), *functions):
             process = context.Process(target=function)
@@ -169,9 +156,7 @@ def measure_exchange(options):
         for _ in range(options.steps * NODE_COUNT):
             step, end_time = results.get(timeout=30)
             end_times[step] = max(end_time, end_times[step])
-    return [
-        (end_times[step] - max(times)) * 1e3 - PIECE_TIMES_MS[-1] for step, times in enumerate(start_times)
-    ]
+    return [(end_times[step] - max(times)) * 1e3 for step, times in enumerate(start_times)]
 
 
 def parse_options():
@@ -180,6 +165,9 @@ def parse_options():
     parser.add_argument("--round-trip-ms", type=float, default=10)
     parser.add_argument("--queue-ms", type=float, default=50)
     parser.add_argument("--skew-ms", type=float, default=200)
+    parser.add_argument("--pieces-ms", type=float, default=110, help="the time to compute all pieces")
+    parser.add_argument("--slices", type=int, default=20)
+    parser.add_argument("--sum-lag", type=float, default=0.5, help="the share of pieces that precedes a sum")
     parser.add_argument("--period-s", type=float, default=1.5)
     parser.add_argument("--steps", type=int, default=21)
     parser.add_argument("--copy", action="store_true", help="a fifth node copies state from the first")

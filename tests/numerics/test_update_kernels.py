@@ -82,8 +82,9 @@ def test_update_gives_the_digests_of_the_library(form, chunk_size, core_count):
     activate_profile(core_count)
     values = np.random.default_rng(4).random((4, 3 * chunk_size + 5), np.float32)
     update, target = describe_update(values[1:], values[0], (0.5,) * 9)
+    digests = run_update(update, target, chunk_size)
     chunks = [target[start : start + chunk_size] for start in range(0, len(target), chunk_size)]
-    assert run_update(update, target, chunk_size) == dict(enumerate(map(compute_digest, chunks[1:-1]), 1))
+    assert digests == dict(enumerate(map(compute_digest, chunks[1:-1]), 1))
 
 
 @pytest.mark.parametrize(

@@ -108,7 +108,9 @@ class ShardWork:
 
     def start_calls(self) -> None:
         while self._queued_count < _MAX_QUEUED_CALLS and (
-            task := self._take_sum_call() or self._take_shard_call()
+            task := self._take_sum_call(self._count_started_pieces())
+            or self._take_shard_call()
+            or self._take_sum_call(None)
         ):
             self._queued_count += 1
             self._context.outbox.start_task(task)
@@ -145,13 +147,25 @@ class ShardWork:
     def _is_computed(self, shard: int) -> bool:
         return shard in self.shard_results if self.work.needs_pieces else self._outputs.is_complete(shard)
 
-    def _take_sum_call(self) -> StepTask | None:
+    def _count_started_pieces(self) -> int | None:
+        """Return `None` unless the next call of the executor's shard is a piece."""
+        index = self._executor_shard
+        if index is None or index not in self.work.shards or self._is_computed(index):
+            return None
+        shard = self._shards[index]
+        has_next_piece = self.work.needs_pieces and shard.started_piece_count < self._slice_count
+        return shard.started_piece_count if shard.passes.has_started_all and has_next_piece else None
+
+    def _take_sum_call(self, piece_count: int | None) -> StepTask | None:
+        """A piece has two transfers ahead and a sum one, so sums trail the `piece_count` started pieces."""
         parts, shards = self._outputs.parts, range(self._outputs.spec.shard_count)
         for index in self.work.slices if parts else ():
+            if piece_count is not None and index + self._slice_count // 2 >= piece_count:
+                break
             if index not in self._started_slices and all((shard, index) in parts for shard in shards):
                 self._started_slices.add(index)
                 return step_tasks.SumPieces(index, [parts[shard, index] for shard in shards])
-        if self._unloaded_slices:
+        if self._unloaded_slices and piece_count is None:
             index = self._unloaded_slices.pop(0)
             return step_tasks.LoadSum(index, parts[SUM_SHARD, index])
         return None
