@@ -19,9 +19,9 @@ SLOWDOWN_POLL_S = 1.0
 
 
 class CallHangs(BaseException):
-    """A lane's function does not return. `set_ending` gets the callback that makes it raise an error."""
+    """A lane's function does not return. `set_ending` gets callbacks that make it raise, and run again."""
 
-    def __init__(self, set_ending: Callable[[Callable[[Exception], None]], None]) -> None:
+    def __init__(self, set_ending: Callable[[Callable[[Exception], None], Callable[[], None]], None]) -> None:
         self.set_ending = set_ending
 
 
@@ -179,7 +179,10 @@ class Process:
         except Exception as error:
             callback, result = on_error, error
         except CallHangs as hang:
-            hang.set_ending(partial(self._finish_function, lane, queue, on_error))
+            hang.set_ending(
+                partial(self._finish_function, lane, queue, on_error),
+                partial(self._run_function, lane, queue),
+            )
             return
         except ProcessKilled:
             return

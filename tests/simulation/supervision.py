@@ -20,7 +20,7 @@ class SimulatedExecutor(HashExecutor):
         self.should_hang_in_load = False
         """The next load does not return."""
         self.forward_delay_s = 0.0
-        """Added to the next forward pass."""
+        """Added to each forward pass, until one is not interrupted."""
         self._process = process
         self._has_exited = False
         self._end_call: Callable[[Exception], None] | None = None
@@ -33,15 +33,15 @@ class SimulatedExecutor(HashExecutor):
         self._has_exited = False
         if self.should_hang_in_load:
             self.should_hang_in_load = False
-            raise CallHangs(lambda end_call: setattr(self, "_end_call", end_call))
+            raise CallHangs(lambda end_call, _: setattr(self, "_end_call", end_call))
         super().load(image)
 
     def forward(self, index: int, activation: Buffer) -> Buffer:
         if self.should_hang and not self._has_exited:
             self.should_hang = False
-            raise CallHangs(lambda end_call: setattr(self, "_end_call", end_call))
-        self._add_time(self.forward_delay_s)
-        self.forward_delay_s = 0.0
+            raise CallHangs(lambda end_call, _: setattr(self, "_end_call", end_call))
+        if self.forward_delay_s and not self._has_exited:
+            raise CallHangs(self._delay_call)
         return super().forward(index, activation)
 
     def take_ipc_s(self) -> float:
@@ -55,6 +55,15 @@ class SimulatedExecutor(HashExecutor):
 
     def close(self) -> None:
         self.interrupt()
+
+    def _delay_call(self, end_call: Callable[[Exception], None], repeat_call: Callable[[], None]) -> None:
+        def end_delay() -> None:
+            if self._end_call is end_call:
+                self._end_call, self.forward_delay_s = None, 0.0
+                repeat_call()
+
+        self._end_call = end_call
+        self._process.call_later(self.forward_delay_s, end_delay)
 
     def _require(self, condition: bool, detail: str) -> None:
         if self._has_exited:

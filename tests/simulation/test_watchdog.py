@@ -4,31 +4,38 @@ from dataclasses import replace
 
 import pytest
 
+from livestage.protocol.timeouts import TIMEOUTS
 from tests.simulation.executor import HashExecutor
 from tests.simulation.scenarios import resume_feed, stop_feed
+from tests.simulation.settings import Settings
 from tests.simulation.simulation import RESUME_LIMIT_S, create_simulation
 from tests.simulation.test_faulty_servers import TWO_HOLDERS
 from tests.simulation.test_shard_faults import SHARDED
 
 
-@pytest.mark.parametrize("delays_s", [(24, 24), (15, 35), (200, 300)])
-def test_call_that_is_slow_on_every_holder_is_left_running(delays_s: tuple[int, int]) -> None:
-    with create_simulation(settings=TWO_HOLDERS) as simulation:
+@pytest.mark.parametrize("delays_s", [(24, 24), (15, 35), (35, 15), (200, 300), (24, 24, 24)])
+def test_call_that_is_slow_on_every_holder_is_left_running(delays_s: tuple[int, ...]) -> None:
+    """One holder restarts once, which delays the commit only if it needs that holder."""
+    settings = replace(TWO_HOLDERS, holders_per_stage=len(delays_s), server_count=3 * len(delays_s) + 2)
+    restart_s = TIMEOUTS.trend_s if len(delays_s) == 2 else 0
+    with create_simulation(settings=settings) as simulation:
         cluster, coverage = simulation.cluster, simulation.scheduler.coverage
         simulation.warm_up()
         stop_feed(simulation)
         head = simulation.history.head
         for node, delay_s in zip(cluster.get_holders(1), delays_s, strict=True):
             cluster.executors[node.name].forward_delay_s = delay_s
-            node.compute_slowdown = 1.001  # The simulator shortens long calls on a node without a slowdown.
         resume_feed(simulation)
         simulation.scheduler.run_for(min(delays_s) - 1)
         assert cluster.get_status().slow_stages == (1,)
         assert "every holder of stage 1" in cluster.get_status().advice
         simulation.wait_until(
-            lambda: simulation.history.head > head, max(delays_s) - min(delays_s) + 5, "test", "a commit"
+            lambda: simulation.history.head > head,
+            max(delays_s) - min(delays_s) + restart_s + 5,
+            "test",
+            "a commit",
         )
-        assert (coverage["executor_interrupted"], coverage["halted"]) == (0, 0)
+        assert (coverage["executor_interrupted"], coverage["halted"]) == (1, 0)
 
 
 def test_shard_that_is_slow_on_each_of_its_holders_is_left_running(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -44,13 +51,27 @@ def test_shard_that_is_slow_on_each_of_its_holders_is_left_running(monkeypatch: 
                 executor.forward_delay_s = 30
 
         monkeypatch.setattr(HashExecutor, "begin_shard", begin_slow_shard)
-        for node in cluster.workers:
-            node.compute_slowdown = 1.001
         resume_feed(simulation)
         simulation.scheduler.run_for(6)
         assert not simulation.scheduler.run_until(lambda: cluster.get_status().slow_stages != (1,), 18, 0.1)
         simulation.wait_until(lambda: simulation.history.head >= step, 45, "test", "a commit")
-        assert (coverage["step_failed"], coverage["halted"]) == (0, 0)
+        assert (coverage["step_failed"], coverage["halted"]) == (1, 0)
+
+
+@pytest.mark.parametrize("stages", [(0,), (1,), (2,), (0, 2)])
+@pytest.mark.parametrize("settings", [TWO_HOLDERS, replace(TWO_HOLDERS, holders_per_stage=3), SHARDED])
+def test_calls_that_hang_on_every_holder_are_restarted(settings: Settings, stages: tuple[int, ...]) -> None:
+    """No spare exists."""
+    with create_simulation(
+        settings=replace(settings, server_count=3 * settings.holders_per_stage)
+    ) as simulation:
+        simulation.warm_up()
+        stop_feed(simulation)
+        for stage in stages:
+            for node in simulation.cluster.get_holders(stage):
+                simulation.cluster.executors[node.name].should_hang = True
+        resume_feed(simulation)
+        simulation.require_progress("hangs")
 
 
 @pytest.mark.parametrize("method", ["forward", "load"])

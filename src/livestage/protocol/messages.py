@@ -112,6 +112,8 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     is_computing: bool
     slow_step: int = 0
     """The step of a call of model code that has run for `TIMEOUTS.demotion_s`, or 0."""
+    hung_step: int = 0
+    """A step whose slow call returned in time after `View.should_restart_call`, or 0."""
     unavailable_step: int = 0
     """A committed sharded step of which no peer supplies the step record or the streams, or 0."""
     link_mbps: float | None
@@ -211,6 +213,8 @@ class View(Message, frozen=True, kw_only=True):
     """If not 0, a stage lacks the step records from this step on, so members supply all shards' streams."""
     revoked: tuple[str, ...] = ()
     """Names whose certificates are no longer accepted."""
+    should_restart_call: bool = False
+    """The recipient restarts its executor once in a slow call of step `head + 1`, which may have hung."""
     is_step_slow: bool = False
     """Every holder of the stage is in a slow call of step `head + 1`, so none interrupts it."""
     is_copy_deferred: bool = False

@@ -79,7 +79,7 @@ class Stepper:
         self.last_compute_s = self.last_replay_s = self.last_busy_s = 0.0
         self._context = context
         self._generation = generation
-        self._watchdog = Watchdog(context.outbox)
+        self.watchdog = Watchdog(context.outbox)
         self._early_inputs: dict[int, dict[int, StreamPair]] = {}
         """By step and stream, for steps that have not started."""
         self._is_resumed = False
@@ -99,10 +99,6 @@ class Stepper:
     @property
     def active_step(self) -> int:
         return self.next_step - self._is_resumed
-
-    @property
-    def slow_step(self) -> int:
-        return self._watchdog.slow_step
 
     def can_start(self) -> bool:
         """An applied step of an earlier generation may be wrong, so nothing builds on it."""
@@ -252,7 +248,7 @@ class Stepper:
 
     def handle_tick(self, view: View) -> None:
         run = self.active_run
-        self._watchdog.handle_tick(None if run is None else run.step, self.last_compute_s, view)
+        self.watchdog.handle_tick(None if run is None else run.step, self.last_compute_s, view)
         self._start_due_load()
 
     def check_invariants(self) -> None:
@@ -281,7 +277,7 @@ class Stepper:
     def _handle_error(self, error: Exception) -> None:
         """One error can be the server's, so only a repeat or a hang is reported."""
         step, text = self.active_step, str(error)
-        if hang_s := self._watchdog.get_hang_duration(step):
+        if hang_s := self.watchdog.get_hang_duration(step):
             text += f"\nOne call of model code in step {step} did not return within {hang_s:.0f} s."
         text = text[-MAX_TRACEBACK_LENGTH:]
         self._context.outbox.log_event("step_failed", step=step, traceback=text)

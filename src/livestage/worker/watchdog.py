@@ -1,6 +1,7 @@
 """Interrupts a call of the executor that does not return, unless it is slow on every holder of the stage.
 
-One worker cannot tell a slow call from a hung one, so each further attempt gets a longer timeout.
+One worker cannot tell a slow call from a hung one, so each further attempt gets a longer timeout. A call that is
+slow on every holder may also have hung on all. So one of them restarts once, and the others do if that helps.
 """
 
 from livestage.protocol.environment import Lane
@@ -16,7 +17,12 @@ class Watchdog:
     def __init__(self, outbox: Outbox) -> None:
         self.slow_step = _NO_STEP
         """See `Heartbeat.slow_step`."""
+        self.hung_step = _NO_STEP
+        """See `Heartbeat.hung_step`."""
         self._outbox = outbox
+        self._restarted_step = _NO_STEP
+        self._idle_s: float | None = None
+        """The time without a call. `None` unless a restart has yet to show whether the slow call recurs."""
         self._task: Task | None = None
         self._running_s = 0.0
         """Counted in ticks, so that a pause of the whole server is no hang."""
@@ -35,6 +41,8 @@ class Watchdog:
         self._task, self.slow_step = task, _NO_STEP
         if step != _NO_STEP:
             self._hung_s = {step: self.get_hang_duration(step)}
+        restart_s = max(TIMEOUTS.trend_s, OVERDUE_STEP_FACTOR * last_compute_s)
+        self._evaluate_restart(restart_s, view)
         if task is None:
             return
         if task.is_cancelled:
@@ -50,8 +58,27 @@ class Watchdog:
         if self._running_s > timeout_s:
             self._hung_s[step] = self._running_s
             self._interrupt_executor()
+        elif (
+            view.should_restart_call
+            and self._restarted_step < step == view.head + 1
+            and self._running_s > restart_s
+        ):
+            self._restarted_step, self._idle_s = step, 0.0
+            self._interrupt_executor()
+
+    def _evaluate_restart(self, restart_s: float, view: View) -> None:
+        """The executor had the slow call's inputs, so it has repeated that call when it becomes idle."""
+        if self._running_s > restart_s or self._restarted_step <= view.head:
+            self._idle_s = None
+        if self._idle_s is None:
+            return
+        self._idle_s = self._idle_s + TIMEOUTS.tick_s if self._task is None else 0.0
+        if self._idle_s > TIMEOUTS.silence_s:
+            self.hung_step, self._idle_s = self._restarted_step, None
+        else:
+            self.slow_step = self._restarted_step
 
     def _interrupt_executor(self) -> None:
         self._outbox.log_event("executor_interrupted", running_s=round(self._running_s, 1))
         self._outbox.add_action(StopExecutor.INTERRUPT)
-        self._task = None
+        self._task, self._running_s = None, 0.0

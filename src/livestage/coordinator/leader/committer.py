@@ -155,7 +155,7 @@ class Committer:
                 self._vote_sets[key].add_vote(stage, name, vote, self._context.get_time())
         return []
 
-    def handle_tick(self, step_time_s: float) -> list[VoteCheck]:
+    def handle_tick(self, step_time_s: float, is_copy_awaited: bool) -> list[VoteCheck]:
         """Decide whether votes disagree in a way that further votes will not resolve."""
         state, now = self._state, self._context.get_time()
         if self.phase is VotePhase.RERUN_DUE or (state.head + 1, state.generation) not in self._vote_sets:
@@ -171,6 +171,9 @@ class Committer:
             return []
         if self.phase is VotePhase.COLLECTING:
             self.phase, self._disagreement_time = VotePhase.DISAGREEING, now
+        if is_copy_awaited and self.rerun_count > 1 and now - self._rerun_time < TIMEOUTS.hang_s:
+            self._disagreement_time = now  # The streams of further runs would only delay the copy.
+            return []
         have_all_voted = all(
             worker.member.name in stage_votes
             for stage, stage_votes in zip(self._fleet.stages, counted, strict=True)

@@ -1,15 +1,20 @@
 """Gives a stage that commits wait for a further holder. When that ends, the stage's worst holder is retired.
 
 That one remedy serves a stage that is stuck, tied, failing on one server or slowed by one server.
+
+P4's 30 s fit one copy of a large state, but not two in series. So a step that waits for a copy runs once more,
+which shows whether another stage needs one too. See journal/overlapping-faults.md.
 """
 
+import math
 from collections import Counter
 
 from livestage.coordinator.context import Context
-from livestage.coordinator.leader.committer import Committer
+from livestage.coordinator.leader.committer import Committer, StepVotes
 from livestage.coordinator.leader.fleet import Fleet, WorkerState
 from livestage.coordinator.leader.health import Health, get_current_failure
 from livestage.coordinator.leader.migrations import MigrationPhase, Migrations
+from livestage.coordinator.leader.step_clock import StepClock
 from livestage.coordinator.members import DrainKind, Member
 from livestage.coordinator.schema import StoredState
 from livestage.protocol.messages import Role
@@ -26,6 +31,7 @@ class ExtraHolders:
         context: Context,
         state: StoredState,
         fleet: Fleet,
+        clock: StepClock,
         committer: Committer,
         migrations: Migrations,
         health: Health,
@@ -35,6 +41,7 @@ class ExtraHolders:
         self._context = context
         self._state = state
         self._fleet = fleet
+        self._clock = clock
         self._committer = committer
         self._migrations = migrations
         self._health = health
@@ -43,10 +50,25 @@ class ExtraHolders:
         self._slow_times: dict[int, float] = {}
         """Since when each commit has waited for the stage's second vote."""
         self._slow_counts: Counter[int] = Counter()
+        self._single_vote_s = [0.0] * context.job.stage_count
+        """For how long each stage has lacked its second vote while all had their first, in any generation."""
+        self._copy_times: dict[int, float] = {}
+        """When each stage last had a learner that was catching up."""
+        self._no_copy_time = context.get_time()
+        """When the next step last waited for no copy."""
+        self._rerun_key = (-1, 0)
+        """The head and the generation at the last request for a rerun."""
+
+    def is_copy_awaited(self) -> bool:
+        return self._context.get_time() - self._no_copy_time > TIMEOUTS.silence_s
+
+    def is_rerun_due(self) -> bool:
+        return self._rerun_key == (self._state.head, self._state.generation)
 
     def handle_commit(self, step_time_s: float) -> None:
         """A slow holder also delays its replica in other stages, so only the likeliest stage is chosen."""
         now, waits_s = self._context.get_time(), self._committer.quorum_waits_s
+        self._no_copy_time, self._single_vote_s = now, [0.0] * len(self._single_vote_s)
         is_steady, share = self._is_fleet_steady(), 1 / OVERDUE_STEP_FACTOR
         is_synchronous = is_steady and not self._fleet.is_compute_bound(step_time_s)
         limit_s = max(TIMEOUTS.tick_s, step_time_s * (share if is_synchronous else 1 - share))
@@ -69,8 +91,8 @@ class ExtraHolders:
             self._add_holder(stage, 1, f"has a holder that delays each step by {waits_s[stage]:.2f} s")
 
     def handle_member(self, member: Member) -> None:
-        """With shards, a small fleet has no spares, so a needless request takes another stage's server."""
-        if self._context.job.data_parallel_size == 1 or member.stage not in self.counts:
+        """In a fleet without spares, a needless request takes another stage's server."""
+        if member.stage not in self.counts:
             return
         if member.drain is DrainKind.QUARANTINE:  # The tie is decided.
             self.counts = {stage: count for stage, count in self.counts.items() if stage != member.stage}
@@ -80,6 +102,8 @@ class ExtraHolders:
 
     def handle_tick(self, halt: Halt | None) -> None:
         now, cause = self._context.get_time(), f"lacks two equal votes for step {self._state.head + 1}"
+        counted = self._committer.get_counted_votes()
+        self._record_copies(counted)
         if self._committer.rerun_count and self._state.generation != self._tied_generation:
             self._tied_generation = self._state.generation
             for stage in filter(self._has_serial_shards, self._committer.incomplete_stages):
@@ -94,12 +118,45 @@ class ExtraHolders:
                 self._add_holder(halt.stages[0], 1, cause)  # The fault is the server's, not the batch's.
         elif self._is_step_stuck() and now - self._added_time > self._health.get_stuck_timeout():
             self._added_time = now
-            if (stuck_stage := self._find_stuck_stage()) is not None:
+            if (stuck_stage := self._find_stuck_stage(counted)) is not None:
                 self._add_holder(stuck_stage, MAX_EXTRA_HOLDERS, cause)
+        self._check_stages_without_redundancy(counted, cause)
         if self._state.head < self._added_step or any(map(self._has_new_learner, self.counts)):
             self._needed_time = now
         elif now - self._needed_time > TIMEOUTS.trend_s:
             self.counts = {}
+
+    def _check_stages_without_redundancy(self, counted: StepVotes, cause: str) -> None:
+        """Once every stage has a vote, all inputs exist, so a missing vote is the fault of its own stage."""
+        now, timeout_s = self._context.get_time(), self._health.get_stuck_timeout()
+        is_overdue = all(counted) and (self._clock.get_running_s(now) or 0.0) > timeout_s
+        for index, stage in enumerate(self._fleet.stages):
+            is_covered = index in self.counts or self._is_copying(index)
+            if is_covered or len(stage.get_live_holders()) != QUORUM_SIZE:
+                self._single_vote_s[index] = 0.0
+                continue
+            if len(counted[index]) >= QUORUM_SIZE:
+                self._single_vote_s[index] = 0.0
+            elif all(counted):
+                self._single_vote_s[index] += TIMEOUTS.tick_s
+            if is_overdue and self._single_vote_s[index] > timeout_s / 2:
+                self._add_holder(index, 1, cause)
+            elif is_overdue and self.is_copy_awaited() and self._rerun_key[0] != self._state.head:
+                self._rerun_key = (self._state.head, self._state.generation)
+                self._context.environment.log_event("step_rerun_during_copy", step=self._state.head + 1)
+
+    def _record_copies(self, counted: StepVotes) -> None:
+        now, is_awaited = self._context.get_time(), False
+        for index, stage in enumerate(self._fleet.stages):
+            if any(map(self._is_catching_up, stage.learners)):
+                self._copy_times[index] = now
+                is_awaited |= len(counted[index]) < QUORUM_SIZE or index in self._committer.tied_stages
+        if not is_awaited or self._clock.get_running_s(now) is None:
+            self._no_copy_time = now
+
+    def _is_copying(self, stage: int) -> bool:
+        """It stays true during the learner's promotion."""
+        return self._context.get_time() - self._copy_times.get(stage, -math.inf) < TIMEOUTS.silence_s
 
     def _is_step_stuck(self) -> bool:
         """With shards, a stuck step's work is first repeated within each stage, which needs no copy."""
@@ -126,16 +183,16 @@ class ExtraHolders:
         times_s = [worker.step_busy_s for worker in self._fleet.stages[stage].holders]
         return max(times_s) - min(times_s)
 
-    def _find_stuck_stage(self) -> int | None:
+    def _find_stuck_stage(self, counted: StepVotes) -> int | None:
         """Return the first stage that lacks votes and has no learner yet, preferring evidence of a fault."""
         if any(stage.are_all_computing() for stage in self._fleet.stages):
             return None  # The batch is the cause, and would delay a further holder too.
         candidates = []
-        for index, stage_votes in enumerate(self._committer.get_counted_votes()):
+        for index, stage_votes in enumerate(counted):
             if len(stage_votes) < QUORUM_SIZE or self._committer.find_unconfirmed_groups(index):
                 stage = self._fleet.stages[index]
                 working_count = sum(map(self._is_working, stage.get_live_holders()))
-                has_learner = any(map(self._is_catching_up, stage.learners))
+                has_learner = self._is_copying(index)
                 extra_count = self.counts.get(index, 0)
                 candidates.append(
                     (working_count >= QUORUM_SIZE, has_learner, extra_count, working_count, index)

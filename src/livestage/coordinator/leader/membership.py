@@ -177,6 +177,11 @@ class Membership:
             server, heartbeat = roster.servers[name], worker.heartbeat
             if name in self._faulty_steps:
                 roster.update_member(server, None, drain=DrainKind.QUARANTINE)
+                roster.extra_holders = {
+                    stage: count
+                    for stage, count in roster.extra_holders.items()
+                    if stage != server.member.stage
+                }
             if heartbeat is None or name in self._fleet.registrations:
                 continue
             if heartbeat.drain_remaining_s is not None:
@@ -203,7 +208,13 @@ class Membership:
         promotion.promote_learners(roster, limits)
         if now >= self._settled_time:
             promotion.demote_holders(roster, limits)
-            retirement.trim_surplus(roster, is_mid_step)
+            # The previous leader may have added a server because the running step cannot commit without it.
+            if (
+                roster.head == 0
+                or self._clock.step_time_s is not None
+                or self._clock.get_running_s(now) is None
+            ):
+                retirement.trim_surplus(roster, is_mid_step)
         promotion.confirm_exits(roster)
         retirement.finish_retirements(roster)
         if self._can_place(now) or roster.recovering_stages:

@@ -19,3 +19,14 @@ def is_step_slow(stage: StageWorkers, head: int, assignment: StageAssignment) ->
         len(slow.intersection(names)) >= QUORUM_SIZE + (not idle.isdisjoint(names))
         for names in assignment.list_shard_holders()
     )
+
+
+def list_restarting_holders(
+    stage: StageWorkers, head: int, is_slow: bool, previous: tuple[str, ...]
+) -> tuple[str, ...]:
+    """Return one holder of a slow step, or all that are in a slow call once a restart has ended one."""
+    reports = {w.member.name: w.report for w in stage.holders if w.is_live and w.report}
+    slow = tuple(name for name, report in reports.items() if report.slow_step == head + 1)
+    if slow and any(report.hung_step == head + 1 for report in reports.values()):
+        return slow
+    return tuple(name for name in previous if name in slow) or (slow[-1:] if is_slow else ())

@@ -77,7 +77,7 @@ class Leader:
         self.assignments = Assignments(context, state, self.fleet, self.clock, self.committer, self.health)
         self._reruns = Reruns(context, state, self.fleet)
         self._extra_holders = ExtraHolders(
-            context, state, self.fleet, self.committer, self.migrations, self.health
+            context, state, self.fleet, self.clock, self.committer, self.migrations, self.health
         )
         self.membership = Membership(
             context,
@@ -164,7 +164,9 @@ class Leader:
         if self.fleet.update_liveness():
             self.membership.request_pass()
         self.sequencer.handle_tick()
-        self._apply_vote_checks(self.committer.handle_tick(step_time_s))
+        self._apply_vote_checks(
+            self.committer.handle_tick(step_time_s, self._extra_holders.is_copy_awaited())
+        )
         self.migrations.handle_tick()
         self.throttle.handle_tick(self.state.head)
         halt = self.health.handle_tick(self._get_batch(self.state.head + 1) is not None)
@@ -244,6 +246,8 @@ class Leader:
         elif self.committer.phase is VotePhase.RERUN_DUE:
             draft.counters[schema.GENERATION_KEY] = state.generation + 1
             draft.on_applied.append(self.committer.handle_rerun)
+        elif self._extra_holders.is_rerun_due():
+            draft.counters[schema.GENERATION_KEY] = state.generation + 1
         return bool(draft.counters)
 
     def _add_membership_change(self, draft: Draft) -> bool:

@@ -11,7 +11,7 @@ from livestage.coordinator.leader.fleet import Fleet, StageWorkers, WorkerState
 from livestage.coordinator.leader.migrations import Migrations
 from livestage.coordinator.leader.replica_order import order_replicas
 from livestage.coordinator.leader.reruns import Reruns
-from livestage.coordinator.leader.slow_steps import is_step_slow
+from livestage.coordinator.leader.slow_steps import is_step_slow, list_restarting_holders
 from livestage.coordinator.leader.step_clock import StepClock
 from livestage.coordinator.leader.throttle import Throttle
 from livestage.coordinator.schema import StoredState
@@ -25,6 +25,7 @@ from livestage.protocol.timeouts import TIMEOUTS
 class _StageView(NamedTuple):
     peers: tuple[Peer, ...] = ()
     is_step_slow: bool = False
+    restarting_holders: tuple[str, ...] = ()
     is_short_of_holders: bool = False
     deferred_learners: tuple[str, ...] = ()
     migration_version: int = 0
@@ -132,11 +133,14 @@ class Views:
 
     def _create_stage_view(self, index: int, stage: StageWorkers, recent_head: int) -> _StageView:
         floor = self._state.progress.retention_floor
+        previous = self._stages.get(index, _StageView())
+        is_slow = is_step_slow(stage, self._state.head, self._assignments.get_next_assignment(index))
         return _StageView(
             tuple(
                 _create_peer(worker, floor) for worker in order_replicas(stage, recent_head) + stage.learners
             ),
-            is_step_slow(stage, self._state.head, self._assignments.get_next_assignment(index)),
+            is_slow,
+            list_restarting_holders(stage, self._state.head, is_slow, previous.restarting_holders),
             len(stage.get_live_holders()) < QUORUM_SIZE,
             tuple(filter(self._migrations.is_deferred, (worker.member.name for worker in stage.learners))),
             max((w.member.migration_version for w in stage.learners + stage.former_members), default=0),
@@ -177,6 +181,7 @@ class Views:
             rerun_step=self._reruns.first_step,
             revoked=self._revoked,
             is_step_slow=own.is_step_slow,
+            should_restart_call=member.name in own.restarting_holders,
             is_copy_deferred=member.name in own.deferred_learners,
             has_learner_priority=stage in self._priority_stages,
         )

@@ -166,7 +166,8 @@ def _choose_spare(plan: _StagePlan, returning: list[Server], spares: dict[str, S
 
 
 def _take_from_largest_stage(plan: _StagePlan, plans: list[_StagePlan], roster: Roster) -> Server | None:
-    needs_any_server = plan.is_stuck and plan.count < plan.essential_count
+    # One at a time, or two stuck stages would take each other's learners in turn.
+    needs_any_server = plan.is_stuck and len(plan.holders) == plan.count < plan.essential_count
     minimum_count = QUORUM_SIZE + 1 if needs_any_server else max(plan.count, 1) + 2
     if roster.head == 0:
         minimum_count = plan.count + 2

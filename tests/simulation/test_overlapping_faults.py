@@ -1,0 +1,53 @@
+"""Two stages each lose one of their two holders. P4's 30 s do not fit two copies in series."""
+
+from dataclasses import replace
+
+import pytest
+
+from tests.simulation.executor import ModelShape
+from tests.simulation.network import LinkFault
+from tests.simulation.node import Node
+from tests.simulation.settings import SLOW_COPIES
+from tests.simulation.simulation import RESUME_LIMIT_S, Simulation, create_simulation
+
+TWO_SPARES = replace(
+    SLOW_COPIES, shape=ModelShape(4, 73, False, 6400, 0.25, 0), holders_per_stage=2, max_pending_batches=4
+)
+
+
+def start_fault(simulation: Simulation, node: Node, fault: str) -> None:
+    cluster = simulation.cluster
+    if fault == "crash":
+        cluster.kill_node(node)
+    elif fault in ("no_input_from_workers", "no_input"):
+        senders = None if fault == "no_input" else frozenset(worker.name for worker in cluster.workers)
+        cluster.network.add_fault(LinkFault(senders, frozenset([node.name]), loss_probability=1.0))
+    elif fault == "faulty_processor":
+        node.has_faulty_processor = True
+    else:
+        setattr(node, fault, 20_000)
+
+
+@pytest.mark.parametrize(
+    ("first_fault", "second_fault", "step_period_s"),
+    [
+        ("crash", "faulty_processor", 0.05),
+        ("crash", "no_input_from_workers", 0.05),
+        ("crash", "disk_slowdown", 0.05),
+        ("compute_slowdown", "faulty_processor", 2.0),
+        ("no_input_from_workers", "faulty_processor", 2.0),
+        ("no_input_from_workers", "no_input_from_workers", 0.05),
+        ("no_input", "compute_slowdown", 2.0),
+    ],
+)
+def test_faults_in_two_stages_are_repaired_in_parallel(
+    first_fault: str, second_fault: str, step_period_s: float
+) -> None:
+    with create_simulation(settings=replace(TWO_SPARES, step_period_s=step_period_s)) as simulation:
+        cluster, history = simulation.cluster, simulation.history
+        simulation.warm_up()
+        start_fault(simulation, cluster.get_holders(0)[1], first_fault)
+        simulation.scheduler.run_for(1.0)
+        start_fault(simulation, cluster.get_holders(3)[0], second_fault)
+        head = history.head
+        simulation.wait_until(lambda: history.head > head + 2, RESUME_LIMIT_S, "P4", "three commits")
