@@ -81,8 +81,9 @@ class FaultInjector:
                 lambda: self._set_temporarily(node.disk, "is_full", True, False),
                 lambda: self._set_temporarily(node, "disk_slowdown", 20_000, 1.0),
                 lambda: self._set_temporarily(node, "compute_slowdown", 1000, 1.0),
-                lambda: self._set_temporarily(node, "has_faulty_processor", True, False),
             )
+            if self._are_computations_compared():
+                faults += (lambda: self._set_temporarily(node, "has_faulty_processor", True, False),)
         self._start_until_heal(self._random.choice(faults))
 
     def start_migration_fault(self, node: Node) -> None:
@@ -316,7 +317,7 @@ class FaultInjector:
 
     def inject_wrong_output(self) -> None:
         node = self._choose_worker()
-        if executor := self._cluster.executors.get(node.name):
+        if (executor := self._cluster.executors.get(node.name)) and self._are_computations_compared():
             self._log("wrong_output", node=node.name)
             fault, kind = self._random.randbytes(8), "output_fault"
             if self._cluster.settings.data_parallel_size > 1:
@@ -343,6 +344,10 @@ class FaultInjector:
 
     def _choose_stage(self) -> int:
         return self._random.randrange(self._cluster.settings.shape.stage_count)
+
+    def _are_computations_compared(self) -> bool:
+        """Otherwise the promises exclude faulty processors."""
+        return self._cluster.settings.computations_per_shard > 1
 
     def _choose_worker(self) -> Node:
         """Prefer the first pipeline replica and learners, whose faults matter most."""

@@ -28,6 +28,8 @@ EXPORT_CHECK_PROBABILITY = 0.1
 DRAIN_NOTICE_S = 60.0
 FIRST_SHARDED_SEED = 1_000_000
 """From this seed on, the job has several shards."""
+FIRST_SINGLE_COMPUTATION_SEED = 2_000_000
+"""From this seed on, it also has `computations_per_shard` = 1."""
 
 
 @dataclass(frozen=True)
@@ -305,7 +307,7 @@ def run_seed(
     drawn_profile = generator.choices(list(PROFILES), [weight for weight, _ in PROFILES.values()])[0]
     profile, settings, violation = profile or drawn_profile, draw_settings(generator, server_count), None
     if seed >= FIRST_SHARDED_SEED:
-        settings = add_shards(settings, generator)
+        settings = add_shards(settings, generator, 2 if seed < FIRST_SINGLE_COMPUTATION_SEED else 1)
     if trace is not None:
         trace(f"seed {seed}, {profile}, {settings}")
     with create_simulation(seed, settings, trace) as simulation:

@@ -87,15 +87,16 @@ def _use_fleet_ratios(settings: Settings, generator: random.Random) -> Settings:
     )
 
 
-def add_shards(settings: Settings, generator: random.Random) -> Settings:
-    """Give a fleet from fewer holders than shards to three holders a shard."""
+def add_shards(settings: Settings, generator: random.Random, computation_count: int = 2) -> Settings:
+    """Give a fleet from fewer holders than shards to one more holder a shard than commits need."""
     shard_count, stage_count = generator.choice((2, 2, 3, 4)), settings.shape.stage_count
     settings = replace(settings, data_parallel_size=shard_count, microbatch_count=generator.choice((1, 4, 6)))
+    settings = replace(settings, computations_per_shard=computation_count)
     if settings.server_count >= 50:
         return replace(settings, data_parallel_size=4, holders_per_stage=10)
     if stage_count > 3 or generator.random() < 0.4:
         return settings
-    holder_count = min(9, 2 * shard_count + generator.choice((0, 0, 1, shard_count)))
+    holder_count = min(9, computation_count * shard_count + generator.choice((0, 0, 1, shard_count)))
     server_count = stage_count * holder_count + generator.randrange(3)
     return replace(settings, holders_per_stage=holder_count, server_count=server_count)
 

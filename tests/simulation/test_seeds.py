@@ -2,12 +2,11 @@
 
 import pytest
 
-from tests.simulation.profiles import FIRST_SHARDED_SEED, run_seed
+from tests.simulation.profiles import FIRST_SHARDED_SEED, FIRST_SINGLE_COMPUTATION_SEED, run_seed
 
-SEED_COUNT = 400
-SHARDED_SEED_COUNT = 200
+SEED_COUNTS = {0: 400, FIRST_SHARDED_SEED: 200, FIRST_SINGLE_COMPUTATION_SEED: 40}
 SEEDS_PER_TEST = 10
-SEEDS = [*range(SEED_COUNT), *range(FIRST_SHARDED_SEED, FIRST_SHARDED_SEED + SHARDED_SEED_COUNT)]
+SEEDS = [first_seed + offset for first_seed, count in SEED_COUNTS.items() for offset in range(count)]
 
 
 @pytest.mark.parametrize("first_seed", SEEDS[::SEEDS_PER_TEST])

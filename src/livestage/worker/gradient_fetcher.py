@@ -85,6 +85,9 @@ class GradientFetcher:
         is_restart = old is None or old.attempt != attempt
         if is_restart:
             self._sources = {}
+            self._avoided_sources = {
+                n: time for n, time in self._avoided_sources.items() if self._is_avoided(n)
+            }
             self._probes.retain_members(plan.members)
             self._probes.decay_timeout()
         self._set_sources(plan, sources, plan.members if is_restart else ())

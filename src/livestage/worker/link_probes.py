@@ -48,6 +48,13 @@ class LinkProbes:
         start_time = max(self._request_times.get(name, now), self._payload_times.get(name, -math.inf))
         return now - start_time > max(PROBE_INTERVAL_S / 2, 2 * self._longest_delay_s)
 
+    def is_delivering(self, name: str, now: float) -> bool:
+        """Return whether payloads of `name` are arriving, or can still be queued ahead of its answer."""
+        silent_s = now - self._payload_times.get(name, -math.inf)
+        return silent_s < max(TIMEOUTS.lag_s, self._longest_delay_s) or (
+            name in self._request_times and not self.is_answer_overdue(name, now)
+        )
+
     def is_reachable(self, name: str, now: float) -> bool:
         unanswered_s = now - self._request_times.get(name, now)
         return name in self._answered_members and unanswered_s < TIMEOUTS.silence_s

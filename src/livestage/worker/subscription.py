@@ -7,7 +7,8 @@ The source follows the leader's view. Two rules cover what the leader cannot see
 - A broken link. A holder probes a source that sends nothing while a payload is awaited. If the answer
   is overdue, it asks the other members for their position, and changes to one that has the payload.
 - A slow source or a lost message. In an overdue step, the worker polls all members, and changes its source
-  if it has not reached an announced position one `TIMEOUTS.lag_s` later.
+  if it has not reached an announced position one `TIMEOUTS.lag_s` later. It keeps a source that is still
+  delivering, since on a saturated link a second copy of the stream would only delay the first.
 """
 
 import enum
@@ -165,7 +166,8 @@ class Subscription:
                 # Their connections are then open when a step needs them.
                 self._send_poll(self._replicas if self._stream == MAIN_STREAM else self._ranked_sources)
         elif self.phase is SubscriptionPhase.POLLING and (suppliers := self._find_suppliers(view)):
-            self._replace_source(view, suppliers)
+            if self.source is None or not self._probes.is_delivering(self.source, self._outbox.now):
+                self._replace_source(view, suppliers)
         else:
             is_unanswered = self.phase is SubscriptionPhase.POLLING and not self._announcements
             self._poll_count = self._poll_count + 1 if is_unanswered else 0

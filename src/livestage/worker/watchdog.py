@@ -1,7 +1,7 @@
 """Interrupts a call of the executor that does not return, unless it is slow on every holder of the stage.
 
-One worker cannot tell a slow call from a hung one, so each further attempt gets a longer timeout. A call that is
-slow on every holder may also have hung on all. So one of them restarts once, and the others do if that helps.
+One worker cannot tell a slow call from a hung one, so each further attempt gets a longer timeout.
+A call that is slow on every holder may have hung on all, so one restarts once, and the rest do if that helps.
 """
 
 from livestage.protocol.environment import Lane

@@ -2,8 +2,8 @@
 
 That one remedy serves a stage that is stuck, tied, failing on one server or slowed by one server.
 
-P4's 30 s fit one copy of a large state, but not two in series. So a step that waits for a copy runs once more,
-which shows whether another stage needs one too. See journal/overlapping-faults.md.
+P4's 30 s fit one copy of a large state, but not two in series. So a step that waits for a copy runs once
+more, which shows whether another stage needs one too. See journal/overlapping-faults.md.
 """
 
 import math

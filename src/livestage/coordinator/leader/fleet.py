@@ -9,7 +9,7 @@ from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass, field
 
 from livestage.coordinator.context import Context
-from livestage.coordinator.leader.liveness import Liveness, LivenessPhase
+from livestage.coordinator.leader.liveness import CommonDelay, Liveness, LivenessPhase
 from livestage.coordinator.members import Member
 from livestage.coordinator.peers import MAX_REGISTRATION_COUNT
 from livestage.coordinator.schema import StoredState
@@ -106,6 +106,7 @@ class Fleet:
         """Incarnations that wait to be stored."""
         self._context = context
         self._state = state
+        self._common_delay = CommonDelay()
         self._rollback_evidence = ("", -math.inf)
         # Workers report to the previous leader until they have this one's first view.
         heard_time = context.get_time() + TIMEOUTS.retry_s
@@ -186,7 +187,9 @@ class Fleet:
             or (heartbeat.term, heartbeat.view_sequence) > (previous.term, previous.view_sequence)
         )
         now = self._context.get_time()
-        worker.liveness.record_heartbeat(now, has_last_view or has_newer_view)
+        gap_s = worker.liveness.record_heartbeat(now, has_last_view or has_newer_view)
+        if worker.member.role is Role.HOLDER:
+            self._common_delay.record_gap(sender, gap_s, now)
         if heartbeat.epoch == worker.member.epoch:
             self._record_report(worker, heartbeat)
         if heartbeat.counters.corruption_count > (previous.counters.corruption_count if previous else 0):
@@ -206,6 +209,7 @@ class Fleet:
     def update_liveness(self) -> bool:
         """Return whether a worker has fallen silent."""
         now = self._context.get_time()
+        self._common_delay.update_delay(now, sum(len(stage.holders) for stage in self.stages))
         return any([self._update_liveness(worker, now) for worker in self.workers.values() if worker.is_live])  # noqa: C419
 
     def apply_members(self, changed: Iterable[Member], removed: Iterable[str]) -> None:
@@ -320,7 +324,7 @@ class Fleet:
 
     def _update_liveness(self, worker: WorkerState, now: float) -> bool:
         old_phase = worker.liveness.phase
-        worker.liveness.update_phase(now, worker.is_member)
+        worker.liveness.update_phase(now, worker.is_member, self._common_delay.delay_s)
         if worker.liveness.phase is not old_phase:
             worker.update_derived_fields()
             event = f"worker_{worker.liveness.phase.name.lower()}"

@@ -4,6 +4,7 @@ responsive <-> unresponsive (tensors are routed around it) <-> silent (it is rep
 """
 
 import enum
+import statistics
 
 from livestage.protocol.timeouts import TIMEOUTS
 
@@ -30,18 +31,21 @@ class Liveness:
         is_silent = self.phase is LivenessPhase.SILENT
         return now - (min(self._heard_time, self._acknowledged_time) if is_silent else self._heard_time)
 
-    def record_heartbeat(self, now: float, is_acknowledgement: bool) -> None:
+    def record_heartbeat(self, now: float, is_acknowledgement: bool) -> float:
+        """Return the time since the previous heartbeat."""
         gap_s, self._heard_time = now - self._heard_time, now
         self._longest_gap_s = max(min(gap_s, TIMEOUTS.retry_s), self._longest_gap_s * _GAP_DECAY)
         if is_acknowledgement:
             self._acknowledged_time = now
+        return gap_s
 
     def allow_slow_heartbeat(self, now: float) -> None:
         """A spare sends fewer heartbeats than a member, until it has the view that makes it one."""
         if self.phase is not LivenessPhase.SILENT:
             self._heard_time = max(self._heard_time, now - TIMEOUTS.silence_s / 2)
 
-    def update_phase(self, now: float, is_member: bool) -> None:
+    def update_phase(self, now: float, is_member: bool, common_delay_s: float = 0.0) -> None:
+        now -= common_delay_s
         silent_s = now - self._heard_time
         timeout_s = TIMEOUTS.silence_s if is_member else TIMEOUTS.demotion_s
         if silent_s >= timeout_s or now - self._acknowledged_time >= TIMEOUTS.demotion_s:
@@ -50,3 +54,22 @@ class Liveness:
             self.phase = LivenessPhase.UNRESPONSIVE
         else:
             self.phase = LivenessPhase.RESPONSIVE
+
+
+class CommonDelay:
+    """Gaps in most holders' heartbeats come from saturated links, which a failover would load further."""
+
+    def __init__(self) -> None:
+        self.delay_s = 0.0
+        """It extends the timeouts of every worker."""
+        self._gaps: dict[str, tuple[float, float]] = {}
+        """Each holder's longest gap in a recent series, and the end of the last."""
+
+    def record_gap(self, name: str, gap_s: float, now: float) -> None:
+        if TIMEOUTS.retry_s < gap_s < TIMEOUTS.deadline_margin_s:
+            self._gaps[name] = (max(gap_s, self._gaps.get(name, (0.0, now))[0]), now)
+
+    def update_delay(self, now: float, holder_count: int) -> None:
+        self._gaps = {name: gap for name, gap in self._gaps.items() if now - gap[1] < TIMEOUTS.trend_s}
+        is_common = 2 * len(self._gaps) > holder_count
+        self.delay_s = statistics.median(gap_s for gap_s, _ in self._gaps.values()) if is_common else 0.0
