@@ -172,21 +172,22 @@ RULES = {
         (Substitution(Sequencer.add_accepted_batches, "len(copies) < self._context.majority", "not copies"),),
     ),
 }
-SHARD_REMOVALS = {
-    "generation_of_a_vote": (Substitution(shard_votes.is_vote_well_formed, "return ", "return True or "),),
-    "second_vote": (
+# A skipped step has one shard, so the votes of its sharded run fail other checks than that of the generation.
+RULES |= {
+    f"{name}_with_shards": replace(rule, settings=replace(rule.settings, data_parallel_size=2))
+    for name, rule in RULES.items()
+    if name != "generation_of_a_vote"
+}
+# The second computation of a shard implies a second vote.
+RULES["second_vote_with_shards"] = replace(
+    RULES["second_vote"],
+    removal=(
+        *RULES["second_vote"].removal,
         Substitution(shard_votes.has_all_computations, "QUORUM_SIZE", "1"),
         Substitution(Committer.handle_vote, "job.computations_per_shard", "1"),
     ),
-}
-"""With shards, these checks imply the rule too."""
-
-
-def get_rule(name: str, shard_count: int) -> Rule:
-    rule = RULES[name]
-    if shard_count > 1 and name in SHARD_REMOVALS:
-        rule = replace(rule, removal=rule.removal + SHARD_REMOVALS[name], settings=TWO_HOLDERS)
-    return replace(rule, settings=replace(rule.settings, data_parallel_size=shard_count))
+    settings=replace(TWO_HOLDERS, data_parallel_size=2),
+)
 
 
 def run_rule_scenario(rule: Rule) -> Simulation:
@@ -195,15 +196,13 @@ def run_rule_scenario(rule: Rule) -> Simulation:
     return simulation
 
 
-@pytest.mark.parametrize("shard_count", [1, 2])
 @pytest.mark.parametrize("name", RULES)
-def test_scenario_passes_with_the_rule(name: str, shard_count: int) -> None:
-    assert run_rule_scenario(get_rule(name, shard_count)).history.head >= 3
+def test_scenario_passes_with_the_rule(name: str) -> None:
+    assert run_rule_scenario(RULES[name]).history.head >= 3
 
 
-@pytest.mark.parametrize("shard_count", [1, 2])
 @pytest.mark.parametrize("name", RULES)
-def test_scenario_fails_without_the_rule(name: str, shard_count: int) -> None:
-    rule = get_rule(name, shard_count)
+def test_scenario_fails_without_the_rule(name: str) -> None:
+    rule = RULES[name]
     with mutate(*rule.removal), pytest.raises(Violation, match=rule.expected_violation):
         run_rule_scenario(rule)

@@ -51,3 +51,15 @@ def test_faults_in_two_stages_are_repaired_in_parallel(
         start_fault(simulation, cluster.get_holders(3)[0], second_fault)
         head = history.head
         simulation.wait_until(lambda: history.head > head + 2, RESUME_LIMIT_S, "P4", "three commits")
+
+
+def test_replacement_whose_disk_stalls_is_replaced() -> None:
+    with create_simulation(settings=TWO_SPARES) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        holders = cluster.get_holders(0)
+        cluster.kill_node(holders[0])
+        simulation.scheduler.run_for(2.5)
+        (learner,) = set(map(cluster.get_node, simulation.history.get_members(0))) - set(holders)
+        start_fault(simulation, learner, "disk_slowdown")
+        simulation.require_progress("stalled_disk")

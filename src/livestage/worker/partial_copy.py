@@ -63,7 +63,7 @@ class ReadPartialFile(CopyTask):
 
 
 @dataclass(eq=False)
-class _WriteChunk(CopyTask):
+class WriteChunk(CopyTask):
     header: CheckpointHeader
     index: int
     data: memoryview
@@ -85,7 +85,7 @@ class ReuseChunks(CopyTask):
         chunks, descriptor = allocate_chunks(self.header), self.header.descriptor
         for index in descriptor.find_equal_chunks(self.image.descriptor):
             data = self.image.data[descriptor.get_chunk_range(index)]
-            _WriteChunk(self.header, index, data).run(file_system)
+            WriteChunk(self.header, index, data).run(file_system)
             _fill_chunk(chunks, index, data)
         return chunks
 
@@ -135,7 +135,7 @@ class PartialCopy:
         target = memory[header.descriptor.get_chunk_range(index)]
         copy_bytes(target, data)
         digests[index] = header.descriptor.get_chunk_digest(index)
-        self._outbox.start_task(_WriteChunk(header, index, target))
+        self._outbox.start_task(WriteChunk(header, index, target))
 
     def get_image(self) -> StateImage:
         descriptor = self.header.descriptor

@@ -82,6 +82,7 @@ class StateCopy:
         self.phase = CopyPhase.READING
         self.partial: PartialCopy | None = None
         self.chunk_bytes = 0
+        """Counted once written, so that the leader sees no progress while the disk stalls."""
         self.source_compute_s = 0.0
         self._context = context
         self._outbox = context.outbox
@@ -154,6 +155,8 @@ class StateCopy:
                 self._start_round(self.partial, chunks.header, self._version_sources)
             case partial_copy.ReadPartialFile(), _:
                 self.phase = CopyPhase.REQUESTING
+            case partial_copy.WriteChunk(data=data), _:
+                self.chunk_bytes += len(data)
             case partial_copy.PublishCopy(header), _:
                 self.phase = CopyPhase.DONE
                 self._context.report.add_counts(checkpoint_bytes=header.descriptor.size)
@@ -163,7 +166,6 @@ class StateCopy:
         while self._received_chunks and self.partial is not None:
             index, data = self._received_chunks.popleft()
             self.partial.add_chunk(index, data)
-            self.chunk_bytes += len(data)
         if self.phase is CopyPhase.DOWNLOADING and self.get_remaining_bytes() == 0:
             self._finish_round(view)
         if self.phase is CopyPhase.COMPARING and self._outbox.now >= self._deadline:
