@@ -43,3 +43,17 @@ One run each, on a host with a load average of 30, with two holders a stage and 
 | The executor stops during its load | 20.9 s |
 | The template stops | 26.8 s |
 | The package returns after the template's restart | 5.5 s |
+
+## Hangs on every holder
+
+In seed 200228, all three executors of a stage hung in one step. That looked like a slow batch, and nothing committed. Only a second
+attempt can tell the two apart.
+
+| Option | Verdict |
+|---|---|
+| A spare tries the step | Needs a spare and a copy |
+| Every holder restarts once | Delays a slow batch even where holders are redundant |
+| One holder restarts with a doubling timeout | Can triple the time of a slow call with two holders |
+| One holder restarts once, after 10 s. If it then becomes idle without such a call, the others restart | Chosen. The seed commits 13 s after its previous step |
+
+A call of over 10 s now takes 10 s longer if the commit needs that holder. A hang that recurs after the restart counts as the batch's.
