@@ -7,6 +7,7 @@ import signal
 import subprocess
 import sys
 import threading
+from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
 from typing import BinaryIO
@@ -36,6 +37,7 @@ class Node:
         self._heartbeat_interval_s = heartbeat_interval_s
         self._kind = "worker" if (config_directory / "worker.toml").exists() else "coordinator"
         self._processes: list[subprocess.Popen[bytes]] = []
+        self._freeze_lock = threading.Lock()
 
     def start_processes(self, should_check_disk: bool = False) -> subprocess.Popen[bytes]:
         """Return the livestage process. The observer gets heartbeats until it exits."""
@@ -52,7 +54,12 @@ class Node:
         process = self._start_process(
             [sys.executable, "-m", "livestage", self._kind, f"--config={config_path}"]
         )
-        arguments = (observer, name, boot_id, "keep" if has_data else "empty", lambda: process.poll() is None)
+
+        def is_running() -> bool:
+            with self._freeze_lock:
+                return process.poll() is None
+
+        arguments = (observer, name, boot_id, "keep" if has_data else "empty", is_running)
         send_heartbeats = partial(observation.send_heartbeats, interval_s=self._heartbeat_interval_s)
         threading.Thread(target=send_heartbeats, args=arguments, daemon=True).start()
         return process
@@ -60,12 +67,18 @@ class Node:
     def kill_processes(self) -> list[int]:
         """Return the exit codes of the processes that had already exited."""
         exit_codes = [code for process in self._processes if (code := process.poll()) is not None]
-        for process in self._processes:
-            with contextlib.suppress(ProcessLookupError):
-                os.killpg(process.pid, signal.SIGKILL)
+        self._send_signal(signal.SIGKILL)
         while self._processes:
             self._processes.pop().wait()
         return exit_codes
+
+    @contextlib.contextmanager
+    def freeze_processes(self) -> Iterator[None]:
+        """Suspend the processes and the heartbeats."""
+        with self._freeze_lock:
+            self._send_signal(signal.SIGSTOP)
+            yield
+            self._send_signal(signal.SIGCONT)
 
     def read_usage(self) -> linux.ResourceUsage:
         groups = linux.list_process_groups()
@@ -86,6 +99,11 @@ class Node:
             }
         contents = inspect_worker_disk(self._name, self._data_directory, 0.0)
         return {"kind": "disk", "node": self._name, "boot_id": boot_id, "contents": contents}
+
+    def _send_signal(self, signal_number: int) -> None:
+        for process in self._processes:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(process.pid, signal_number)
 
     def _start_process(self, arguments: list[str], directory: Path | None = None) -> subprocess.Popen[bytes]:
         process = subprocess.Popen(

@@ -49,6 +49,7 @@ class RecordedRun:
         self._fleet = load_config(fleet_directory / FLEET_NAME, FleetConfig)
         self._output_directory = output_directory
         self._drains: list[dict[str, Any]] = []
+        self._exported_bytes: dict[int, int] = {}
         self.client = create_client(REQUEST_TIMEOUT_S)
         names = [coordinator.name for coordinator in self._fleet.coordinators]
         self.recorder = create_recorder(partial(create_client, None), names)
@@ -90,11 +91,17 @@ class RecordedRun:
         self.client.wait_for_release([name])
         drain["duration_s"] = self.recorder.get_time() - start_s
 
-    def export_snapshot(self, path: str) -> None:
+    def export_snapshot(self, path: str, is_full_state: bool = False) -> None:
         export = Export(path=path, requested_s=self.recorder.get_time())
         self.recorder.history.exports.append(export)
+
+        def record_progress(byte_count: int, _total: int) -> None:
+            self._exported_bytes[round(self.recorder.get_time())] = byte_count
+
         try:
-            export.step = self.client.export_snapshot(self._output_directory / path)
+            export.step = self.client.export_snapshot(
+                self._output_directory / path, full_state=is_full_state, on_progress=record_progress
+            )
         except LivestageError as error:
             export.error = str(error)
         export.ended_s = self.recorder.get_time()
@@ -123,6 +130,7 @@ class RecordedRun:
             "time_zero_unix_s": time.time() - recorder.get_time(),
             "client_errors": recorder.errors,
             "drains": self._drains,
+            "exported_bytes_by_second": dict(self._exported_bytes),
             "migrations": figures.list_migrations(recorder, Timeline(history), defaultdict(lambda: None)),
             "incidents": sorted(recorder.incidents, key=lambda incident: incident.unix_s),
             "workers": status.workers,

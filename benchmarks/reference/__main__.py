@@ -15,6 +15,7 @@ keys without authentication. After a power loss, run the command again on the af
 import argparse
 import contextlib
 import json
+import math
 import os
 import shlex
 import subprocess
@@ -105,19 +106,24 @@ def create_parser() -> argparse.ArgumentParser:
     add_number("--return-spread", 0.0, "the interval over which the servers return")
     add("--export-at", type=float, help="the time of an export")
     add_number("--crash", 0, "further holders that are killed without notice")
+    add_number("--freeze", 0, "further holders that are stopped with SIGSTOP, on the schedule of the crashes")
     add("--crash-leader", action="store_true", help="kill the leader of time 0 and its etcd member")
-    add_number("--crash-at", 10.0, "the time of those crashes")
-    add_number("--crash-duration", 10.0, "from the crashes to the restart")
+    add_number("--crash-at", 10.0, "the time of the first crash")
+    add_number("--crash-interval", 0.0, "between two crashes")
+    add_number("--crash-duration", 10.0, "from a crash to the restart")
     add(
         "--duration",
         type=float,
         help=f"the end of the feed (default: {DEFAULT_FINAL_PHASE_S} after the last event)",
     )
+    add_number("--time-limit", math.inf, "from the command's start; shortens the time after the last event")
     add_number("--settling-steps", 10, "steps before the warm-up, in which the leader orders the holders")
     add_number("--warmup-timeout", 180.0, "for the holders to start, and again for the warm-up steps")
     add_number("--backlog-timeout", 30.0, "for the remaining steps and the export, after the feed ends")
     add("--replay", action="store_true", help="compare exports with a replay; the client must fit all stages")
+    add_number("--replay-steps", 0, "if not 0, export the full state, and replay this many steps from it")
     add("--trace", action="store_true", help="save traces of the last steps, and of the slowest one")
+    add("--trace-stall", type=float, help="at once, trace the first two steps that stall this many seconds")
     return parser
 
 
@@ -152,16 +158,20 @@ def parse_options() -> argparse.Namespace:
         parser.error(
             f"--return-at is {options.return_at}, expected a time after the last deadline, {deadline_s}"
         )
-    last_event_s = max(
+    if options.replay_steps and options.export_at is None:
+        parser.error("--replay-steps requires --export-at")
+    fault_count = options.crash + options.freeze + options.crash_leader
+    last_fault_s = options.crash_at + (fault_count - 1) * options.crash_interval
+    options.last_event_s = max(
         options.return_at + options.return_spread if options.reclaim else 0,
-        options.crash_at + options.crash_duration if options.crash or options.crash_leader else 0,
+        last_fault_s + options.crash_duration if fault_count else 0,
         options.export_at or 0,
     )
     if options.duration is None:
-        options.duration = last_event_s + DEFAULT_FINAL_PHASE_S
-    elif options.duration <= last_event_s:
+        options.duration = options.last_event_s + DEFAULT_FINAL_PHASE_S
+    elif options.duration <= options.last_event_s:
         parser.error(
-            f"--duration is {options.duration}, expected a time after the last event, {last_event_s}"
+            f"--duration is {options.duration}, expected a time after the last event, {options.last_event_s}"
         )
     return options
 

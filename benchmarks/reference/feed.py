@@ -1,6 +1,7 @@
 """Runs the `livestage feed` command in this process, so that its submissions are paced and recorded."""
 
 import contextlib
+import threading
 from collections.abc import Callable, Iterator, Sequence
 from unittest import mock
 
@@ -32,9 +33,17 @@ class FeedRecorder(Recorder):
         self._feed_arguments = [*feed_arguments, f"--producer={PRODUCER}", f"--steps={UNLIMITED_STEP_COUNT}"]
         self._settling_step_count = settling_step_count
         self.history.warmup_step_count += settling_step_count
+        self._is_started = threading.Event()
+        self._threads[0].start()  # The feed reads its files while the workers start.
+
+    def start(self) -> None:
+        for thread in self._threads[1:]:
+            thread.start()
+        self._is_started.set()
 
     def _iterate_due_times(self) -> Iterator[float]:
         """Commit the settling steps first, so that the slow first step leaves no backlog in the baseline."""
+        self._is_started.wait()
         for step in range(1, self._settling_step_count + 1):
             yield self.get_time()
             if not self._wait_for_step(step):

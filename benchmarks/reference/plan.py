@@ -26,9 +26,9 @@ class RunStart(Struct, frozen=True):
 
 
 class Outage(NamedTuple):
-    kind: Literal["reclaim", "crash"]
+    kind: Literal["reclaim", "crash", "freeze"]
     event_s: float
-    """The time of the drain request or of the crash."""
+    """The time of the drain request or of the fault."""
     stop_s: float
     restart_s: float
 
@@ -78,6 +78,11 @@ def plan_outages(options: Namespace, start: RunStart) -> dict[str, Outage]:
         drain_s = options.reclaim_at + generator.uniform(0, options.spread)
         return_s = options.return_at + generator.uniform(0, options.return_spread)
         outages[name] = Outage("reclaim", drain_s, drain_s + options.notice, return_s)
-    crashed_names = names[options.reclaim :][: options.crash] + [start.leader] * options.crash_leader
-    crash = Outage("crash", options.crash_at, options.crash_at, options.crash_at + options.crash_duration)
-    return outages | dict.fromkeys(crashed_names, crash)
+    failing_names = names[options.reclaim :][: options.crash + options.freeze]
+    for index, name in enumerate(failing_names + [start.leader] * options.crash_leader):
+        time_s = options.crash_at + index * options.crash_interval
+        is_frozen = name in failing_names[options.crash :]
+        outages[name] = Outage(
+            "freeze" if is_frozen else "crash", time_s, time_s, time_s + options.crash_duration
+        )
+    return outages

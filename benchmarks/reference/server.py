@@ -48,6 +48,12 @@ def run_server(options: Namespace) -> None:
         outage = plan.plan_outages(options, start).get(name)
         if outage is None or time.time() > start.unix_s + outage.restart_s:
             run_node_until(None, node.read_usage())
+        elif outage.kind == "freeze":
+            initial_usage = node.read_usage()
+            wait_for_end(outage.stop_s)
+            with node.freeze_processes():
+                wait_for_end(outage.restart_s)
+            run_node_until(None, initial_usage)
         else:
             run_node_until(outage.stop_s, node.read_usage())
             if not wait_for_end(outage.restart_s):

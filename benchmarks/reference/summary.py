@@ -48,10 +48,12 @@ def compute_summary(
     completed = [migration for migration in migrations if migration["completed"]]
     last_due_s = history.submissions[-1].due_s
     model_options = get_forecaster_options(manifest.config)
+    token_count = model_options.batch_rows * model_options.patch_count
     return {
         "workers": options.workers,
         "holders_per_stage": describe_values(timeline.count_holders(0.0)),
-        "tokens_per_step": model_options.batch_rows * model_options.patch_count,
+        "tokens_per_step": token_count,
+        "tokens_per_s": token_count * compute_commit_rate(timeline),
         "committed_steps": report["committed_step_count"],
         "baseline_step_s": report["baseline_step_s"],
         "link_bound_s": compute_link_bound(manifest, UNSCALED_LINK_MBPS / options.scale)
@@ -93,6 +95,12 @@ def compute_summary(
             ),
         ],
     }
+
+
+def compute_commit_rate(timeline: Timeline) -> float:
+    """Return the steps a second after the warm-up."""
+    times_s = [commit.observed_s for commit in timeline.history.commits[timeline.history.warmup_step_count :]]
+    return (len(times_s) - 1) / (times_s[-1] - times_s[0]) if len(set(times_s)) > 1 else 0.0
 
 
 def compute_link_bound(manifest: JobManifest, link_mbps: float) -> float:
