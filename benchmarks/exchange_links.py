@@ -30,7 +30,7 @@ from livestage.transport.environment import AsyncioEnvironment, run_event_loop
 from livestage.transport.identity import CertificateRole
 
 TUNSETIFF, IFF_TUN, IFF_NO_PI = 0x400454CA, 0x1, 0x1000
-NODE_COUNT = 4
+HOLDER_COUNT = 4
 GRADIENT_BYTES = 23_200_000
 ALL_SUMS_S = 0.16
 STATE_BYTES = 1 << 40
@@ -88,8 +88,8 @@ async def run_node(index, tls, start_times, results, options):
     async def send_sum():
         step, slice_index = await ready_sums.get()
         await asyncio.sleep(ALL_SUMS_S / options.slices)
-        for offset in range(NODE_COUNT):
-            send_part((index + 1 + offset) % NODE_COUNT, step, (SUM_SHARD, slice_index))
+        for offset in range(HOLDER_COUNT):
+            send_part((index + 1 + offset) % HOLDER_COUNT, step, (SUM_SHARD, slice_index))
 
     def handle_part(sender, message):
         if isinstance(message, ReadRequest):
@@ -99,42 +99,42 @@ async def run_node(index, tls, start_times, results, options):
         counts[key := (message.step, None if is_sum else message.part[1])] += 1
         if is_sum and counts[key] == options.slices:
             results.put((message.step, time.monotonic()))
-        elif not is_sum and counts[key] == NODE_COUNT:
+        elif not is_sum and counts[key] == HOLDER_COUNT:
             ready_sums.put_nowait(key)
 
     environment.set_message_handler(handle_part)
     environment.listen(f"{get_address(index)}:7000")
-    for peer in range(NODE_COUNT):
+    for peer in range(HOLDER_COUNT):
         environment.set_address(f"n{peer}", f"{get_address(peer)}:7000")
-    if index == NODE_COUNT:
+    if index == HOLDER_COUNT:
         reader = RangeReader(environment)
         environment.set_message_handler(reader.handle_response)
         await asyncio.sleep(min(start_times[0]) - time.monotonic())
         reader.add_read(Read(ObjectKind.STATE, 0, lambda *_: None, deque([(0, STATE_BYTES)]), ["n0"]))
         await asyncio.sleep(duration_s := min(start_times[-1]) - time.monotonic())
         print(f"copy {reader.received_bytes / duration_s / 1e6:.0f} MB/s", end=", ", flush=True)
-    for step, times in enumerate(start_times if index < NODE_COUNT else ()):
+    for step, times in enumerate(start_times if index < HOLDER_COUNT else ()):
         await asyncio.sleep(times[index] - time.monotonic())
-        own_slices = deque(range(index, options.slices, NODE_COUNT))
+        own_slices = deque(range(index, options.slices, HOLDER_COUNT))
         for slice_index in range(options.slices):
             if not ready_sums.empty() and own_slices[0] + options.sum_lag * options.slices < slice_index:
                 own_slices.popleft()
                 await send_sum()
             await asyncio.sleep(options.pieces_ms / 1e3 / options.slices)
-            send_part(slice_index % NODE_COUNT, step, (index, slice_index))
+            send_part(slice_index % HOLDER_COUNT, step, (index, slice_index))
         for _ in own_slices:
             await send_sum()
     await asyncio.Event().wait()
 
 
 def measure_exchange(options):
-    namespaces = [NetworkNamespace({}) for _ in range(NODE_COUNT + options.copy)]
+    namespaces = [NetworkNamespace({}) for _ in range(HOLDER_COUNT + options.copy)]
     tunnels = [namespace.call(partial(open_tunnel, index)) for index, namespace in enumerate(namespaces)]
     generator, origin = random.Random(options.seed), time.monotonic() + 1
     start_times = [
         [
             origin + step * options.period_s + generator.uniform(0, options.skew_ms / 1e3)
-            for _ in range(NODE_COUNT)
+            for _ in range(HOLDER_COUNT)
         ]
         for step in range(options.steps)
     ]
@@ -153,7 +153,7 @@ def measure_exchange(options):
             process.start()
             stack.callback(process.join)
             stack.callback(process.kill)
-        for _ in range(options.steps * NODE_COUNT):
+        for _ in range(options.steps * HOLDER_COUNT):
             step, end_time = results.get(timeout=30)
             end_times[step] = max(end_time, end_times[step])
     return [(end_times[step] - max(times)) * 1e3 for step, times in enumerate(start_times)]
