@@ -73,10 +73,14 @@ class PrecisionPipeline(StockPipeline):
                 parameter.copy_(master)
 
     def _average_gradients(self, gradients):
-        """Reduce one slice per group concurrently, because one gloo ring waits for each round trip."""
         views = split_like(self._reduced_gradients, gradients)
         for view, gradient in zip(views, gradients, strict=True):
             view.copy_(gradient)
+        self._reduce_gradients()
+        return views
+
+    def _reduce_gradients(self):
+        """Reduce one slice per group concurrently, because one gloo ring waits for each round trip."""
         start_s = time.monotonic()
         slices = self._reduced_gradients.chunk(len(self._replica_groups))
         operations = [
@@ -87,4 +91,3 @@ class PrecisionPipeline(StockPipeline):
             operation.wait()
         self.all_reduce_s = time.monotonic() - start_s
         self._reduced_gradients /= self._replica_groups[0].size()
-        return views

@@ -71,7 +71,10 @@ def parse_options():
     add("--steps", type=int, default=3, help="timed steps per setting, after one warm-up step")
     add("--rings", type=int, default=4, help="concurrent all-reduce operations")
     add("--time-limit", type=float, default=float("inf"), help="seconds after which no setting starts")
+    add("--lighthouse", metavar="URL", help="all-reduce through torchft, with this torchft_lighthouse")
     options = parser.parse_args()
+    if options.lighthouse and len(options.settings) > 1:
+        parser.error(f"there are {len(options.settings)} settings, expected one with --lighthouse")
     options.hosts = options.hosts or ["127.0.0.1"] * options.stages
     options.pipeline_count, remainder = divmod(len(options.hosts), options.stages)
     if remainder:
@@ -141,7 +144,13 @@ def run_rank(options):
             "dense", options.width, setting.token_count // options.pipeline_count, options.stages
         )
         stage = options.index % options.stages
-        pipeline = PrecisionPipeline(workload, stage, setting.precision, replica_groups)
+        if options.lighthouse:
+            from benchmarks.peers.torchft_pipeline import TorchftPipeline
+
+            pipeline = TorchftPipeline(workload, stage, setting.precision, replica_groups)
+            pipeline.start_manager(options, COMMUNICATION_TIMEOUT)
+        else:
+            pipeline = PrecisionPipeline(workload, stage, setting.precision, replica_groups)
         microbatch_count = workload.token_count // setting.microbatch_token_count
         try:
             pipeline.set_schedule(setting.schedule, microbatch_count, pipeline_group, pipeline.boundary_dtype)
