@@ -1,4 +1,4 @@
-"""Plots the `tokens_per_s` of saturated runs against their server counts, with one line for each link rate."""
+"""Plots the `tokens_per_s` of saturated runs against their server counts, for each link rate."""
 
 import argparse
 from pathlib import Path
