@@ -36,8 +36,9 @@ def measure_step(stage, arguments):
     torch.manual_seed(0)
     count, values = arguments.microbatches, torch.randn(arguments.tokens, arguments.width)
     values = values.view(-1, TOKENS_PER_ROW, arguments.width).requires_grad_()
-    payloads = {"forward": encode_payload([values], bits=16), "backward": encode_gradients([values], 16)}
-    plan = StepPlan(count, LossMode.WHOLE_BATCH, matmul_precision=arguments.precision, boundary_bits=16)
+    bits = arguments.boundary_bits
+    payloads = {"forward": encode_payload([values], bits=bits), "backward": encode_gradients([values], bits)}
+    plan = StepPlan(count, LossMode.WHOLE_BATCH, matmul_precision=arguments.precision, boundary_bits=bits)
     stage.begin_step(StepSpec(1, b"", len(values) * count, plan), b"")
     durations, digests = {name: [] for name in payloads}, []
     for name, payload in payloads.items():
@@ -58,6 +59,7 @@ def parse_arguments():
     parser.add_argument("--microbatches", type=int, default=16)
     parser.add_argument("--cores", type=int, default=4)
     parser.add_argument("--precision", choices=["float32", "int8"], default="int8")
+    parser.add_argument("--boundary-bits", type=int, default=16)
     parser.add_argument("--gap-ms", type=float, default=5)
     parser.add_argument("--steps", type=int, default=10)
     return parser.parse_args()

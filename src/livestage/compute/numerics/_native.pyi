@@ -67,7 +67,7 @@ def compute_attention(arrays: list[_Floats], log_sums: _Floats, scale: float, /)
 
 def compute_dense_block(
     packed_weights: list[NDArray[np.uint8]],
-    arrays: list[_Floats],
+    arrays: list[tuple[int, int]],
     shape: tuple[int, ...],
     attention_width: int,
     hidden_width: int,
@@ -78,7 +78,8 @@ def compute_dense_block(
     """Run a pass of a block whose input has `shape`.
 
     `arrays` are those of `DenseBlock` in `native/dense_block.h`, followed by those of `DenseBlockOutputs`
-    for a forward pass, or of `DenseBlockGradients` for a backward pass.
+    for a forward pass, or of `DenseBlockGradients` for a backward pass. Each is an address and a byte count,
+    because NumPy's code is not in the caches.
     """
 
 def count_int8_weight_bytes(shape: tuple[int, int], /) -> int:

@@ -73,7 +73,7 @@ class FusedBlock:
             for layer in self._layers
             if (cache := layer.mode.quantized_weights) is not None
         ]
-        arrays = [tensor.numpy(force=True) for tensor in (*self._norm_parameters, *tensors)]
+        arrays = [(tensor.data_ptr(), tensor.nbytes) for tensor in (*self._norm_parameters, *tensors)]
         sizes = self._attention_width, self._hidden_width, self._head_count
         _native.compute_dense_block(weights, arrays, tensors[0].shape, *sizes, self._epsilon)
 

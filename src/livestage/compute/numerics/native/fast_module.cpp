@@ -60,7 +60,7 @@ PyObject* compute_attention(PyObject*, PyObject* arguments) {
 
 PyObject* compute_dense_block(PyObject*, PyObject* arguments) {
   constexpr int FORWARD_COUNT = 11, BACKWARD_COUNT = 13;
-  Buffer packed[4], arrays[BACKWARD_COUNT];
+  Buffer packed[4];
   PyObject* list;
   Py_ssize_t width, attention_width, hidden_width, row_count, length, head_count;
   float epsilon;
@@ -86,11 +86,13 @@ PyObject* compute_dense_block(PyObject*, PyObject* arguments) {
     return PyErr_Format(PyExc_ValueError, "arrays has %zd items, expected 11 or 13", array_count);
   int index = 0;
   const auto take_array = [&](const char* name, int64_t count) -> float* {
-    if (PyErr_Occurred() ||
-        PyObject_GetBuffer(PyList_GetItem(list, index), &arrays[index], PyBUF_WRITABLE) != 0)
+    unsigned long address;
+    Py_ssize_t size, expected_size = count * sizeof(float);
+    if (PyErr_Occurred() || !PyArg_Parse(PyList_GetItem(list, index++), "(kn)", &address, &size))
       return nullptr;
-    arrays[index].check_shape(name, 1, count);
-    return arrays[index++].get_floats();
+    if (size != expected_size)
+      PyErr_Format(PyExc_ValueError, "%s has %zd bytes, expected %zd", name, size, expected_size);
+    return reinterpret_cast<float*>(address);
   };
   const auto take_rows = [&](const char* name, int64_t size) { return take_array(name, token_count * size); };
   // clang-format off

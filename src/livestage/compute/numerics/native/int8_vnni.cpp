@@ -14,6 +14,7 @@ namespace {
 
 // Values of the locality argument of `__builtin_prefetch`.
 constexpr int NON_TEMPORAL = 0, TO_L2_CACHE = 2;
+constexpr int64_t L1_PREFETCH_BYTES = 8 * GROUP_BYTES;
 
 template <int PanelCount, int Locality = TO_L2_CACHE>
 KERNEL_TARGET void multiply_panels(const Int8Tile& tile) {
@@ -32,6 +33,8 @@ KERNEL_TARGET void multiply_panels(const Int8Tile& tile) {
     __m512i values[PanelCount];
     UNROLLED for (int j = 0; j < PanelCount; ++j) values[j] = _mm512_load_si512(b + j * panel_bytes);
     UNROLLED for (int i = 0; i < INT8_TILE_ROWS; ++i) {
+      if (Locality == NON_TEMPORAL && i <= PanelCount)  // Both operands come from the L2 cache.
+        __builtin_prefetch((i < PanelCount ? b + i * panel_bytes : a) + L1_PREFETCH_BYTES);
       if (i % (INT8_TILE_ROWS / 2) == 0) {
         __builtin_prefetch(reinterpret_cast<const void*>(prefetch_address), 0, Locality);
         prefetch_address += t.prefetch_step_bytes;
