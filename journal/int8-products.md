@@ -85,5 +85,4 @@ The last five rows ran on four CPUs that other processes also used, the second f
 
 ## Not tried
 
-A native update with a streaming hash and non-temporal stores would move 2.2 GB instead of 3.1, and would need no GIL. It
-requires our own XXH3. CPUs with only 256-bit VNNI, or with AMX, use the AVX2 or the AVX-512 kernel.
+CPUs with only 256-bit VNNI, or with AMX, use the AVX2 or the AVX-512 kernel.

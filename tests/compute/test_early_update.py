@@ -6,6 +6,7 @@ import random
 import pytest
 
 from livestage.compute.numerics import _native, activate_profile
+from livestage.compute.step.linear import DeferredLinear
 from livestage.protocol.records import Reduction
 from tests.compute.models import create_batch
 from tests.compute.pipeline import LocalPipeline
@@ -75,6 +76,28 @@ def test_early_update_changes_no_bits(width, precision):
                 assert executor.capture().find_corrupt_chunk() is None
             results.append((sums, [executor.capture().descriptor for executor in pipeline.executors]))
         assert results[0] == results[1]
+
+
+def test_later_sum_replaces_one_that_was_applied_early():
+    digests = []
+    for has_wrong_sums in (True, False):
+        pipeline = create_pipeline()
+        sums, executor = compute_sums(pipeline, begin_step(pipeline)), pipeline.executors[1]
+        for index, payload in enumerate(sums[1] if has_wrong_sums else ()):
+            executor.load_sum(index, executor.sum_pieces(index, [payload, payload]))
+        load_sums(pipeline, sums)
+        digests.append(executor.apply(UNCLIPPED))
+    assert digests[0] == digests[1]
+
+
+def test_packed_gradients_give_the_sums_of_float32_gradients(monkeypatch):
+    pipeline = create_pipeline()
+    spec, gradients = begin_step(pipeline), pipeline.executors[1].built.gradients
+    sums = compute_sums(pipeline, spec)
+    assert {weight.grad for weight in gradients.packed_gradients} == {None}
+    monkeypatch.setattr(DeferredLinear, "pack_gradient", lambda _: None)
+    assert compute_sums(pipeline, spec) == sums
+    assert not gradients.packed_gradients
 
 
 def test_update_is_early_unless_most_recent_steps_were_clipped(element_counts):

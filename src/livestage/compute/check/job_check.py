@@ -89,12 +89,11 @@ def _run_step(
     run = run_stage_passes(executor, example, inputs)
     started = time.perf_counter()
     reduction = complete_gradients(executor, run)
-    sums_s = time.perf_counter() - started if run.pieces else 0.0
     if not math.isfinite(reduction.loss + reduction.squared_norm):
         raise InvalidInputError(f"the example batch gives {reduction}; expected finite values")
     host_reads = executor.list_host_reads()
     state_digest = executor.apply(reduction)
-    update_s = time.perf_counter() - started - sums_s
+    update_s = time.perf_counter() - started - run.sums_s
     shard = slice(len(get_shard_microbatches(example.spec, 0)))
     tensors = decode_payload(run.outputs[0]) if run.outputs[0] else []
     attributes = executor.built.state.capture_attributes(example.spec).get_carried_values()
@@ -109,7 +108,7 @@ def _run_step(
         backward_s=sum(run.backward_durations_s[shard]),
         update_s=update_s,
         pieces_s=run.pieces_s,
-        sums_s=sums_s / example.spec.shard_count,
+        sums_s=run.sums_s / example.spec.shard_count,
         sum_bytes=run.sum_bytes,
         attributes=list(attributes),
         host_reads=host_reads,

@@ -62,6 +62,7 @@ class StageRun:
     backward_durations_s: list[float]
     pieces: list[list[Buffer]] = field(default_factory=list)
     """In a sharded step, by shard and slice."""
+    sums_s: float = 0.0
     pieces_s: float = 0.0
     """Of shard 0."""
     sum_bytes: int = 0
@@ -132,7 +133,9 @@ def complete_gradients(executor: TorchStageExecutor, run: StageRun) -> Reduction
         return executor.finish_backward()
     reduction = Reduction()
     for index, pieces in enumerate(zip(*run.pieces, strict=True)):
+        start_time = time.perf_counter()
         payload = executor.sum_pieces(index, pieces)
+        run.sums_s += time.perf_counter() - start_time
         run.sum_bytes += len(payload)
         reduction = reduction.add(executor.load_sum(index, payload))
     return reduction

@@ -133,6 +133,7 @@ class GradientSlices:
             raise CorruptDataError("the sum of slice 0 lacks the buffers and attributes of shard 0")
         if slice_index in self._sum_headers:
             self._stage.state.discard_early_update()
+            self._summed_segments.difference_update(self._get_segments(slice_index))
         self._sum_headers[slice_index], codec = parsed.header, self._codec
         for segment, data in parsed.segments.items():
             if (gradient := self._gradients.get(segment.parameter)) is None:
@@ -160,13 +161,14 @@ class GradientSlices:
         """Adopt shard 0's buffers and attributes. Return the summed gradients."""
         if (path := self._sum_headers[0].divergent_attribute) is not None:
             raise create_shard_dependence_error(f"attribute {path}")
-        for parameter in self._gradients:
+        gradients = {item.parameter: self._gradients[item.parameter] for item in self._summed_segments}
+        for parameter in gradients:
             if not self._summed_segments.issuperset(self._layout.segments[parameter]):
                 name = self._stage.state.module_state.parameter_names[parameter]
                 raise CorruptDataError(f"the sums have only a part of the gradient of {name!r}")
         if self._shard_state is not None:
             self._stage.state.adopt_pass_results(*self._shard_state)
-        return self._gradients
+        return gradients
 
     def _get_segments(self, slice_index: int) -> list[Segment]:
         count = self._spec.slice_count
