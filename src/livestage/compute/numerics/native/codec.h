@@ -25,7 +25,8 @@ constexpr int64_t get_encoded_size(int bits, int64_t element_count) {
 
 void encode_gradient(const GradientRange& range, const UnalignedFloat* values, int shard, uint8_t* output);
 // These two use only the calling thread, which must be in IEEE mode.
-void encode_gradient_part(const GradientRange& range, const UnalignedFloat* values, int shard, uint8_t* output);
+void encode_gradient_part(const GradientRange& range, const UnalignedFloat* values, int shard,
+                          uint8_t* output);
 void decode_gradient(const GradientRange& range, const uint8_t* payload, UnalignedFloat* output);
 // Encodes the sum of `pieces`, and returns the squared norm of what `output` decodes to.
 double add_gradients(const GradientRange& range, const std::vector<const uint8_t*>& pieces, uint8_t* output);

@@ -15,9 +15,9 @@ namespace livestage {
 namespace {
 
 constexpr uint64_t PRIME32_1 = 0x9E3779B1, PRIME64_1 = 0x9E3779B185EBCA87, PRIME64_2 = 0xC2B2AE3D27D4EB4F;
-constexpr std::array<uint64_t, 8> INITIAL_ACCUMULATORS = {
-    0xC2B2AE3D,         PRIME64_1,  PRIME64_2,          0x165667B19E3779F9,
-    0x85EBCA77C2B2AE63, 0x85EBCA77, 0x27D4EB2F165667C5, PRIME32_1};
+constexpr std::array<uint64_t, 8> INITIAL_ACCUMULATORS = {0xC2B2AE3D,         PRIME64_1,          PRIME64_2,
+                                                          0x165667B19E3779F9, 0x85EBCA77C2B2AE63, 0x85EBCA77,
+                                                          0x27D4EB2F165667C5, PRIME32_1};
 constexpr uint8_t SECRET[192] = {
     0xb8, 0xfe, 0x6c, 0x39, 0x23, 0xa4, 0x4b, 0xbe, 0x7c, 0x01, 0x81, 0x2c, 0xf7, 0x21, 0xad, 0x1c,
     0xde, 0xd4, 0x6d, 0xe9, 0x83, 0x90, 0x97, 0xdb, 0x72, 0x40, 0xa4, 0xa4, 0xb7, 0xb3, 0x67, 0x1f,
@@ -33,7 +33,8 @@ constexpr uint8_t SECRET[192] = {
     0x45, 0xcb, 0x3a, 0x8f, 0x95, 0x16, 0x04, 0x28, 0xaf, 0xd7, 0xfb, 0xca, 0xbb, 0x4b, 0x40, 0x7e,
 };
 constexpr const uint8_t* SCRAMBLE_KEY = std::end(SECRET) - CACHE_LINE_BYTES;
-constexpr const uint8_t *LAST_LINE_KEY = SCRAMBLE_KEY - 7, *LOW_KEY = SECRET + 11, *HIGH_KEY = SCRAMBLE_KEY - 11;
+constexpr const uint8_t *LAST_LINE_KEY = SCRAMBLE_KEY - 7, *LOW_KEY = SECRET + 11,
+                        *HIGH_KEY = SCRAMBLE_KEY - 11;
 constexpr uint64_t BLOCK_LINES = HASH_BLOCK_BYTES / CACHE_LINE_BYTES;
 
 // Consecutive cache lines of one chunk. XXH3 calls them stripes.
@@ -45,34 +46,34 @@ struct Lines {
 };
 
 // A streaming store does not read the line from memory first.
-#define DEFINE_STORE_LINES(name, instruction_set, prefix, bits)                                              \
-  __attribute__((target(instruction_set))) void name(const Lines lines) {                                    \
-    using Vector = __m##bits##i;                                                                             \
-    constexpr int VECTOR_COUNT = CACHE_LINE_BYTES / sizeof(Vector);                                          \
-    const Vector* source = reinterpret_cast<const Vector*>(lines.source);                                    \
-    Vector *target = reinterpret_cast<Vector*>(lines.target), sums[VECTOR_COUNT];                            \
-    std::memcpy(sums, lines.accumulators, sizeof sums);                                                      \
-    for (uint64_t line = lines.start; line < lines.stop; ++line) {                                           \
-      const bool is_last = line + 1 == lines.chunk_line_count;                                               \
-      const uint8_t* key = is_last ? LAST_LINE_KEY : SECRET + line % BLOCK_LINES * sizeof(uint64_t);         \
-      _Pragma("GCC unroll 4") for (int i = 0; i < VECTOR_COUNT; ++i) {                                       \
-        const Vector data = *source++;                                                                       \
-        if (lines.target != nullptr) prefix##_stream_si##bits(target++, data);                               \
-        const Vector keyed = data ^ prefix##_loadu_si##bits(reinterpret_cast<const Vector*>(key) + i);       \
-        const Vector product = prefix##_mul_epu32(keyed, prefix##_srli_epi64(keyed, 32));                    \
-        const Vector term = prefix##_add_epi64(product, prefix##_shuffle_epi32(data, _MM_PERM_BADC));        \
-        Vector sum = prefix##_add_epi64(sums[i], term);                                                      \
-        if ((line + 1) % BLOCK_LINES == 0 && !is_last) {                                                     \
-          sum ^= prefix##_srli_epi64(sum, 47);                                                               \
-          sum ^= prefix##_loadu_si##bits(reinterpret_cast<const Vector*>(SCRAMBLE_KEY) + i);                 \
-          const Vector prime = prefix##_set1_epi32(static_cast<int32_t>(PRIME32_1));                         \
-          const Vector high = prefix##_mul_epu32(prefix##_srli_epi64(sum, 32), prime);                       \
-          sum = prefix##_add_epi64(prefix##_mul_epu32(sum, prime), prefix##_slli_epi64(high, 32));           \
-        }                                                                                                    \
-        sums[i] = sum;                                                                                       \
-      }                                                                                                      \
-    }                                                                                                        \
-    std::memcpy(lines.accumulators, sums, sizeof sums);                                                      \
+#define DEFINE_STORE_LINES(name, instruction_set, prefix, bits)                                        \
+  __attribute__((target(instruction_set))) void name(const Lines lines) {                              \
+    using Vector = __m##bits##i;                                                                       \
+    constexpr int VECTOR_COUNT = CACHE_LINE_BYTES / sizeof(Vector);                                    \
+    const Vector* source = reinterpret_cast<const Vector*>(lines.source);                              \
+    Vector *target = reinterpret_cast<Vector*>(lines.target), sums[VECTOR_COUNT];                      \
+    std::memcpy(sums, lines.accumulators, sizeof sums);                                                \
+    for (uint64_t line = lines.start; line < lines.stop; ++line) {                                     \
+      const bool is_last = line + 1 == lines.chunk_line_count;                                         \
+      const uint8_t* key = is_last ? LAST_LINE_KEY : SECRET + line % BLOCK_LINES * sizeof(uint64_t);   \
+      _Pragma("GCC unroll 4") for (int i = 0; i < VECTOR_COUNT; ++i) {                                 \
+        const Vector data = *source++;                                                                 \
+        if (lines.target != nullptr) prefix##_stream_si##bits(target++, data);                         \
+        const Vector keyed = data ^ prefix##_loadu_si##bits(reinterpret_cast<const Vector*>(key) + i); \
+        const Vector product = prefix##_mul_epu32(keyed, prefix##_srli_epi64(keyed, 32));              \
+        const Vector term = prefix##_add_epi64(product, prefix##_shuffle_epi32(data, _MM_PERM_BADC));  \
+        Vector sum = prefix##_add_epi64(sums[i], term);                                                \
+        if ((line + 1) % BLOCK_LINES == 0 && !is_last) {                                               \
+          sum ^= prefix##_srli_epi64(sum, 47);                                                         \
+          sum ^= prefix##_loadu_si##bits(reinterpret_cast<const Vector*>(SCRAMBLE_KEY) + i);           \
+          const Vector prime = prefix##_set1_epi32(static_cast<int32_t>(PRIME32_1));                   \
+          const Vector high = prefix##_mul_epu32(prefix##_srli_epi64(sum, 32), prime);                 \
+          sum = prefix##_add_epi64(prefix##_mul_epu32(sum, prime), prefix##_slli_epi64(high, 32));     \
+        }                                                                                              \
+        sums[i] = sum;                                                                                 \
+      }                                                                                                \
+    }                                                                                                  \
+    std::memcpy(lines.accumulators, sums, sizeof sums);                                                \
   }
 
 DEFINE_STORE_LINES(store_avx512_lines, "avx512f", _mm512, 512)
@@ -91,8 +92,9 @@ uint64_t merge_accumulators(const uint64_t* accumulators, const uint8_t* key, ui
 }
 
 Digest finish_digest(const uint64_t* accumulators, uint64_t size) {
-  const uint64_t halves[] = {__builtin_bswap64(merge_accumulators(accumulators, HIGH_KEY, ~(size * PRIME64_2))),
-                             __builtin_bswap64(merge_accumulators(accumulators, LOW_KEY, size * PRIME64_1))};
+  const uint64_t halves[] = {
+      __builtin_bswap64(merge_accumulators(accumulators, HIGH_KEY, ~(size * PRIME64_2))),
+      __builtin_bswap64(merge_accumulators(accumulators, LOW_KEY, size * PRIME64_1))};
   Digest digest;
   std::memcpy(digest.data(), halves, sizeof halves);
   return digest;
@@ -121,7 +123,8 @@ void ImageWriter::write_lines(const void* source, int64_t offset, int64_t size) 
 }
 
 void ImageWriter::finish_run() {
-  const int64_t chunk_size = image_.chunk_size, chunk = run_start_ / chunk_size, size = run_stop_ - run_start_;
+  const int64_t chunk_size = image_.chunk_size, chunk = run_start_ / chunk_size,
+                size = run_stop_ - run_start_;
   if (size == 0) return;
   _mm_sfence();
   if (__atomic_add_fetch(&image_.written_sizes[chunk], size, __ATOMIC_ACQ_REL) != chunk_size) return;

@@ -16,7 +16,8 @@ thread_local ScratchBuffer weight_buffer;
 // Also leaves the new weights in `weights`.
 void update_block(const ParameterUpdate& update, int64_t start, int64_t count, float* weights,
                   ImageWriter* writers) {
-  alignas(CACHE_LINE_BYTES) float gradients[BLOCK_ELEMENTS], averages[BLOCK_ELEMENTS], squares[BLOCK_ELEMENTS];
+  alignas(CACHE_LINE_BYTES) float gradients[BLOCK_ELEMENTS], averages[BLOCK_ELEMENTS],
+      squares[BLOCK_ELEMENTS];
   AdamUpdate u = update.adam;
   u.element_count = count, u.weights += start, u.averages += start, u.squares += start;
   u.gradients = gradients, u.new_weights = weights, u.new_averages = averages, u.new_squares = squares;

@@ -1,4 +1,5 @@
-// Adam as one pass over memory. Each block is decoded, updated, hashed and quantized while it is in the cache.
+// Adam as one pass over memory. Each block is decoded, updated, hashed and quantized while it is in the
+// cache.
 #pragma once
 
 #include <optional>

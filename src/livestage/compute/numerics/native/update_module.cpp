@@ -6,7 +6,8 @@ namespace livestage {
 namespace {
 
 // `buffers` keeps the pointers of `update` valid.
-bool parse_update(PyObject* item, const Buffer& target, std::deque<Buffer>& buffers, ParameterUpdate& update) {
+bool parse_update(PyObject* item, const Buffer& target, std::deque<Buffer>& buffers,
+                  ParameterUpdate& update) {
   Buffer* sources[] = {&buffers.emplace_back(), &buffers.emplace_back(), &buffers.emplace_back()};
   Buffer &gradient = buffers.emplace_back(), &packed = buffers.emplace_back();
   AdamUpdate& u = update.adam;
@@ -46,8 +47,8 @@ bool parse_update(PyObject* item, const Buffer& target, std::deque<Buffer>& buff
   }
   const int64_t unit_size = update.unit_size;
   if (unit_size <= 0 || unit_size % panel_size != 0 || unit_size % CODEC_BLOCK_ELEMENTS != 0 ||
-      update.start < 0 || update.start > update.stop || update.stop > count || update.start % unit_size != 0 ||
-      (update.stop % unit_size != 0 && update.stop != count)) {
+      update.start < 0 || update.start > update.stop || update.stop > count ||
+      update.start % unit_size != 0 || (update.stop % unit_size != 0 && update.stop != count)) {
     return PyErr_Format(PyExc_ValueError, "start=%ld, stop=%ld and unit_size=%ld do not fit %ld elements",
                         update.start, update.stop, unit_size, count);
   }
@@ -62,8 +63,10 @@ PyObject* update_image(PyObject*, PyObject* arguments) try {
                         &digests)) {
     return nullptr;
   }
-  if (chunk_size <= 0 || chunk_size % HASH_BLOCK_BYTES != 0 || uintptr_t(target.buf) % CACHE_LINE_BYTES != 0) {
-    return PyErr_Format(PyExc_ValueError, "chunk_size=%ld or target at %p is unaligned", chunk_size, target.buf);
+  if (chunk_size <= 0 || chunk_size % HASH_BLOCK_BYTES != 0 ||
+      uintptr_t(target.buf) % CACHE_LINE_BYTES != 0) {
+    return PyErr_Format(PyExc_ValueError, "chunk_size=%ld or target at %p is unaligned", chunk_size,
+                        target.buf);
   }
   const int64_t chunk_count = divide_up(target.len, chunk_size);
   if (!written_sizes.check_size("written_sizes", chunk_count * sizeof(int64_t)) ||
