@@ -34,13 +34,15 @@ LEARNING_RATES = {"text": 1e-3, "traffic": 3e-4}
 BASELINE = "float32"
 CONTROL = "half-batch"
 """Float32 on half of each batch's rows. It shows how sensitive a task's loss is."""
-INT8, BOUNDARY_16 = {"matmul_precision": "int8"}, {"boundary_bits": 16}
+INT8, BOUNDARY_16, BOUNDARY_8 = {"matmul_precision": "int8"}, {"boundary_bits": 16}, {"boundary_bits": 8}
 GRADIENTS = {bits: {"data_parallel_size": 4, "gradient_bits": bits} for bits in (2, 4, 8)}
 VARIANTS = {
     BASELINE: {},
     **{f"all-{bits}": INT8 | BOUNDARY_16 | GRADIENTS[bits] for bits in (2, 4)},
     "int8": INT8,
     "boundary-16": BOUNDARY_16,
+    "boundary-8": BOUNDARY_8,
+    "all-2-boundary-8": INT8 | BOUNDARY_8 | GRADIENTS[2],
     **{f"gradient-{bits}": fields for bits, fields in GRADIENTS.items()},
     CONTROL: {},
 }

@@ -109,7 +109,10 @@ def assert_bits_independent_of_holder(job, batches):
 @pytest.mark.parametrize("gradient_bits", [32, 8, 4, 2])
 @pytest.mark.parametrize(
     "options",
-    [{"structure": "Stochastic"}, {"width": 613, "boundary_bits": 16, "precision": "int8"}],
+    [
+        {"structure": "Stochastic"},
+        *({"width": 613, "boundary_bits": bits, "precision": "int8"} for bits in (16, 8)),
+    ],
     ids=str,
 )
 def test_bits_are_independent_of_the_shards_that_a_holder_computed(gradient_bits, options):
@@ -283,9 +286,11 @@ def test_16_bit_boundary_rounds_only_differentiable_float32_tensors():
     assert encode_gradients([special[2:]], 16) == encode_gradients([-special[2:]], 16)
 
 
-def test_16_bit_boundary_changes_a_step_only_by_rounding():
+@pytest.mark.parametrize("boundary_bits", [16, 8])
+def test_boundary_bits_change_a_step_only_by_rounding(boundary_bits):
     exact, rounded = (
-        LocalPipeline(create_job(shard_count=1, boundary_bits=bits)).run_step(BATCHES[0]) for bits in (32, 16)
+        LocalPipeline(create_job(shard_count=1, boundary_bits=bits)).run_step(BATCHES[0])
+        for bits in (32, boundary_bits)
     )
     assert rounded.squared_norm != exact.squared_norm
     assert rounded.squared_norm == pytest.approx(exact.squared_norm, rel=0.01)

@@ -9,6 +9,7 @@ import numpy as np
 import torch
 from msgspec import Struct
 
+from livestage.compute.numerics import _native
 from livestage.compute.step.aliases import TensorView, create_view
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import CorruptDataError, InvalidInputError
@@ -34,6 +35,9 @@ _DTYPE_NAMES = {dtype: name for name, dtype in TORCH_DTYPES.items()}
 _ROUNDED_DTYPE_NAME = "F32/BF16"
 """A float32 tensor that crosses the boundary as bfloat16."""
 _BFLOAT16_EXPONENT_MASK = 0x7F80
+_QUANTIZED_DTYPE_NAME = "F32/I8"
+"""A float32 tensor that crosses the boundary as blocks of int8, each with a bfloat16 scale."""
+_BLOCK_ELEMENTS = 32
 
 
 class _EncodedTensor(Struct, array_like=True, gc=False):
@@ -121,13 +125,22 @@ def _round_to_bfloat16(values: torch.Tensor) -> torch.Tensor:
     return canonicalize_nans(torch.where(values.isinf(), values, values.clamp(-limit, limit)).bfloat16())
 
 
+def _get_quantized_size(element_count: int) -> int:
+    return element_count + torch.bfloat16.itemsize * -(-element_count // _BLOCK_ELEMENTS)
+
+
 def _encode_tensor(tensor: torch.Tensor, bits: BoundaryBits) -> _EncodedTensor:
     if not isinstance(tensor, torch.Tensor):
         raise InvalidInputError(
             f"a stage returned a {type(tensor).__name__}; expected a tensor, or a tuple of tensors and None"
         )
     dtype = get_dtype_name(tensor, "a boundary tensor")
-    if bits == 16 and tensor.dtype is torch.float32:
+    if bits == 8 and tensor.dtype is torch.float32:
+        data = memoryview(bytearray(_get_quantized_size(tensor.numel())))
+        # This refuses a tensor with a mask's large values, which would round the rest of their blocks to 0.
+        if _native.encode_boundary(_view_bytes(tensor.detach().resolve_neg().contiguous()), data):
+            return _EncodedTensor(_QUANTIZED_DTYPE_NAME, tuple(tensor.shape), tensor.requires_grad, data)
+    if bits <= 16 and tensor.dtype is torch.float32:
         dtype, values = _ROUNDED_DTYPE_NAME, _round_to_bfloat16(tensor.detach())
     else:
         values = canonicalize_nans(tensor.detach())
@@ -158,11 +171,16 @@ def decode_arguments(payload: Buffer) -> tuple[list[torch.Tensor | None], Payloa
 
 
 def _decode_tensor(encoded: _EncodedTensor) -> torch.Tensor:
+    element_count = math.prod(encoded.shape)
+    if encoded.dtype == _QUANTIZED_DTYPE_NAME and _get_quantized_size(element_count) == len(encoded.data):
+        tensor = torch.empty(encoded.shape, dtype=torch.float32)
+        if _native.decode_boundary(encoded.data, _view_bytes(tensor)):
+            return tensor.requires_grad_(encoded.requires_grad)
     is_rounded = encoded.dtype == _ROUNDED_DTYPE_NAME
     dtype = torch.bfloat16 if is_rounded else TORCH_DTYPES.get(encoded.dtype)
     if (
         dtype is None
-        or math.prod(encoded.shape) * dtype.itemsize != len(encoded.data)
+        or element_count * dtype.itemsize != len(encoded.data)
         or (encoded.requires_grad and not dtype.is_floating_point)
     ):
         raise CorruptDataError(

@@ -15,7 +15,7 @@ MANIFEST_FORMAT_VERSION = 1
 
 MatmulPrecision = Literal["float32", "int8"]
 GradientBits = Literal[32, 8, 4, 2]
-BoundaryBits = Literal[32, 16]
+BoundaryBits = Literal[32, 16, 8]
 
 
 class JobConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
