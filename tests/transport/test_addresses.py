@@ -116,3 +116,23 @@ def test_kernel_without_ipv6_listens_and_dials(tmp_path, monkeypatch):
 
     monkeypatch.setattr(socket, "socket", Ipv4Socket)
     assert run_on_host(tmp_path, ["fd00::1", "10.0.0.1"], partial(connect_to_node, None)) == "10.0.0.1"
+
+
+def test_new_connection_has_a_receive_window_for_several_tensors():
+    async def measure_windows():
+        with (
+            create_listener("127.0.0.1:0", None) as listener,
+            await connect_socket(f"127.0.0.1:{listener.getsockname()[1]}") as dialed,
+        ):
+            listener.setblocking(True)
+            dialed.setblocking(True)
+            with listener.accept()[0] as accepted:
+                for sender, receiver in ((dialed, accepted), (accepted, dialed)):
+                    sender.send(b"x")
+                    assert receiver.recv(1) == b"x"
+                infos = (
+                    end.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 232) for end in (dialed, accepted)
+                )
+                return [int.from_bytes(info[228:], "little") for info in infos]  # `tcpi_snd_wnd`
+
+    assert min(run_event_loop(measure_windows())) >= 1 << 20

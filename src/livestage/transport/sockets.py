@@ -20,6 +20,7 @@ DIAL_INTERVAL_S = 0.25
 MAX_CONNECT_ATTEMPTS = 8
 BBR_RESTART_INTERVAL_S = 7.0
 LISTEN_BACKLOG = 4096
+INITIAL_WINDOW_BYTES = 2 << 20
 _ALL_INTERFACES = ["::", "0.0.0.0"]
 
 _TCP_NOTSENT_LOWAT = 25  # conda-forge's Python has no name for it.
@@ -52,6 +53,16 @@ def configure_socket(tcp_socket: socket.socket) -> None:
     tcp_socket.setblocking(False)
     for level, option, value in _REQUIRED_OPTIONS:
         tcp_socket.setsockopt(level, option, value)
+
+
+def _enlarge_receive_window(tcp_socket: socket.socket) -> None:
+    """Call it before `connect` or `listen`. From the default 64 kB, the first tensors take extra round trips.
+
+    A high watermark grows the buffer. Unlike `SO_RCVBUF`, it keeps autotuning and is not bound by `rmem_max`.
+    """
+    tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, INITIAL_WINDOW_BYTES)
+    tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
+    tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, 0)  # The watermark also set a limit.
 
 
 def tune_socket(tcp_socket: socket.socket, channel: Channel) -> None:
@@ -139,6 +150,7 @@ def _bind_listener(host: str, port: int) -> socket.socket:
         listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         if listener.family == socket.AF_INET6:
             listener.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 0)
+        _enlarge_receive_window(listener)
         listener.bind((host, port))
         listener.listen(LISTEN_BACKLOG)
         listener.setblocking(False)
@@ -168,6 +180,7 @@ async def connect_socket(address: str) -> socket.socket:
             try:
                 attempts.append(attempt := socket.socket(family, socket.SOCK_STREAM))
                 configure_socket(attempt)
+                _enlarge_receive_window(attempt)
                 with contextlib.suppress(BlockingIOError):
                     attempt.connect(target)
                 loop.add_writer(attempt.fileno(), finish_attempt, attempt)
