@@ -24,6 +24,8 @@ _HEADER = struct.Struct("QQQ")
 _EXIT_CODE = struct.Struct("i")
 _MAX_PACKET_SIZE = 1 << 8
 _MAX_ANCILLARY_SIZE = 1 << 6
+_MAX_LOCKED_COPY_SIZE = 1 << 19
+"""A slot's pages are reused, so copying this much takes less time than the calls that release the GIL."""
 
 
 class ChannelClosedError(Exception):
@@ -79,12 +81,17 @@ class Channel:
         """Send the concatenation of `payloads`. If the other end is closed, a later `receive` raises."""
         buffer, offset = self._get_buffer(slot, sum(map(len, payloads)) + len(message)), 0
         for part in (*payloads, message):
-            copy_bytes(buffer[offset : offset + len(part)], part)
+            if len(part) <= _MAX_LOCKED_COPY_SIZE:
+                buffer[offset : offset + len(part)] = part
+            else:
+                copy_bytes(buffer[offset : offset + len(part)], part)
             offset += len(part)
+        packet = _HEADER.pack(slot, offset - len(message), offset)
         with contextlib.suppress(ConnectionError):
-            socket.send_fds(
-                self._connection, [_HEADER.pack(slot, offset - len(message), offset)], descriptors
-            )
+            if descriptors:
+                socket.send_fds(self._connection, [packet], descriptors)
+            else:
+                self._connection.send(packet)
 
     def receive(self) -> Envelope:
         """Wait without the GIL. Raises `ChannelClosedError`."""

@@ -284,6 +284,8 @@ class Subscribe(Message, frozen=True):
     is_overdue: bool
     """The step takes longer than usual, so the source must not defer this subscriber."""
     stream: int = MAIN_STREAM
+    is_secondary: bool = False
+    """The recipient only races with the subscriber's first source."""
 
 
 class Unsubscribe(Message, frozen=True):

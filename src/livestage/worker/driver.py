@@ -7,7 +7,7 @@ from livestage.protocol.environment import Environment, FileSystem, is_operator
 from livestage.protocol.errors import InvariantError
 from livestage.protocol.executors import CallTimes, QueuedTask, SupervisedExecutor
 from livestage.protocol.job import JobManifest
-from livestage.protocol.messages import Message
+from livestage.protocol.messages import Message, StreamPayload
 from livestage.protocol.nodes import WorkerConfig
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.protocol.trace import TraceEvent, TraceRequest, TraceResponse
@@ -77,7 +77,8 @@ class Worker:
             self._environment.send(sender, TraceResponse(message.request_id, now, payload))
 
     def handle_event(self, event: Event) -> None:
-        self._perform_actions(self.machine.handle_event(event, self._environment.get_time()))
+        requested = self.machine.handle_event(event, self._environment.get_time())
+        self._perform_actions(sorted(requested, key=_is_deferrable))
         self._trace.clear_cause()
 
     def _handle_tick(self) -> None:
@@ -144,6 +145,13 @@ class Worker:
         self.handle_event(TaskFinished(task, error, 0.0))
         # The frames refer to the error and to the task, which can hold a state image.
         error.__traceback__ = error.__context__ = None
+
+
+def _is_deferrable(action: Action) -> bool:
+    """An adjacent stage waits for each stream payload, so those go first, with the addresses they need."""
+    if type(action) is actions.Send:
+        return type(action.message) is not StreamPayload
+    return type(action) is not actions.SetAddress
 
 
 def _run_task(

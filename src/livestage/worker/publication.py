@@ -23,7 +23,7 @@ from livestage.protocol.messages import (
 from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.worker.context import StageContext
 from livestage.worker.routing import get_replica_index, list_replicas
-from livestage.worker.step_outputs import StepOutputs, get_stream_length
+from livestage.worker.step_outputs import StepOutputs
 
 Outputs = Mapping[int, StepOutputs]
 
@@ -45,6 +45,7 @@ class Publication:
         """A request can precede the view that lists its sender."""
         self._peers: list[str] = []
         """The members of the adjacent stage, in order of priority."""
+        self._send_order: list[tuple[str, _Subscriber]] = []
         self._leading_peers: list[str] = []
         """Empty unless this worker is leading too."""
         self._successors: list[str] = []
@@ -64,6 +65,7 @@ class Publication:
         has_time_for_deferred_step = view.step_period_s >= 2 * view.step_time_s
         staying_holders = list_replicas([peer for peer in peers if not peer.is_draining])
         self._successors = [] if has_time_for_deferred_step else staying_holders[:QUORUM_SIZE]
+        self._sort_subscribers()
 
     def handle_message(
         self, sender: str, message: Subscribe | Unsubscribe | AnnounceRequest, outputs: Outputs
@@ -79,15 +81,22 @@ class Publication:
             if old is not None and not message.is_restart and message.generation == old.request.generation:
                 position = max(position, (old.step, old.index))
             self._subscribers[sender] = _Subscriber(message, *position)
+        self._sort_subscribers()
         self.send_payloads(outputs)
 
     def record_vote(self, step: int) -> None:
         self._voted_step = max(self._voted_step, step)
 
     def send_payloads(self, outputs: Outputs) -> None:
-        for name in self._peers if self._subscribers else ():
-            if (subscriber := self._subscribers.get(name)) is not None:
-                self._serve_subscriber(name, subscriber, outputs)
+        for name, subscriber in self._send_order:
+            self._serve_subscriber(name, subscriber, outputs)
+
+    def _sort_subscribers(self) -> None:
+        """Two racing sources use opposite orders, so that their first copies do not share a link."""
+        self._send_order = [
+            (name, self._subscribers[name]) for name in self._peers if name in self._subscribers
+        ]
+        self._send_order.sort(key=lambda item: item[1].request.is_secondary)
 
     def _serve_subscriber(self, name: str, subscriber: _Subscriber, all_outputs: Outputs) -> None:
         stage, send, request = self._context.stage, self._context.outbox.send, subscriber.request
@@ -118,7 +127,7 @@ class Publication:
                         ),
                     )
                 subscriber.index = len(payloads)
-            if subscriber.index < get_stream_length(outputs.spec, self._stream):
+            if subscriber.index < outputs.get_stream_length(self._stream):
                 return
             subscriber.step, subscriber.index = step + 1, 0
 

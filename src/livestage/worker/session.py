@@ -28,7 +28,7 @@ from livestage.worker.state_copy import CopyPhase
 from livestage.worker.state_keeper import StateKeeper
 from livestage.worker.step_inputs import StepInputs
 from livestage.worker.step_run import RunPhase, StepRun
-from livestage.worker.step_tasks import StepTask
+from livestage.worker.step_tasks import RunPass, StepTask
 from livestage.worker.stepper import Stepper
 
 
@@ -73,7 +73,9 @@ class StageSession:
         match message:
             case messages.StreamPayload() | messages.Announce():
                 self._inputs.streams.handle_message(sender, message, self.view, self.stepper)
-                self._update_after_progress()
+                # Only the main stream's reductions become outputs without a call to the executor.
+                if message.stream == MAIN_STREAM or not self._is_computing():
+                    self._update_after_progress()
             case messages.Subscribe() | messages.Unsubscribe() | messages.AnnounceRequest():
                 if (publication := self._publications.get((message.stream, message.direction))) is not None:
                     publication.handle_message(sender, message, self.stepper.outputs)
@@ -103,9 +105,12 @@ class StageSession:
     def handle_task(self, event: TaskFinished) -> None:
         keeper, result = self._keeper, event.result
         match event.task:
-            case StepTask():
+            case StepTask() as step_task:
                 self.stepper.handle_task(event)
-                self._update_after_progress()
+                if type(step_task) is not RunPass or not self._is_computing():
+                    self._update_after_progress()
+                elif publication := self._publications.get((step_task.stream, step_task.direction)):
+                    publication.send_payloads(self.stepper.outputs)
                 return
             case RecordTask():
                 keeper.records.handle_task(event, self.view)
@@ -203,10 +208,12 @@ class StageSession:
             self.stepper.discard_state()
             self._update_parts()
 
+    def _is_computing(self) -> bool:
+        return self.stepper.run is not None and self.stepper.run.phase is RunPhase.COMPUTING
+
     def _update_after_progress(self) -> None:
         """Most events are a payload or a pass in the middle of a step, which can only add outputs."""
-        run = self.stepper.run
-        if run is not None and run.phase is RunPhase.COMPUTING:
+        if self._is_computing():
             self._send_outputs()
         else:
             self._update_parts()

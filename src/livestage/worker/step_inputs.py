@@ -121,8 +121,7 @@ class StepInputs:
         step, run = stepper.next_step, stepper.run
         spec = commits.fetch_runnable_spec(view, step)
         self.source = self._choose_source(view, stepper, spec is not None and spec.is_sharded)
-        if run is not None and run.spec.is_sharded and run.spec == spec and step <= view.head:
-            run.commit = commits.fetch_commit(view, step)
+        _attach_commit(run, spec, view, commits)
         first_step = step + 1 if run is not None and run.has_all_inputs else step
         needed_commits = self._list_commits(view, commits, first_step)
         self.record_fetcher.fetch_records(view, needed_commits, InputSource.RECORDS in self.source)
@@ -134,8 +133,7 @@ class StepInputs:
                 stepper.replay_step(record)
             elif InputSource.STREAMS in self.source and (batch := self._get_batch(spec)) is not None:
                 stepper.start_step(spec, batch)
-            if stepper.run is not None and spec.is_sharded and step <= view.head:
-                stepper.run.commit = commits.fetch_commit(view, step)
+            _attach_commit(stepper.run, spec, view, commits)
         self._update_work(view, stepper, stepper.run)
         self._request_inputs(view, stepper, spec)
 
@@ -220,3 +218,8 @@ class StepInputs:
             ]
         missing = [(item.step, item.batch_digest) for item in specs if self._get_batch(item) is None]
         self._batch_fetcher.set_missing_batches(missing)
+
+
+def _attach_commit(run: StepRun | None, spec: StepSpec | None, view: View, commits: CommitCache) -> None:
+    if run is not None and run.spec.is_sharded and run.spec == spec and run.step <= view.head:
+        run.commit = commits.fetch_commit(view, run.step)

@@ -21,10 +21,6 @@ def get_stream_microbatches(spec: StepSpec, stream: int) -> range:
     return range(0) if is_empty else get_shard_microbatches(spec, max(0, stream))
 
 
-def get_stream_length(spec: StepSpec, stream: int) -> int:
-    return len(get_stream_microbatches(spec, stream)) + (stream == MAIN_STREAM and not spec.is_skipped)
-
-
 @dataclass(eq=False)
 class StepOutputs:
     spec: StepSpec
@@ -35,9 +31,18 @@ class StepOutputs:
     parts: dict[GradientPart, Buffer] = field(default_factory=dict)
     """Computed or received."""
 
+    def __post_init__(self) -> None:
+        streams = range(MAIN_STREAM, self.spec.shard_count)
+        self._lengths = {stream: len(get_stream_microbatches(self.spec, stream)) for stream in streams}
+        self._lengths[MAIN_STREAM] += not self.spec.is_skipped
+
+    def get_stream_length(self, stream: int) -> int:
+        """Return the payload count of the complete stream, in either direction."""
+        return self._lengths.get(stream, 0)
+
     def get_payloads(self, stream: int, direction: Direction) -> list[Buffer]:
         return self.streams[stream][direction].payloads if stream in self.streams else []
 
     def is_complete(self, stream: int) -> bool:
-        length = get_stream_length(self.spec, stream)
+        length = self.get_stream_length(stream)
         return all(len(self.get_payloads(stream, direction)) == length for direction in Direction)

@@ -18,7 +18,7 @@ from livestage.worker.actions import TaskFinished
 from livestage.worker.context import StageContext
 from livestage.worker.pass_run import PassRun
 from livestage.worker.shard_work import ShardWork
-from livestage.worker.step_outputs import StepOutputs, StreamPair, create_streams, get_stream_length
+from livestage.worker.step_outputs import StepOutputs, StreamPair, create_streams
 from livestage.worker.step_tasks import ApplyUpdate, BeginStep, FinishBackward, LoadSum, RunPass
 
 
@@ -72,7 +72,7 @@ class StepRun:
             return False
         forward_count, backward_count = map(len, self._main.inputs)
         count = min(forward_count + self._context.is_first_stage, backward_count)
-        return self.commit is not None or count >= get_stream_length(self.spec, MAIN_STREAM)
+        return self.commit is not None or count >= self.outputs.get_stream_length(MAIN_STREAM)
 
     def estimate_busy_s(self) -> float | None:
         """Return a time that is comparable between holders, whatever their shards."""
@@ -150,7 +150,7 @@ class StepRun:
         return True
 
     def _add_input(self, stream: int, direction: Direction, index: int, payload: Buffer) -> None:
-        if index < get_stream_length(self.spec, stream):
+        if index < self.outputs.get_stream_length(stream):
             self.inputs[stream][direction].insert(index, payload)
 
     def _pass_reductions(self, own_reduction: Reduction) -> None:

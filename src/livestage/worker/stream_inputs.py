@@ -5,7 +5,6 @@ from collections.abc import Sequence
 from livestage.protocol.messages import MAIN_STREAM, Announce, Direction, StreamPayload, View
 from livestage.worker.context import StageContext
 from livestage.worker.routing import rank_shard_sources
-from livestage.worker.step_outputs import get_stream_length
 from livestage.worker.stepper import Stepper
 from livestage.worker.subscription import StreamPosition, Subscription
 from livestage.worker.transfer_meter import TransferMeter
@@ -52,7 +51,7 @@ class StreamInputs:
         if key in self._sources:
             self.meter.record_payload(sender, message, self._context.outbox.now)
             stepper.add_payload(message)
-            self._update_positions(view, stepper)
+            self._update_position(view, stepper, *key)
 
     def set_streams(self, view: View, stepper: Stepper, streams: Sequence[int]) -> None:
         assignment = view.get_assignment(stepper.active_step)
@@ -66,7 +65,8 @@ class StreamInputs:
                 self._subscriptions[stream, direction] = Subscription(self._context, direction, stream)
                 self._subscriptions[stream, direction].handle_view(view)
         self._stop_unused()
-        self._update_positions(view, stepper)
+        for key in self._sources:
+            self._update_position(view, stepper, *key)
 
     def stop(self) -> None:
         self._sources = {}
@@ -81,10 +81,9 @@ class StreamInputs:
             if key not in self._sources:
                 subscription.stop()
 
-    def _update_positions(self, view: View, stepper: Stepper) -> None:
-        run, step = stepper.active_run, stepper.active_step
-        for (stream, direction), sources in self._sources.items():
-            count = stepper.count_inputs(stream, direction)
-            is_awaited = run is not None and count < get_stream_length(run.spec, stream)
-            position = StreamPosition(step, stepper.discard_count, count, is_awaited, sources)
-            self._subscriptions[stream, direction].set_position(view, position)
+    def _update_position(self, view: View, stepper: Stepper, stream: int, direction: Direction) -> None:
+        run, count = stepper.active_run, stepper.count_inputs(stream, direction)
+        is_awaited = run is not None and count < run.outputs.get_stream_length(stream)
+        sources = self._sources[stream, direction]
+        position = StreamPosition(stepper.active_step, stepper.discard_count, count, is_awaited, sources)
+        self._subscriptions[stream, direction].set_position(view, position)

@@ -268,6 +268,7 @@ class Subscription:
                 is_restart=is_restart or sender not in old_senders,
                 is_overdue=self._retry_count > 0,
                 stream=self._stream,
+                is_secondary=sender != source,
             )
             self._outbox.send(sender, message)
         self.source = source
