@@ -129,17 +129,26 @@ def _get_quantized_size(element_count: int) -> int:
     return element_count + torch.bfloat16.itemsize * -(-element_count // _BLOCK_ELEMENTS)
 
 
+def _quantize_tensor(tensor: torch.Tensor) -> memoryview | None:
+    """Return `None` for a tensor with a mask's large values, which would round the rest of a block to 0.
+
+    A pass evicts the code of PyTorch's operators and of NumPy from the caches, so the usual case calls none.
+    """
+    is_plain = type(tensor) is torch.Tensor and tensor.is_cpu and not tensor.is_neg()
+    if not (is_plain and tensor.is_contiguous() and tensor.data_ptr()):
+        tensor = torch.empty(tensor.shape, dtype=torch.float32, device="cpu").copy_(tensor.detach())
+    data = memoryview(bytearray(_get_quantized_size(tensor.numel())))
+    return data if _native.encode_boundary(tensor.data_ptr(), tensor.numel(), data) else None
+
+
 def _encode_tensor(tensor: torch.Tensor, bits: BoundaryBits) -> _EncodedTensor:
     if not isinstance(tensor, torch.Tensor):
         raise InvalidInputError(
             f"a stage returned a {type(tensor).__name__}; expected a tensor, or a tuple of tensors and None"
         )
     dtype = get_dtype_name(tensor, "a boundary tensor")
-    if bits == 8 and tensor.dtype is torch.float32:
-        data = memoryview(bytearray(_get_quantized_size(tensor.numel())))
-        # This refuses a tensor with a mask's large values, which would round the rest of their blocks to 0.
-        if _native.encode_boundary(_view_bytes(tensor.detach().resolve_neg().contiguous()), data):
-            return _EncodedTensor(_QUANTIZED_DTYPE_NAME, tuple(tensor.shape), tensor.requires_grad, data)
+    if bits == 8 and tensor.dtype is torch.float32 and (data := _quantize_tensor(tensor)) is not None:
+        return _EncodedTensor(_QUANTIZED_DTYPE_NAME, tuple(tensor.shape), tensor.requires_grad, data)
     if bits <= 16 and tensor.dtype is torch.float32:
         dtype, values = _ROUNDED_DTYPE_NAME, _round_to_bfloat16(tensor.detach())
     else:
@@ -173,8 +182,8 @@ def decode_arguments(payload: Buffer) -> tuple[list[torch.Tensor | None], Payloa
 def _decode_tensor(encoded: _EncodedTensor) -> torch.Tensor:
     element_count = math.prod(encoded.shape)
     if encoded.dtype == _QUANTIZED_DTYPE_NAME and _get_quantized_size(element_count) == len(encoded.data):
-        tensor = torch.empty(encoded.shape, dtype=torch.float32)
-        if _native.decode_boundary(encoded.data, _view_bytes(tensor)):
+        tensor = torch.empty(encoded.shape, dtype=torch.float32, device="cpu")
+        if _native.decode_boundary(tensor.data_ptr(), element_count, encoded.data):
             return tensor.requires_grad_(encoded.requires_grad)
     is_rounded = encoded.dtype == _ROUNDED_DTYPE_NAME
     dtype = torch.bfloat16 if is_rounded else TORCH_DTYPES.get(encoded.dtype)

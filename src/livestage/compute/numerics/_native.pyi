@@ -15,10 +15,10 @@ def set_thread_count(thread_count: int, /) -> None:
 def set_part_count(part_count: int, /) -> None:
     """Make PyTorch split the calling thread's operators into parts for the native threads. 0 ends that."""
 
-def encode_boundary(values: memoryview, payload: memoryview, /) -> bool:
-    """Write float32 `values` to `payload` in 8 bits. Return false for a NaN or a magnitude above 8192."""
+def encode_boundary(address: int, count: int, payload: memoryview, /) -> bool:
+    """Encode `count` float32 values at `address` in 8 bits. Return false for a NaN or a magnitude above 8192."""
 
-def decode_boundary(payload: memoryview, values: memoryview, /) -> bool:
+def decode_boundary(address: int, count: int, payload: memoryview, /) -> bool:
     """The inverse of `encode_boundary`. Return false for a scale that it cannot have written."""
 
 def list_kernel_forms() -> list[str]:

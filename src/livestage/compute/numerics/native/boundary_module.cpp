@@ -50,12 +50,15 @@ inline bool decode_block(float* __restrict values, int count, uint8_t* __restric
 
 // Returns whether every block has a valid scale.
 template <bool (*ConvertBlock)(float*, int, uint8_t*)>
-PyObject* convert_blocks(const Buffer& values, const Buffer& payload) {
-  int64_t count = values.len / sizeof(float);
+PyObject* convert_blocks(PyObject* arguments, const char* format) {
+  Buffer payload;
+  unsigned long address;
+  long count;
+  if (!PyArg_ParseTuple(arguments, format, &address, &count, &payload)) return nullptr;
   const int64_t block_count = (count + BLOCK_ELEMENTS - 1) / BLOCK_ELEMENTS;
   if (!payload.check_size("payload", count + block_count * SCALE_BYTES)) return nullptr;
   const IeeeModeGuard guard;
-  float* block_values = values.get_floats();
+  float* block_values = reinterpret_cast<float*>(address);
   uint8_t* block = payload.get_bytes();
   for (; count >= BLOCK_ELEMENTS; count -= BLOCK_ELEMENTS) {
     if (!ConvertBlock(block_values, BLOCK_ELEMENTS, block)) Py_RETURN_FALSE;
@@ -66,16 +69,12 @@ PyObject* convert_blocks(const Buffer& values, const Buffer& payload) {
 
 __attribute__((target_clones("avx2", "default"), flatten))
 PyObject* encode_boundary(PyObject*, PyObject* arguments) {
-  Buffer values, payload;
-  if (!PyArg_ParseTuple(arguments, "y*w*", &values, &payload)) return nullptr;
-  return convert_blocks<encode_block>(values, payload);
+  return convert_blocks<encode_block>(arguments, "klw*");
 }
 
 __attribute__((target_clones("avx2", "default"), flatten))
 PyObject* decode_boundary(PyObject*, PyObject* arguments) {
-  Buffer values, payload;
-  if (!PyArg_ParseTuple(arguments, "y*w*", &payload, &values)) return nullptr;
-  return convert_blocks<decode_block>(values, payload);
+  return convert_blocks<decode_block>(arguments, "kly*");
 }
 
 }  // namespace
