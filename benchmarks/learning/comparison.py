@@ -143,7 +143,7 @@ def compare_variants(arguments):
         )
         increase = sum(losses) / sum(baseline) - 1
         by_seed = " ".join(f"{loss / exact - 1:+.2%}" for loss, exact in zip(losses, baseline, strict=True))
-        print(f"{variant:12}{task:8}{statistics.fmean(losses):.4f} {increase:+.2%}, by seed {by_seed}")
+        print(f"{variant:18}{task:8}{statistics.fmean(losses):.4f} {increase:+.2%}, by seed {by_seed}")
         if variant != CONTROL and not increase <= MAX_LOSS_INCREASE:
             failures.append(f"{variant} on {task}")
     if failures:
