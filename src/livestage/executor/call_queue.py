@@ -7,7 +7,7 @@ such sequences. journal/critical-path.md has the measurements.
 
 import asyncio
 import contextlib
-import os
+import select
 import threading
 import time
 from collections import deque
@@ -39,6 +39,9 @@ class CallQueue:
         """The process whose channel the event loop reads. It is `None` while the lane has a task."""
         self._lane_task_count = 0
         self._last_end_time = 0.0
+        # A socket wakes its reader on the writer's core, where the event loop would preempt the executor's
+        # next call. A nested epoll drops that hint. See journal/hop-cost.md.
+        self._poller = select.epoll()
 
     def submit(self, task: QueuedTask) -> None:
         self.executor_idle.clear()
@@ -82,12 +85,11 @@ class CallQueue:
     def _set_process(self, process: ExecutorProcess | None) -> None:
         if process is not self._process:
             if self._process is not None:
-                self._loop.remove_reader(self._process.descriptor)
+                self._loop.remove_reader(self._poller)
+                self._poller.unregister(self._process.descriptor)
             if process is not None:
-                self._loop.add_reader(
-                    process.descriptor, self._environment.run_callback, self._read_reply, process
-                )
-                os.set_blocking(process.descriptor, True)  # libuv clears this, but the lane needs it.
+                self._poller.register(process.descriptor, select.EPOLLIN)
+                self._loop.add_reader(self._poller, self._environment.run_callback, self._read_reply, process)
             self._process = process
 
     def _read_reply(self, process: ExecutorProcess) -> None:
