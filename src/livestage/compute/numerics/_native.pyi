@@ -16,7 +16,7 @@ def set_part_count(part_count: int, /) -> None:
     """Make PyTorch split the calling thread's operators into parts for the native threads. 0 ends that."""
 
 def encode_boundary(address: int, count: int, payload: memoryview, /) -> bool:
-    """Encode `count` float32 values at `address` in 8 bits. Return false for a NaN or a magnitude above 8192."""
+    """Encode `count` float32 values at `address`. Return false for a NaN or a magnitude above 8192."""
 
 def decode_boundary(address: int, count: int, payload: memoryview, /) -> bool:
     """The inverse of `encode_boundary`. Return false for a scale that it cannot have written."""
