@@ -51,7 +51,7 @@ holder sends its pieces and sums alone, at line rate.
 ## Open
 
 - All three 1,024-token runs stalled 2.5 s in step 33, four or five steps after the drains and the export made 107 to 155 holders write
-  a checkpoint within 8 s. The deletion of their older checkpoints, or the shared hosts' writeback, may delay the records' fsync. No trace covers it.
+  a checkpoint within 8 s. That was a coincidence: `export-stall.md` has the cause and the fix.
 - The return makes 230 to 390 pins spill 1 GB each. Writing no early checkpoint for a pin (`b29f96b`) did not reduce the stall, and
   exports and the longest migrations got slower, so it was reverted.
 - In the two runs that fell behind, the leader delayed steps by 0.32 s for learners during the return, and steps took 2.8 to 3.2 s.
