@@ -48,6 +48,8 @@ the embedding and the head, which adds 0.3 to 1.3 ms a pass.
 Rows two to four apply only to `TrafficForecaster` itself. Recording any model's operators and replaying them natively would be general, but would skip
 Python code that has effects. The block cannot call the kernel itself, because released jobs fingerprint its source. Float32 steps keep PyTorch's operators, and their bits.
 
+With the fused block, int8 raised the validation loss on CESNET by 0.01% (`benchmarks.learning --width 256`, three seeds). The text task was not repeated.
+
 ## What did not help
 
 | Attempt | Without, ms | With |
