@@ -34,7 +34,7 @@ JOB = {
     "microbatch_count": 128,
     "matmul_precision": "int8",
     "gradient_bits": 2,
-    "boundary_bits": 16,
+    "boundary_bits": 8,
 }
 
 
