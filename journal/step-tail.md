@@ -39,6 +39,14 @@ start to the last sum:
 Twice as many slices gained at most 18 ms more. `benchmarks/exchange_links.py --sum-lag` gave medians of 431, 407 and 494 ms for 0, 0.5
 and 1, but the host's load changed more than that between runs.
 
+## On separate machines
+
+One traced step with two stages, four shards and 1,536 tokens a shard, as medians of 16 holders: pieces 282 ms, sums 33, loads 131 and
+`apply` 6. In stage 0, the two replicas voted 445 to 600 ms after their last backward pass. There is no run of the old code at this size.
+
+At that size the executor, and not the link, bounds the tail. A slice takes 11 to 12 ms there. One free core takes 24, and
+its product runs at 90% of the int8 peak. So the four virtual cores give about two, while they also run the exchange.
+
 ## Wrong guesses
 
 - I expected the product with encoding to halve the pieces' time. On one core, a 10,496 x 2,624 gradient took 93 to 110 ms
