@@ -122,7 +122,7 @@ def create_parser() -> argparse.ArgumentParser:
     add_number("--backlog-timeout", 30.0, "for the remaining steps and the export, after the feed ends")
     add("--replay", action="store_true", help="compare exports with a replay; the client must fit all stages")
     add_number("--replay-steps", 0, "if not 0, export the full state, and replay this many steps from it")
-    add("--trace", action="store_true", help="save traces of the last steps, and of the slowest one")
+    add("--trace", action="store_true", help="save a trace of the last steps")
     add("--trace-stall", type=float, help="at once, trace the first two steps that stall this many seconds")
     return parser
 

@@ -67,9 +67,7 @@ def run_client(options: Namespace) -> int:
         run.schedule_call(0.0, trace_stalls, run.recorder, options.trace_stall, trace_step)
     run.finish_recording("final.safetensors" if options.replay else None, options.backlog_timeout)
     if options.trace:
-        slowest = max(Timeline(run.recorder.history).measured_steps, key=lambda timing: timing.service_s)
         trace_step("last", run.recorder.head - 1)
-        trace_step("slowest", slowest.step)
     observer.clear_values()  # A machine that starts the next run must not join this one again.
     observer.publish_value(plan.END_KEY, True)
 
