@@ -204,10 +204,13 @@ class Assignments:
                 work.is_overdue = True
             for shard, undecided_count in self._committer.undecided_counts.get(index, {}).items():
                 counts[shard] = max(counts[shard], QUORUM_SIZE + undecided_count)
-        connected = holders
-        for excluded in (self._avoided_holders, work.cut_off_holders):
-            connected = _prefer_holders(connected, [w for w in connected if w.member.name not in excluded])
-        names = [worker.member.name for worker in connected]
+        connected = [w for w in holders if w.member.name not in work.cut_off_holders]
+        names = [worker.member.name for worker in _prefer_holders(holders, connected)]
+        # A fault in an earlier step must not keep a holder from work that this step lacks holders for.
+        if len(preferred := [name for name in names if not self.is_avoided(name)]) >= max(
+            QUORUM_SIZE, *counts
+        ):
+            names = preferred
         retained = {w.member.name for w in stage.holders if not w.is_responsive or w in holders}
         planned = work.planned
         is_usual = max(counts) == job.computations_per_shard and not work.is_overdue
