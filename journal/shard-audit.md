@@ -74,8 +74,7 @@ A migration test once failed because the copy's first source was not the leaver.
 
 | Difference | Reason |
 |---|---|
-| One computation a shard where a test has a spare and under four holders | Two would make the spare a holder. The tests of flipped bits get twice the holders instead |
-| Twice the step period where a holder computes both shards | It keeps the load |
+| Twice the holders where a test has a spare and under four holders, or flips a bit | The spare would become a holder. See [the later changes](sharded-fault-matrix.md) |
 | A lagging survivor is blocked for one more step | It can store the blocked step's record, which needs only the sums |
 | A replay is stopped at its update, not in a pass | A sharded record has no passes |
 | 32 bits and a wider layer in the disk tests, 8 bits in the test of a slow copy | They need step records as large as the unsharded ones |
@@ -154,4 +153,4 @@ No checker changed since 4db0a0f. Without `--sharded`, no limit, timing, workloa
 | Twice the step period | **A lighter workload.** The compute load stays, but half as many steps pass during a fault or a copy |
 | One computation a shard in tests with a spare | **Not the default setting.** Those tests, which include the crash phases, do not cover two computations. The audit, `test_shards.py` and the simulator do |
 
-`make test` does not run `--sharded`.
+The last two were [removed later](sharded-fault-matrix.md).

@@ -43,23 +43,23 @@ def flip_weight(arrival):
     flip_bit(path, int(offset, 16) + address - start)
 
 
+def flip_weight_in_each_stage(run):
+    for stage, phase in [(0, "forward"), (1, "backward")]:
+        run.wait_for_steady_state()
+        victim = run.get_holders(stage)[0]
+        with run.hold_at_gate(run.get_holders(stage), phase) as arrivals:
+            flip_weight(arrivals[0])
+        run.wait_for_commits()
+        run.wait_for_incident("corruption", victim)
+        run.wait_for_commits()
+        run.client.uncordon_workers([victim])
+    run.wait_for_steady_state()
+
+
 @pytest.mark.parametrize("holder_count", [2, 3])
 def test_flipped_bit_in_the_memory_of_a_holder(tmp_path, holder_count):
     """Two holders tie, and three outvote the faulty one. The first replica's outputs feed the next stage."""
-
-    def run_body(run):
-        for stage, phase in [(0, "forward"), (1, "backward")]:
-            run.wait_for_steady_state()
-            victim = run.get_holders(stage)[0]
-            with run.hold_at_gate(run.get_holders(stage), phase) as arrivals:
-                flip_weight(arrivals[0])
-            run.wait_for_commits()
-            run.wait_for_incident("corruption", victim)
-            run.wait_for_commits()
-            run.client.uncordon_workers([victim])
-        run.wait_for_steady_state()
-
-    run_fault_test(tmp_path, run_body, holders_per_stage=holder_count * Setup().shard_count)
+    run_fault_test(tmp_path, flip_weight_in_each_stage, holders_per_stage=holder_count * Setup().shard_count)
 
 
 def test_flipped_bit_in_a_chunk(tmp_path):

@@ -103,24 +103,24 @@ def hold_holder(run, name, phase):
         yield run.wait_for_blocked_head(arrivals)
 
 
+def crash_holder_in_each_commit_phase(run):
+    for phase in ("forward", "backward", "update", "voted"):
+        learner = prepare_empty_spare(run)
+        victim = run.get_holders(STAGE)[0]
+        with run.hold_at_gate([learner], run.setup.get_replay_phase("forward"), False) as (arrival,):
+            with hold_votes(run) if phase == "voted" else hold_holder(run, victim, phase) as step:
+                crash_s = run.kill_nodes([victim])
+                run.wait_until(lambda name=victim: name not in run.get_holders(STAGE), "the detection")
+            run.wait_until(arrival.exists, "the replacement's first step")
+            assert run.recorder.head <= step
+            run.kill_nodes([learner])
+        run.start_nodes([victim, learner])
+        run.wait_for_commits(crash_s)
+
+
 def test_holder_crash_in_each_phase_of_a_commit(tmp_path):
     """F2. With two holders, the step needs the victim's vote. The learner that replaces it crashes too."""
-
-    def run_body(run):
-        for phase in ("forward", "backward", "update", "voted"):
-            learner = prepare_empty_spare(run)
-            victim = run.get_holders(STAGE)[0]
-            with run.hold_at_gate([learner], run.setup.get_replay_phase("forward"), False) as (arrival,):
-                with hold_votes(run) if phase == "voted" else hold_holder(run, victim, phase) as step:
-                    crash_s = run.kill_nodes([victim])
-                    run.wait_until(lambda name=victim: name not in run.get_holders(STAGE), "the detection")
-                run.wait_until(arrival.exists, "the replacement's first step")
-                assert run.recorder.head <= step
-                run.kill_nodes([learner])
-            run.start_nodes([victim, learner])
-            run.wait_for_commits(crash_s)
-
-    run_fault_test(tmp_path, run_body, has_exact_holders=True)
+    run_fault_test(tmp_path, crash_holder_in_each_commit_phase, has_exact_holders=True)
 
 
 def list_etcd_members(names):

@@ -9,6 +9,8 @@ from livestage.testbed.cluster import LocalCluster
 from tests.commands import run_command
 from tests.faults import model
 from tests.faults.harness import read_blocked_step, run_fault_test
+from tests.faults.test_corruption import flip_weight_in_each_stage
+from tests.faults.test_crash_phases import crash_holder_in_each_commit_phase
 
 pytestmark = pytest.mark.cluster
 
@@ -87,3 +89,12 @@ def test_lagging_holder_is_the_only_survivor_of_a_power_loss(tmp_path):
         assert any(run.read_events(name, "rerun_step_changed") for name in run.cluster.coordinator_names)
 
     run_fault_test(tmp_path, run_body, shard_count=2, holders_per_stage=5, spare_count=0, step_period_s=0.5)
+
+
+def test_holder_of_two_shards_crashes_in_each_phase_of_a_commit(tmp_path):
+    settings = {"shard_count": 2, "has_exact_holders": True, "step_period_s": 0.5}
+    run_fault_test(tmp_path, crash_holder_in_each_commit_phase, **settings)
+
+
+def test_flipped_bit_in_the_memory_of_a_holder_of_one_shard(tmp_path):
+    run_fault_test(tmp_path, flip_weight_in_each_stage, shard_count=2, step_period_s=0.5)

@@ -1,5 +1,6 @@
 """Faults in a job with data-parallel shards. The checkers compare every commit with the reference."""
 
+from collections.abc import Callable
 from dataclasses import replace
 
 import pytest
@@ -7,6 +8,7 @@ import pytest
 from livestage.coordinator import shard_votes
 from livestage.coordinator.leader.committer import VotePhase
 from livestage.protocol import messages
+from livestage.protocol.job import JobConfig
 from livestage.protocol.messages import SUM_SHARD, Direction, GradientPayload, Message, StreamPayload, Vote
 from livestage.worker.session import StageSession
 from livestage.worker.stepper import Stepper
@@ -14,6 +16,7 @@ from tests.simulation.executor import ModelShape
 from tests.simulation.faults import flip_payload_bit
 from tests.simulation.mutation import Substitution, mutate
 from tests.simulation.network import LinkFault
+from tests.simulation.node import Node
 from tests.simulation.profiles import destroy_all_but, heal_and_require_progress
 from tests.simulation.scenarios import resume_feed, stop_feed, wait_for_setup
 from tests.simulation.scheduler import Violation
@@ -47,23 +50,29 @@ PHASES = {
 }
 
 
+def crash_in_phase(simulation: Simulation, node: Node, phase: str, inject_crash: Callable[[], None]) -> None:
+    """Call `inject_crash` when `node` sends a message of `phase`. Drop that one and all its later ones."""
+    message_type, is_in_phase = PHASES[phase]
+
+    def match_once(message: Message) -> bool:
+        if is_lost := isinstance(message, message_type) and is_in_phase(message):
+            fault.matches = None
+            simulation.scheduler.call_later(0, inject_crash)
+        return is_lost
+
+    fault = simulation.cluster.network.add_fault(LinkFault(frozenset([node.name]), None, match_once, 1.0))
+    wait_for_setup(simulation, lambda: node.process is None, "the crash")
+
+
 @pytest.mark.parametrize("holder_count", [4, 6])
 @pytest.mark.parametrize("phase", PHASES)
 def test_crash_in_each_phase_loses_nothing(phase: str, holder_count: int) -> None:
     settings = replace(SHARDED, holders_per_stage=holder_count, server_count=3 * holder_count)
     with create_simulation(settings=settings) as simulation:
-        cluster, (message_type, is_in_phase) = simulation.cluster, PHASES[phase]
+        cluster = simulation.cluster
         simulation.warm_up()
         node = cluster.get_holders(1)[0]
-
-        def crash_in_phase(message: Message) -> bool:
-            if is_lost := isinstance(message, message_type) and is_in_phase(message):
-                fault.matches = None
-                simulation.scheduler.call_later(0, cluster.kill_node, node)
-            return is_lost
-
-        fault = cluster.network.add_fault(LinkFault(frozenset([node.name]), None, crash_in_phase, 1.0))
-        wait_for_setup(simulation, lambda: node.process is None, "the crash")
+        crash_in_phase(simulation, node, phase, lambda: cluster.kill_node(node))
         simulation.require_progress("crash")
         assert simulation.durations["resume_after_crash_s"] < STALL_LIMIT_S
         cluster.network.remove_all_faults()
@@ -130,6 +139,18 @@ def test_lagging_survivor_reaches_the_head(stage: int, holder_index: int, has_po
         heal_and_require_progress(simulation, "one_survivor")
 
 
+@pytest.mark.parametrize("holder_index", range(4))
+@pytest.mark.parametrize("phase", ["piece", "sum", "vote"])
+def test_current_holder_alone_survives_a_power_loss_in_the_exchange(phase: str, holder_index: int) -> None:
+    with create_simulation(settings=SHARDED) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        survivors = [cluster.get_holders(stage)[holder_index] for stage in range(3)]
+        crash_in_phase(simulation, survivors[1], phase, lambda: destroy_all_but(simulation, survivors, True))
+        cluster.network.remove_all_faults()
+        heal_and_require_progress(simulation, "one_survivor")
+
+
 @pytest.mark.parametrize("stage", range(3))
 def test_rerun_continues_in_a_new_generation(stage: int) -> None:
     with create_simulation(settings=SHARDED) as simulation:
@@ -183,6 +204,24 @@ def test_fewer_holders_than_shards_compute_all_of_them() -> None:
         simulation.scheduler.run_for(10)
         simulation.finish()
         assert simulation.history.head > 15
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_holder_that_was_cut_off_replaces_the_next_one(seed: int, monkeypatch: pytest.MonkeyPatch) -> None:
+    """It is retired and promoted again, so it casts no timely vote in between, and is still avoided."""
+    monkeypatch.setattr(JobConfig, "target_holder_count", 2)
+    with create_simulation(seed, replace(SHARDED, holders_per_stage=2, server_count=7)) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        for others in (cluster.get_holders(0) + cluster.get_holders(2), cluster.workers):
+            sides = frozenset([cluster.get_holders(1)[0].name]), frozenset(node.name for node in others)
+            for sources, destinations in (sides, sides[::-1]):
+                cluster.network.add_fault(LinkFault(sources, destinations, loss_probability=1.0))
+            for _ in range(3):
+                simulation.require_progress("cut")
+            simulation.scheduler.run_for(12)
+            cluster.network.remove_all_faults()
+            simulation.scheduler.run_for(2)
 
 
 def test_cut_link_inside_a_stage_delays_only_the_first_step() -> None:
