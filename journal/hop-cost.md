@@ -34,6 +34,12 @@ All together, in three alternating pairs of holder tests:
 | Mean gap between queued passes, ms | 0.56, 0.60, 0.51 | 0.44, 0.40, 0.40 |
 | The worker's CPU in a step, without its executor, ms | 74, 80, 69 | 62, 63, 63 |
 
+On separate machines, with two stages and other work's faster passes, a tensor's median transfer fell from 9.5 to 9.7 ms (two runs) to 8.2 to 8.5 (one run,
+on other machines). A pass's mean IPC fell from 0.35 to 0.46 ms to 0.19 to 0.28.
+
+Rounding errors could add up over many boundaries, so the text task also ran with 24 stages of width 256 (one seed). All approximations cost 0.25% of
+validation loss with 16-bit boundaries, and 0.13% with 8.
+
 ## What failed
 
 - **Wrong guess:** BBR's pacing or its restart slows a tensor on an idle link. On a used connection, the link test takes 7.7 ms before and after a restart.
@@ -47,6 +53,8 @@ All together, in three alternating pairs of holder tests:
 Running backward passes ahead of forward ones was not tried. The order of passes is part of a step's result.
 
 ## What remains
+
+A transfer still takes about 2.5 ms more than its latency and wire time. A small message takes 0.7 ms more on those machines.
 
 With packets of 1,500 bytes instead of 60,000, slow start limits a new link, and its first tensors still take 43 to 47 ms. No socket option
 sets the congestion window.
