@@ -22,7 +22,7 @@ either. Stored bytes are unchanged. A state that keeps growing still allocates i
 | Update of steps 32 and 33, s. Other steps took 0.13 to 0.26 | 0.26, 0.36 | 0.19, 0.14 |
 | Peak memory, GB | 4.1 | 3.4 |
 
-This host does not reproduce the stall's length. In the fleet's traces, an update into new memory took up to 1.5 to 3.4 s.
+This host does not reproduce the stall's length. In the fleet's traces, a learner's first update, into new memory, took 1.5 s.
 
 **Wrong guesses.** The deletion of old checkpoints, writeback, the export's traffic, garbage collection, and the batch of step 33.
 In traces of the return, no deletion took over 5 ms and no step record over 153 ms, and one run's return stalled only 0.33 s despite its spills.
@@ -42,12 +42,16 @@ last, and an export read only the last one. It now reads both pins, unless that 
 | Write an export's whole blocks with `O_DIRECT`. Seconds for 8 x 600 MB | 8.8, 8.3 | 12.4, 15.3 |
 | The same, with the partial blocks written in batches | 8.8, 8.3 | 8.5, 8.4 |
 
-The host's load average was 50 to 130, and steps without a copy varied as much as those with one.
+The host's load average was 50 to 130, and steps without a copy varied as much as those with one. On 18 separate machines, in one run
+each, the hold was worse: a stall of 1.49 against 0.57 s, migrations of 20 against 11 s, and an export of 29 against 13 s. There, four
+processes wrote 3 GiB in 1.5 s with `O_DIRECT`, and in 0.7 s without.
 
 ## Open
 
 - The exports of 56 to 109 s. With 24 sources on one host, each download process spent 4.9 of 7 s in `pwrite`, with 0.6 s of CPU.
-  That suggests the file's lock, which is held while pages are allocated. A slow last holder is the other candidate.
+  The fleet's disks showed no such limit. Two sources that also computed shards gave 80 MB/s a stage. A slow last holder remains a candidate.
+- The 0.57 s above was a new holder's first step with a shard, whose forward passes took 738 ms against 327. Its leaver had retired
+  0.5 s after the promotion. Keeping the leaver for that step was not tried. The steps during the copies and the export stalled up to 0.35 s.
 - The migrations of 61 and 82 s were both to one machine. It received 19 MB/s in both, from the holders of different stages, and in
   the first run two other learners of its stage took 13 s. The logs do not show whether its link or the copy's window was the limit.
 - With one shard, checkpoints cost 54 MB/s. Halving that needs 20 s of replay between checkpoints, which with the start-up does not fit

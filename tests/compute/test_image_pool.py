@@ -7,7 +7,10 @@ from torch import nn
 
 from livestage.compute.model import PipelineModel
 from livestage.compute.state.images import ImageBuffer, ImagePool
+from livestage.compute.state.stage_state import StageState
 from livestage.protocol.job import JobConfig
+from livestage.storage import shared_memory
+from livestage.storage.state_layout import StateLayout
 from tests.compute.models import OPTIMIZERS
 from tests.compute.pipeline import LocalPipeline
 
@@ -44,8 +47,16 @@ class VariableStateModel(PipelineModel):
     def compute_loss(self, output, batch):
         return nn.functional.mse_loss(output, batch["features"])
 
+    def compute_loss_weight(self, batch):
+        return len(batch["features"])
+
     def create_optimizer(self, module):
         return OPTIMIZERS[self.optimizer](module.parameters())
+
+
+def create_variable_job(optimizer, has_array, **fields):
+    model, options = f"{__name__}:VariableStateModel", {"optimizer": optimizer, "has_array": has_array}
+    return JobConfig(name="pool", model=model, stage_count=1, options=options, **fields)
 
 
 def create_batch(row_count):
@@ -63,9 +74,7 @@ def compute_descriptors(pipeline, row_counts):
 @pytest.mark.parametrize("has_array", [False, True])
 @pytest.mark.parametrize("optimizer", ["adamw", "sgd", "delayed"])
 def test_images_of_varying_size_reuse_memory_and_keep_their_bits(monkeypatch, optimizer, has_array):
-    options = {"optimizer": optimizer, "has_array": has_array}
-    model = f"{__name__}:VariableStateModel"
-    job = JobConfig(name="pool", model=model, stage_count=1, microbatch_count=1, options=options)
+    job = create_variable_job(optimizer, has_array, microbatch_count=1)
     with monkeypatch.context() as patch:
         patch.setattr(ImagePool, "acquire", lambda _, layout, size: ImageBuffer.allocate(layout, size))
         expected = compute_descriptors(LocalPipeline(job), ROW_COUNTS)
@@ -75,3 +84,29 @@ def test_images_of_varying_size_reuse_memory_and_keep_their_bits(monkeypatch, op
     descriptors = compute_descriptors(pipeline, ROW_COUNTS[:WARM_UP_STEP_COUNT])
     monkeypatch.setattr(ImageBuffer, "allocate", lambda *_: pytest.fail("a step allocated an image"))
     assert descriptors + compute_descriptors(pipeline, ROW_COUNTS[WARM_UP_STEP_COUNT:]) == expected
+
+
+def test_early_update_is_repeated_if_the_chunk_count_changes(monkeypatch):
+    """The trailer's length alternates by more than a chunk."""
+    encode_trailer = StateLayout.encode_trailer
+    monkeypatch.setattr(shared_memory, "_HEADROOM_DIVISOR", 8)
+    job = create_variable_job("adamw", False, microbatch_count=2, data_parallel_size=2)
+
+    def compute_sharded_descriptors():
+        monkeypatch.setattr(StateLayout, "encode_trailer", encode_trailer)
+        pipeline, descriptors = LocalPipeline(job), []
+        monkeypatch.setattr(
+            StateLayout,
+            "encode_trailer",
+            lambda layout, values: encode_trailer(layout, values + " " * (pipeline.step % 2 << 17)),
+        )
+        for _ in range(5):
+            pipeline.run_step(create_batch(2))
+            descriptors.append(pipeline.executors[0].capture().descriptor)
+        return descriptors
+
+    with monkeypatch.context() as patch:
+        patch.setattr(StageState, "update_early", lambda *_: None)
+        expected = compute_sharded_descriptors()
+    assert len({descriptor.chunk_count for descriptor in expected}) == 2
+    assert compute_sharded_descriptors() == expected

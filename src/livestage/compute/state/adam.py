@@ -129,8 +129,12 @@ class ImageUpdate:
         self._known_ranges: dict[nn.Parameter, list[range]] = defaultdict(list)
         self._discard_progress()
 
+    def _get_chunk_layout(self) -> tuple[int, int]:
+        """Return the target's chunk size and count, which its new trailer can change."""
+        return self.target.chunk_size, -(-len(self.target.memory) // self.target.chunk_size)
+
     def _discard_progress(self) -> None:
-        chunk_count = -(-len(self.target.memory) // self.target.chunk_size)
+        _, chunk_count = self._chunk_layout = self._get_chunk_layout()
         self._written_ranges: dict[nn.Parameter, list[range]] = defaultdict(list)
         self._used_coefficients: set[tuple[nn.Parameter, AdamCoefficients]] = set()
         self._written_sizes = np.zeros(chunk_count, np.int64)
@@ -175,7 +179,8 @@ class ImageUpdate:
                 gradients[parameter] = EncodedGradient(32, 0, 0, values.data)
         self._check_quantized_weights()
         all_coefficients = self._advance_steps(groups, gradients, gradient_divisor)
-        if written_weights or not self._used_coefficients <= set(all_coefficients.items()):
+        is_resized = self._chunk_layout != self._get_chunk_layout()
+        if written_weights or is_resized or not self._used_coefficients <= set(all_coefficients.items()):
             self._discard_progress()
         updates = []
         for parameter in self._adam.byte_ranges:
