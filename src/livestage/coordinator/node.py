@@ -315,7 +315,7 @@ class Node:
             return
         if is_abandoned := verdict is Verdict.ABANDONED:
             self.start_gate.record_report(sender, NO_WITNESS, None)
-        else:
+        elif not self.has_caught_up:
             self.start_gate.record_report(sender, witness, heartbeat.disk_stage)
         if verdict is not Verdict.VALID:
             if self.election.get_claimed_lease() is not None:

@@ -42,6 +42,8 @@ OWNER_FORMAT_VERSION = 1
 RESIGN_TIMEOUT_S = 2.0
 _LANE_EXIT_TIMEOUT_S = 1.0
 _GIL_SWITCH_INTERVAL_S = 0.001
+_COLLECTION_THRESHOLD = 100_000
+"""More objects than one step's votes and views have at 1,000 workers, so that those cause no collection."""
 
 
 class _Owner(Struct, frozen=True):
@@ -75,6 +77,7 @@ def run_coordinator(config: CoordinatorConfig) -> int:
         if manifest.config.initial_snapshot is not None:
             _add_initial_snapshot(file_system, config)
         gc.freeze()
+        gc.set_threshold(_COLLECTION_THRESHOLD)
         run_event_loop(_serve(config, endpoint, manifest, file_system, damage))
     return 0
 

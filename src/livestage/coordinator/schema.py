@@ -1,5 +1,6 @@
 """The keys and values of the metadata store, and the leader's copy of them."""
 
+import functools
 from dataclasses import dataclass
 from typing import TypeVar
 
@@ -117,6 +118,12 @@ def get_step_key(prefix: str, step: int) -> str:
     return f"{prefix}{step:012d}"
 
 
+@functools.lru_cache(maxsize=1)
+def _decode_members(value: bytes | None) -> tuple[Member, ...]:
+    """The largest value, which most transactions leave unchanged."""
+    return () if value is None else msgspec.msgpack.decode(value, type=tuple[Member, ...])
+
+
 def _decode_prefix(values: dict[str, bytes], prefix: str, value_type: type[T]) -> list[T]:
     return [
         msgspec.msgpack.decode(values[key], type=value_type)
@@ -148,7 +155,7 @@ class StoredState:
         return cls(
             leadership=decode_leadership(values),
             counters={key: decode_value(values, key, int, 0) for key in COUNTER_KEYS},
-            members=decode_value(values, MEMBERSHIP_KEY, tuple[Member, ...], ()),
+            members=_decode_members(values.get(MEMBERSHIP_KEY)),
             settings=decode_value(values, SETTINGS_KEY, Settings, Settings()),
             progress=decode_value(values, PROGRESS_KEY, Progress, Progress()),
             batches={batch.step: batch for batch in _decode_prefix(values, BATCH_PREFIX, BatchRecord)},

@@ -4,6 +4,7 @@ All holders apply the same sums, so equal states do not show that a sum is right
 See journal/shard-quorums.md.
 """
 
+import functools
 import itertools
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
@@ -114,8 +115,9 @@ class StageTally:
             self._agreements[shard_results] = self._create_agreements(shard_results)
         return self._agreements[shard_results]
 
+    @functools.cached_property
     def is_inconsistent(self) -> bool:
-        """Return whether votes differ, or cite other pieces or sums than those that were computed."""
+        """Whether votes differ, or cite other pieces or sums than those that were computed."""
         is_split = any(len(item.workers) > 1 for items in (self.shards, self._sums) for item in items)
         if is_split or votes.is_split(self.votes, self.state_groups):
             return True
@@ -179,8 +181,10 @@ def iterate_unconfirmed_groups(
 
 def has_all_computations(stage_votes: StageVotes, plan: StepPlan, computation_count: int) -> bool:
     """Return whether the votes are enough for a commit if they agree."""
-    unconfirmed_groups = iterate_unconfirmed_groups(stage_votes, plan, computation_count)
-    return len(stage_votes) >= QUORUM_SIZE and next(unconfirmed_groups, None) is None
+    result_count = sum(len(vote.shards) for vote in stage_votes.values())
+    if len(stage_votes) < QUORUM_SIZE or result_count < computation_count * plan.shard_count:
+        return False
+    return next(iterate_unconfirmed_groups(stage_votes, plan, computation_count), None) is None
 
 
 def are_streams_consistent(upstream: ShardResult, downstream: ShardResult) -> bool:
@@ -218,7 +222,7 @@ def find_disagreeing_stages(tallies: Sequence[StageTally]) -> list[int]:
     return [
         stage
         for stage, tally in enumerate(tallies)
-        if tally.is_inconsistent() or (stage > 0 and not _is_boundary_consistent(tallies[stage - 1], tally))
+        if tally.is_inconsistent or (stage > 0 and not _is_boundary_consistent(tallies[stage - 1], tally))
     ]
 
 

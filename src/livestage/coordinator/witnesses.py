@@ -96,7 +96,7 @@ class Witnesses:
         is_tracked = worker in deadlines or len(deadlines) < MAX_REGISTRATION_COUNT
         if is_tracked and witness < self._copy.confirmed and now_time >= deadlines.get(worker, now_time):
             deadlines[worker] = now_time + TIMEOUTS.silence_s
-            self._context.environment.send(worker, StoreWitness(self._copy.confirmed))
+            self._context.environment.send(worker, StoreWitness(self._copy.confirmed, is_awaited=False))
 
     def wait_for_witness(self, witness: Witness, callback: Callable[[], None]) -> None:
         """Call `callback` when the transaction of `witness`, which a majority has, takes effect."""
@@ -106,7 +106,7 @@ class Witnesses:
             if self._waiter is waiter:
                 environment, workers = self._context.environment, self._peers.list_workers()
                 for worker in environment.random.sample(workers, min(WITNESS_COUNT, len(workers))):
-                    environment.send(worker, StoreWitness(witness))
+                    environment.send(worker, StoreWitness(witness, is_awaited=True))
                 environment.call_later(TIMEOUTS.tick_s, send_witness)
 
         self.release_waiter()

@@ -60,9 +60,11 @@ class TermConfirmed(Message, frozen=True):
 
 
 class StoreWitness(Message, frozen=True):
-    """Asks a worker to store `witness` if it is its highest, and then to report it in a heartbeat."""
+    """Asks a worker to store `witness` if it is its highest. Its heartbeats then report it."""
 
     witness: Witness
+    is_awaited: bool
+    """A transaction waits for the report, so the worker sends a heartbeat right after the write."""
 
 
 class DiscardWitness(Message, frozen=True):

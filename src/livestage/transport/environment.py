@@ -116,8 +116,7 @@ class AsyncioEnvironment:
     def random(self) -> random.Random:
         return self._random
 
-    def get_time(self) -> float:
-        return time.monotonic()
+    get_time = staticmethod(time.monotonic)
 
     def get_unix_time(self) -> float:
         return time.time()

@@ -88,7 +88,7 @@ class WorkerMachine:
                 if isinstance(message, View):
                     self._handle_view(sender, message)
                 elif isinstance(message, StoreWitness):
-                    self._witnesses.store_witness(message.witness, sender)
+                    self._witnesses.store_witness(message.witness, sender if message.is_awaited else None)
                 elif isinstance(message, DiscardWitness):
                     self._leave_history(sender, message)
                 elif self.session is not None:
@@ -175,7 +175,8 @@ class WorkerMachine:
     def _handle_task(self, event: TaskFinished) -> None:
         if isinstance(event.task, WriteWitness):
             self._witnesses.finish_write(event.task, event.result)
-            self._outbox.send(event.task.coordinator, self._create_heartbeat())
+            if event.task.waiting_coordinator is not None:
+                self._outbox.send(event.task.waiting_coordinator, self._create_heartbeat())
         elif self.session is not None:
             self.session.handle_task(event)
         elif isinstance(event.task, _ClaimFiles) and self.view is not None:

@@ -15,7 +15,7 @@ class WriteWitness(DiskTask):
     lane = Lane.DISK
     is_cancellable = False
     witness: Witness
-    coordinator: str
+    waiting_coordinator: str | None
     abandoned_directory: str | None = None
 
     def run(self, file_system: FileSystem) -> None:
@@ -56,10 +56,10 @@ class WitnessKeeper:
     def set_durable_witness(self, witness: Witness) -> None:
         self.durable_witness = witness
 
-    def store_witness(self, witness: Witness, coordinator: str) -> None:
+    def store_witness(self, witness: Witness, waiting_coordinator: str | None) -> None:
         running = self._newest_write
         if not self._discard and witness > (self.durable_witness if running is None else running.witness):
-            self._newest_write = WriteWitness(witness, coordinator)
+            self._newest_write = WriteWitness(witness, waiting_coordinator)
             if running is None:
                 self._outbox.start_task(self._newest_write)
 

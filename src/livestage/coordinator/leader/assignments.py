@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from livestage.coordinator.context import Context
 from livestage.coordinator.leader.committer import Committer
 from livestage.coordinator.leader.fleet import Fleet, StageWorkers, WorkerState
-from livestage.coordinator.leader.health import Health, get_current_failure
+from livestage.coordinator.leader.health import Health, has_reported_fault
 from livestage.coordinator.leader.step_clock import StepClock
 from livestage.coordinator.members import DrainKind
 from livestage.coordinator.placement import shard_layout
@@ -158,10 +158,7 @@ class Assignments:
         return _prefer_holders(responsive, [worker for worker in responsive if self._is_working(worker)])
 
     def _is_working(self, worker: WorkerState) -> bool:
-        report = worker.report
-        return worker.member.drain is not DrainKind.QUARANTINE and (
-            report is None or not (report.disk_error or get_current_failure(worker, self._state))
-        )
+        return worker.member.drain is not DrainKind.QUARANTINE and not has_reported_fault(worker, self._state)
 
     def _update_layout(self, index: int, holders: list[WorkerState]) -> None:
         job, head = self._context.job, self._state.head

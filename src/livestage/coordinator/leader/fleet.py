@@ -23,6 +23,7 @@ MAX_ZONE_LENGTH = 64
 MAX_REPLACED_INCARNATIONS = 8
 BUSY_SAMPLE_COUNT = 5
 MIN_COMPUTE_SHARE = 0.25
+REPEAT_INTERVAL_S_PER_WORKER = 5e-4
 
 
 @dataclass(slots=True, eq=False)
@@ -168,6 +169,10 @@ class Fleet:
         """Describe a live worker that is ahead of the store. Unless this leader is deposed, data was lost."""
         message, heard_time = self._rollback_evidence
         return message if self._context.get_time() - heard_time < TIMEOUTS.demotion_s else None
+
+    def get_repeat_interval(self, min_interval_s: float) -> float:
+        """Return the interval for work on all workers that no event requires. It grows with the fleet."""
+        return max(min_interval_s, min(TIMEOUTS.retry_s, REPEAT_INTERVAL_S_PER_WORKER * len(self.workers)))
 
     def count_live_workers(self) -> int:
         return sum(worker.is_live for worker in self.workers.values())

@@ -21,6 +21,11 @@ def get_current_failure(worker: WorkerState, state: StoredState) -> StepFailure 
     return failure if is_current else None
 
 
+def has_reported_fault(worker: WorkerState, state: StoredState) -> bool:
+    """Return whether the worker cannot write its disk, or fails in the next step."""
+    return worker.report is not None and bool(worker.report.disk_error or get_current_failure(worker, state))
+
+
 class Health:
     def __init__(
         self,

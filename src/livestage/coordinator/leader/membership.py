@@ -87,7 +87,9 @@ class Membership:
         is_requested = (
             self._is_pass_requested or self._fleet.registrations or self._edits or self._faulty_steps
         )
-        interval_s = PASS_COST_PER_WORKER_S * len(self._fleet.workers) if is_requested else TIMEOUTS.lag_s
+        interval_s = self._fleet.get_repeat_interval(TIMEOUTS.lag_s)
+        if is_requested:
+            interval_s = PASS_COST_PER_WORKER_S * len(self._fleet.workers)
         return max(0.0, self._pass_time + interval_s - self._context.get_time())
 
     def create_roster(self) -> Roster:

@@ -81,8 +81,9 @@ class Views:
         return view is not None and (heartbeat.term, heartbeat.view_sequence) == (view.term, view.sequence)
 
     def repeat_view(self, name: str) -> None:
-        now = self._context.get_time()
-        if name in self._sent_views and now - self._sent_views[name][1] >= TIMEOUTS.tick_s:
+        """After sending views to a large fleet, the leader reads many heartbeats that precede them."""
+        now, interval_s = self._context.get_time(), self._fleet.get_repeat_interval(TIMEOUTS.tick_s)
+        if name in self._sent_views and now - self._sent_views[name][1] >= interval_s:
             view = self._sent_views[name][0]
             self._sent_views[name] = (view, now)
             self._context.environment.send(name, view)
