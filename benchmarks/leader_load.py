@@ -26,6 +26,7 @@ from benchmarks.peers.workload import Workload, create_batch
 from livestage.compute.manifest import build_manifest
 from livestage.protocol.config_files import load_config
 from livestage.protocol.digests import combine_digests, compute_digest
+from livestage.protocol.heartbeats import compute_heartbeat_interval
 from livestage.protocol.job import JobManifest
 from livestage.protocol.messages import NO_VERSION, Heartbeat, Message, View, Vote, WorkerCounters
 from livestage.protocol.nodes import WorkerConfig
@@ -79,7 +80,8 @@ class SyntheticWorker:
         )
         self._view: View | None = None
         self._listed_step = self._finished_step = 0
-        self._broadcast_time, self._vote_time = 0.0, math.inf
+        self._heartbeat_interval_s = compute_heartbeat_interval(manifest.config)
+        self._broadcast_time, self._heartbeat_time, self._vote_time = 0.0, 0.0, math.inf
         self._heartbeat = Heartbeat(
             incarnation=1,
             address=config.address,
@@ -119,9 +121,11 @@ class SyntheticWorker:
         self._environment.call_later(TIMEOUTS.tick_s, self._handle_tick)
         if self._view is None or now >= self._broadcast_time:
             self._broadcast_time = now + TIMEOUTS.silence_s - TIMEOUTS.tick_s / 2
+            self._heartbeat_time = now
             for coordinator in self._config.coordinators:
                 self._environment.send(coordinator.name, self._heartbeat)
-        else:
+        elif now - self._heartbeat_time >= self._heartbeat_interval_s - TIMEOUTS.tick_s / 2:
+            self._heartbeat_time = now
             self._environment.send(self._view.leader, self._heartbeat)
         if now >= self._vote_time:
             self._send_vote()

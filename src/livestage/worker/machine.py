@@ -13,6 +13,7 @@ from dataclasses import dataclass
 
 from livestage.protocol.environment import FileSystem, Lane
 from livestage.protocol.errors import check_invariant
+from livestage.protocol.heartbeats import IDLE_HEARTBEAT_INTERVAL_S, compute_heartbeat_interval
 from livestage.protocol.job import JobManifest
 from livestage.protocol.messages import NO_VERSION, Heartbeat, ReadRequest, Role, View
 from livestage.protocol.nodes import WorkerConfig
@@ -67,6 +68,9 @@ class WorkerMachine:
         self._claim_time = self._broadcast_time = -math.inf
         """When the next claim, and the next heartbeat to all coordinators, are due."""
         self._reported_state: object = None
+        self._heartbeat_interval_s = compute_heartbeat_interval(manifest.config)
+        self._periodic_heartbeat: tuple[Heartbeat | None, float] = (None, -math.inf)
+        """The last one that a tick sent, and its time."""
 
     @property
     def is_released(self) -> bool:
@@ -197,7 +201,16 @@ class WorkerMachine:
         if is_broadcast:
             self._broadcast_time = self._outbox.now + TIMEOUTS.silence_s - TIMEOUTS.tick_s / 2
         if is_broadcast or self.phase is not WorkerPhase.IDLE or self.drain_deadline is not None:
-            self._send_heartbeat(is_broadcast)
+            heartbeat = self._create_heartbeat()
+            if is_broadcast or self._is_heartbeat_due(heartbeat):
+                self._periodic_heartbeat = (heartbeat, self._outbox.now)
+                self._send_heartbeat(is_broadcast, heartbeat)
+
+    def _is_heartbeat_due(self, heartbeat: Heartbeat) -> bool:
+        previous, sent_time = self._periodic_heartbeat
+        is_idle = self.view is not None and not self.view.pending and heartbeat == previous
+        interval_s = IDLE_HEARTBEAT_INTERVAL_S if is_idle else self._heartbeat_interval_s
+        return self._outbox.now - sent_time >= interval_s - TIMEOUTS.tick_s / 2
 
     def _start_drain(self, timeout_s: float) -> None:
         deadline = self._outbox.now + timeout_s
@@ -221,8 +234,8 @@ class WorkerMachine:
             self._reported_state = state
             self._send_heartbeat(is_broadcast=False)
 
-    def _send_heartbeat(self, is_broadcast: bool) -> None:
-        heartbeat = self._create_heartbeat()
+    def _send_heartbeat(self, is_broadcast: bool, heartbeat: Heartbeat | None = None) -> None:
+        heartbeat = heartbeat or self._create_heartbeat()
         for coordinator in self._config.coordinators:
             if is_broadcast or coordinator.name == self._leader:
                 self._outbox.send(coordinator.name, heartbeat)

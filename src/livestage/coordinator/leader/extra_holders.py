@@ -12,7 +12,7 @@ from collections import Counter
 from livestage.coordinator.context import Context
 from livestage.coordinator.leader.committer import Committer, StepVotes
 from livestage.coordinator.leader.fleet import Fleet, WorkerState
-from livestage.coordinator.leader.health import Health, get_current_failure
+from livestage.coordinator.leader.health import Health, has_reported_fault
 from livestage.coordinator.leader.migrations import MigrationPhase, Migrations
 from livestage.coordinator.leader.step_clock import StepClock
 from livestage.coordinator.members import DrainKind, Member
@@ -191,7 +191,7 @@ class ExtraHolders:
         for index, stage_votes in enumerate(counted):
             if len(stage_votes) < QUORUM_SIZE or self._committer.find_unconfirmed_groups(index):
                 stage = self._fleet.stages[index]
-                working_count = sum(map(self._is_working, stage.get_live_holders()))
+                working_count = sum(map(self._is_ready, stage.get_live_holders()))
                 has_learner = self._is_copying(index)
                 extra_count = self.counts.get(index, 0)
                 candidates.append(
@@ -205,18 +205,11 @@ class ExtraHolders:
         is_converging = self._migrations.get_phase(learner.member.name) is MigrationPhase.CONVERGING
         return learner.is_live and is_converging and learner.version < self._state.head
 
-    def _is_working(self, worker: WorkerState) -> bool:
+    def _is_ready(self, worker: WorkerState) -> bool:
+        """Return whether a holder has the head, and reports no reason why the next step is stuck."""
         report = worker.report
-        return (
-            report is not None
-            and worker.version >= self._state.head
-            and not (
-                report.is_waiting_for_input
-                or report.is_computing
-                or report.disk_error
-                or get_current_failure(worker, self._state)
-            )
-        )
+        is_idle = report is not None and not (report.is_waiting_for_input or report.is_computing)
+        return is_idle and worker.version >= self._state.head and not has_reported_fault(worker, self._state)
 
     def _add_holder(self, stage: int, limit: int, cause: str) -> None:
         count = self.counts.get(stage, 0)

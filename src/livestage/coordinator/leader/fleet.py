@@ -14,6 +14,7 @@ from livestage.coordinator.members import Member
 from livestage.coordinator.peers import MAX_REGISTRATION_COUNT
 from livestage.coordinator.schema import StoredState
 from livestage.protocol.errors import check_invariant
+from livestage.protocol.heartbeats import IDLE_HEARTBEAT_INTERVAL_S, compute_heartbeat_interval
 from livestage.protocol.messages import NO_VERSION, Heartbeat, Role, Vote
 from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.protocol.timeouts import TIMEOUTS
@@ -109,6 +110,7 @@ class Fleet:
         self._state = state
         self._common_delay = CommonDelay()
         self._rollback_evidence = ("", -math.inf)
+        self._heartbeat_interval_s = IDLE_HEARTBEAT_INTERVAL_S
         # Workers report to the previous leader until they have this one's first view.
         heard_time = context.get_time() + TIMEOUTS.retry_s
         for member in state.members:
@@ -192,7 +194,8 @@ class Fleet:
             or (heartbeat.term, heartbeat.view_sequence) > (previous.term, previous.view_sequence)
         )
         now = self._context.get_time()
-        gap_s = worker.liveness.record_heartbeat(now, has_last_view or has_newer_view)
+        is_acknowledgement = has_last_view or has_newer_view
+        gap_s = worker.liveness.record_heartbeat(now, is_acknowledgement, self._heartbeat_interval_s)
         if worker.member.role is Role.HOLDER:
             self._common_delay.record_gap(sender, gap_s, now)
         if heartbeat.epoch == worker.member.epoch:
@@ -211,8 +214,11 @@ class Fleet:
             worker.voted_version, worker.was_vote_late = step, is_late
             worker.update_derived_fields()
 
-    def update_liveness(self) -> bool:
-        """Return whether a worker has fallen silent."""
+    def update_liveness(self, is_idle: bool) -> bool:
+        """Return whether a worker has fallen silent. If `is_idle`, members may know of no pending step."""
+        self._heartbeat_interval_s = (
+            IDLE_HEARTBEAT_INTERVAL_S if is_idle else compute_heartbeat_interval(self._context.job)
+        )
         now = self._context.get_time()
         self._common_delay.update_delay(now, sum(len(stage.holders) for stage in self.stages))
         return any([self._update_liveness(worker, now) for worker in self.workers.values() if worker.is_live])  # noqa: C419
@@ -329,7 +335,9 @@ class Fleet:
 
     def _update_liveness(self, worker: WorkerState, now: float) -> bool:
         old_phase = worker.liveness.phase
-        worker.liveness.update_phase(now, worker.is_member, self._common_delay.delay_s)
+        worker.liveness.update_phase(
+            now, worker.is_member, self._heartbeat_interval_s, self._common_delay.delay_s
+        )
         if worker.liveness.phase is not old_phase:
             worker.update_derived_fields()
             event = f"worker_{worker.liveness.phase.name.lower()}"

@@ -9,7 +9,7 @@ import statistics
 from livestage.protocol.timeouts import TIMEOUTS
 
 _GAP_DECAY = 0.98
-"""For each heartbeat. A pause raises the worker's own timeout for a few seconds."""
+"""For each tick. A pause raises the worker's own timeout for a few seconds."""
 
 
 class LivenessPhase(enum.IntEnum):
@@ -31,10 +31,11 @@ class Liveness:
         is_silent = self.phase is LivenessPhase.SILENT
         return now - (min(self._heard_time, self._acknowledged_time) if is_silent else self._heard_time)
 
-    def record_heartbeat(self, now: float, is_acknowledgement: bool) -> float:
-        """Return the time since the previous heartbeat."""
-        gap_s, self._heard_time = now - self._heard_time, now
-        self._longest_gap_s = max(min(gap_s, TIMEOUTS.retry_s), self._longest_gap_s * _GAP_DECAY)
+    def record_heartbeat(self, now: float, is_acknowledgement: bool, interval_s: float) -> float:
+        """Return the time since the previous heartbeat, where the expected `interval_s` counts as a tick."""
+        gap_s, self._heard_time = now - self._heard_time - (interval_s - TIMEOUTS.tick_s), now
+        decay = _GAP_DECAY ** (interval_s / TIMEOUTS.tick_s)
+        self._longest_gap_s = max(min(gap_s, TIMEOUTS.retry_s), self._longest_gap_s * decay)
         if is_acknowledgement:
             self._acknowledged_time = now
         return gap_s
@@ -44,13 +45,14 @@ class Liveness:
         if self.phase is not LivenessPhase.SILENT:
             self._heard_time = max(self._heard_time, now - TIMEOUTS.silence_s / 2)
 
-    def update_phase(self, now: float, is_member: bool, common_delay_s: float = 0.0) -> None:
+    def update_phase(self, now: float, is_member: bool, interval_s: float, common_delay_s: float) -> None:
         now -= common_delay_s
         silent_s = now - self._heard_time
         timeout_s = TIMEOUTS.silence_s if is_member else TIMEOUTS.demotion_s
+        lag_s = TIMEOUTS.lag_s * max(1.0, self._longest_gap_s / TIMEOUTS.tick_s)
         if silent_s >= timeout_s or now - self._acknowledged_time >= TIMEOUTS.demotion_s:
             self.phase = LivenessPhase.SILENT
-        elif is_member and silent_s >= TIMEOUTS.lag_s * max(1.0, self._longest_gap_s / TIMEOUTS.tick_s):
+        elif is_member and silent_s >= lag_s + (interval_s - TIMEOUTS.tick_s):
             self.phase = LivenessPhase.UNRESPONSIVE
         else:
             self.phase = LivenessPhase.RESPONSIVE

@@ -19,7 +19,7 @@ class StepClock:
         self.step_period_s = math.inf
         """The median time between two commits."""
         self._head = head
-        self._start_time = now
+        self._start_time = self._idle_end_time = now
         self._commit_times = [now]
         """Of consecutive steps that end at the head. The first can be the start of the term."""
         self._samples: deque[tuple[float, float]] = deque(maxlen=_SAMPLE_COUNT)
@@ -31,6 +31,10 @@ class StepClock:
     def get_running_s(self, now: float) -> float | None:
         """Return for how long the step after the head has been runnable, if it is."""
         return now - self._start_time if self.runnable_step > self._head else None
+
+    def was_recently_idle(self, now: float) -> bool:
+        """Return whether no step was runnable at some time in the last `TIMEOUTS.lag_s`."""
+        return self.runnable_step == self._head or now - self._idle_end_time < TIMEOUTS.lag_s
 
     def is_mid_step(self, now: float) -> bool:
         """Return whether a change of holders would now discard work. A stuck step has none to discard."""
@@ -48,7 +52,7 @@ class StepClock:
 
     def add_runnable_step(self, now: float) -> None:
         if self.runnable_step == self._head:
-            self._start_time = now
+            self._start_time = self._idle_end_time = now
         self.runnable_step += 1
 
     def record_commit(self, now: float) -> None:

@@ -161,7 +161,7 @@ class Leader:
 
     def handle_tick(self) -> None:
         step_time_s = self.clock.step_time_s or 0.0
-        if self.fleet.update_liveness():
+        if self.fleet.update_liveness(self.clock.was_recently_idle(self.context.get_time())):
             self.membership.request_pass()
         self.sequencer.handle_tick()
         self._apply_vote_checks(
