@@ -79,6 +79,8 @@ class Subscription:
         self._probes = LinkProbes()
         self._is_holder = self._is_probe_scheduled = self._is_link_broken = False
         self._probe_time, self._probe_interval_s = math.inf, PROBE_INTERVAL_S
+        self._probe_start_time = -math.inf
+        """Probes pause during a handoff in a busy job, where a false switch would overload a source."""
 
     @property
     def has_reached_stage(self) -> bool:
@@ -105,6 +107,9 @@ class Subscription:
         )
         # During a handoff, a source's answer can be queued behind a copy or a further holder's streams.
         is_steady = not any(peer.is_draining for peer in view.members + self._get_peers(view))
+        is_sharded = self._context.manifest.config.data_parallel_size > 1
+        if not (is_steady or is_sharded) and view.step_period_s < 2 * view.step_time_s:
+            self._probe_start_time = self._outbox.now + TIMEOUTS.demotion_s
         self._probe_interval_s = PROBE_INTERVAL_S if is_leading and is_steady else TRAILING_PROBE_INTERVAL_S
         self._schedule_probe()
         if not set(self._ranked_sources) <= set(old_sources):
@@ -203,7 +208,8 @@ class Subscription:
     def _should_probe(self) -> bool:
         """Probes cause at most one switch for each other source in a step, since each duplicates payloads."""
         has_other_source = self._retry_count < len(self._ranked_sources) - 1
-        return self._is_holder and self._position.is_awaited and has_other_source
+        is_enabled = self._is_holder and self._outbox.now >= self._probe_start_time
+        return is_enabled and self._position.is_awaited and has_other_source
 
     def _schedule_probe(self) -> None:
         if self._should_probe() and not self._is_probe_scheduled:
