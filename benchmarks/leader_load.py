@@ -106,6 +106,7 @@ class SyntheticWorker:
             is_computing=False,
             link_mbps=None,
             counters=WorkerCounters(),
+            skipped_tick_count=round(self._heartbeat_interval_s / TIMEOUTS.tick_s) - 1,
         )
 
     def start(self) -> None:

@@ -5,8 +5,9 @@ its effect is visible.
 """
 
 import enum
+from typing import Annotated
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from livestage.protocol.catch_up import CatchUpEstimate
 from livestage.protocol.records import Reduction, StageCommit, StageResult, StepSpec
@@ -127,6 +128,8 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     """By source, the mean of a recent step's arrival time less `send_time`. It includes the clock offset."""
     has_reached_neighbors: bool = True
     """A holder of each adjacent stage answers this worker's `AnnounceRequest`."""
+    skipped_tick_count: Annotated[int, Meta(ge=0)] = 0
+    """The ticks since the previous heartbeat at which none was due."""
 
 
 class Vote(Message, frozen=True):

@@ -11,6 +11,8 @@ import math
 import random
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from livestage.protocol.environment import FileSystem, Lane
 from livestage.protocol.errors import check_invariant
 from livestage.protocol.heartbeats import IDLE_HEARTBEAT_INTERVAL_S, compute_heartbeat_interval
@@ -71,6 +73,7 @@ class WorkerMachine:
         self._heartbeat_interval_s = compute_heartbeat_interval(manifest.config)
         self._periodic_heartbeat: tuple[Heartbeat | None, float] = (None, -math.inf)
         """The last one that a tick sent, and its time."""
+        self._skipped_tick_count = 0
 
     @property
     def is_released(self) -> bool:
@@ -205,6 +208,8 @@ class WorkerMachine:
             if is_broadcast or self._is_heartbeat_due(heartbeat):
                 self._periodic_heartbeat = (heartbeat, self._outbox.now)
                 self._send_heartbeat(is_broadcast, heartbeat)
+            else:
+                self._skipped_tick_count += 1
 
     def _is_heartbeat_due(self, heartbeat: Heartbeat) -> bool:
         previous, sent_time = self._periodic_heartbeat
@@ -235,7 +240,10 @@ class WorkerMachine:
             self._send_heartbeat(is_broadcast=False)
 
     def _send_heartbeat(self, is_broadcast: bool, heartbeat: Heartbeat | None = None) -> None:
-        heartbeat = heartbeat or self._create_heartbeat()
+        heartbeat = replace(
+            heartbeat or self._create_heartbeat(), skipped_tick_count=self._skipped_tick_count
+        )
+        self._skipped_tick_count = 0
         for coordinator in self._config.coordinators:
             if is_broadcast or coordinator.name == self._leader:
                 self._outbox.send(coordinator.name, heartbeat)

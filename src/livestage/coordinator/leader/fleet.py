@@ -195,7 +195,7 @@ class Fleet:
         )
         now = self._context.get_time()
         is_acknowledgement = has_last_view or has_newer_view
-        gap_s = worker.liveness.record_heartbeat(now, is_acknowledgement, self._heartbeat_interval_s)
+        gap_s = worker.liveness.record_heartbeat(now, is_acknowledgement, heartbeat.skipped_tick_count)
         if worker.member.role is Role.HOLDER:
             self._common_delay.record_gap(sender, gap_s, now)
         if heartbeat.epoch == worker.member.epoch:

@@ -31,10 +31,10 @@ class Liveness:
         is_silent = self.phase is LivenessPhase.SILENT
         return now - (min(self._heard_time, self._acknowledged_time) if is_silent else self._heard_time)
 
-    def record_heartbeat(self, now: float, is_acknowledgement: bool, interval_s: float) -> float:
-        """Return the time since the previous heartbeat, where the expected `interval_s` counts as a tick."""
-        gap_s, self._heard_time = now - self._heard_time - (interval_s - TIMEOUTS.tick_s), now
-        decay = _GAP_DECAY ** (interval_s / TIMEOUTS.tick_s)
+    def record_heartbeat(self, now: float, is_acknowledgement: bool, skipped_count: int) -> float:
+        """Return the time since the previous heartbeat, without the ticks that the worker has skipped."""
+        gap_s, self._heard_time = now - self._heard_time - skipped_count * TIMEOUTS.tick_s, now
+        decay = _GAP_DECAY ** (1 + skipped_count)
         self._longest_gap_s = max(min(gap_s, TIMEOUTS.retry_s), self._longest_gap_s * decay)
         if is_acknowledgement:
             self._acknowledged_time = now
