@@ -10,10 +10,11 @@ from tests.simulation.test_shard_faults import SHARDED
 
 
 @pytest.mark.parametrize(
-    ("shard_count", "holder_count", "activation_bytes"), [(1, 3, 128_000), (2, 4, 200_000)]
+    ("shard_count", "holder_count", "activation_bytes", "seed"),
+    [(1, 3, 128_000, 0), (1, 3, 128_000, 28), (2, 4, 200_000, 0)],
 )
 def test_saturated_links_cause_no_further_switches_and_hide_no_crash(
-    shard_count: int, holder_count: int, activation_bytes: int
+    shard_count: int, holder_count: int, activation_bytes: int, seed: int
 ) -> None:
     settings = replace(
         SHARDED,
@@ -25,7 +26,7 @@ def test_saturated_links_cause_no_further_switches_and_hide_no_crash(
         step_period_s=2.0,
         max_pending_batches=4,
     )
-    with create_simulation(settings=settings) as simulation:
+    with create_simulation(seed, settings) as simulation:
         coverage = simulation.scheduler.coverage
         simulation.start()
         simulation.scheduler.run_for(30)

@@ -37,7 +37,9 @@ class Subscriber:
             is_compute_bound=False,
             get_assignment=lambda step: None,
             head=STEP - 1,
+            head_commit=None,
             step_time_s=STEP_TIME_S,
+            step_period_s=4 * STEP_TIME_S,
         )
         context = SimpleNamespace(stage=1, outbox=self._outbox, report=Report(self._outbox, None))
         self.subscription = Subscription(context, Direction.FORWARD)
@@ -130,6 +132,15 @@ def test_source_has_longer_to_answer_during_a_handoff() -> None:
     source, leaver = subscriber.view.upstream
     subscriber.set_sources(source, replace(leaver, is_draining=True))
     assert TIMEOUTS.lag_s < subscriber.measure_switch_time({leaver.name: announce(1)}) <= 0.4
+
+
+def test_source_stays_until_the_step_is_overdue_during_a_handoff_without_gaps() -> None:
+    subscriber = Subscriber(0, 3, 2)
+    source, leaver = subscriber.view.upstream
+    subscriber.view.step_period_s = STEP_TIME_S
+    subscriber.set_sources(source, replace(leaver, is_draining=True))
+    switch_s = subscriber.measure_switch_time({leaver.name: announce(1)})
+    assert STEP_TIME_S < switch_s <= STEP_TIME_S + TIMEOUTS.silence_s
 
 
 def test_source_with_a_long_round_trip_stays_until_the_step_is_overdue() -> None:

@@ -77,7 +77,7 @@ class Subscription:
         self._poll_count = self._retry_count = 0
         """Polls that nobody answered, and changes of source, in this step."""
         self._probes = LinkProbes()
-        self._is_holder = self._is_probe_scheduled = self._is_link_broken = False
+        self._is_holder = self._is_first_step = self._is_probe_scheduled = self._is_link_broken = False
         self._probe_time, self._probe_interval_s = math.inf, PROBE_INTERVAL_S
         self._probe_start_time = -math.inf
         """Probes pause during a handoff in a busy job, where a false switch would overload a source."""
@@ -107,9 +107,10 @@ class Subscription:
         )
         # During a handoff, a source's answer can be queued behind a copy or a further holder's streams.
         is_steady = not any(peer.is_draining for peer in view.members + self._get_peers(view))
-        is_sharded = self._context.manifest.config.data_parallel_size > 1
+        is_sharded = self._stream != MAIN_STREAM or (view.head_commit and view.head_commit.spec.is_sharded)
         if not (is_steady or is_sharded) and view.step_period_s < 2 * view.step_time_s:
             self._probe_start_time = self._outbox.now + TIMEOUTS.demotion_s
+        self._is_first_step = view.step_time_s == 0 and view.head == 0
         self._probe_interval_s = PROBE_INTERVAL_S if is_leading and is_steady else TRAILING_PROBE_INTERVAL_S
         self._schedule_probe()
         if not set(self._ranked_sources) <= set(old_sources):
@@ -130,7 +131,7 @@ class Subscription:
             self._postpone_probe()
 
     def handle_announcement(self, view: View, sender: str, message: Announce) -> None:
-        self._probes.record_answer(sender, self._outbox.now, view.step_time_s)
+        self._probes.record_answer(sender, self._outbox.now, view.step_time_s or TIMEOUTS.demotion_s)
         self._is_link_broken &= sender != self.source
         self._announcements[sender] = message
         is_current = message.step >= self._position.step - 1
@@ -224,7 +225,8 @@ class Subscription:
         if probe_time == self._probe_time:
             self._probe_time = self._outbox.now + self._probe_interval_s
             if self._should_probe() and self.source is not None:
-                self._is_link_broken = self._probes.is_answer_overdue(self.source, self._outbox.now)
+                is_overdue = self._probes.is_answer_overdue(self.source, self._outbox.now)
+                self._is_link_broken = is_overdue and not self._is_first_step  # That one measures the delays.
                 self._request_announcements(self._ranked_sources if self._is_link_broken else [self.source])
         self._schedule_probe()
 
