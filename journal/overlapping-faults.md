@@ -37,3 +37,6 @@ Misses among those seeds, in the simulator. Each row includes the rows above it.
 - A missing vote counts only while every stage has one. My first rule counted from the last quorum, and blamed healthy stages in slow reruns.
 
 The last miss was a learner whose disk stalled. Its received chunks counted as progress, and now only written ones do.
+
+On new seeds, 0 of 160 then missed P4 with one shard, and 2 of 100 with shards. In one, a tied stage's third holder did not vote, and the stage
+never got a fourth. In the other, the stuck stage took a holder that had just become slow. Both have a rule and a test.

@@ -7,6 +7,7 @@ import pytest
 from tests.simulation.executor import ModelShape
 from tests.simulation.network import LinkFault
 from tests.simulation.node import Node
+from tests.simulation.profiles import run_seed
 from tests.simulation.settings import SLOW_COPIES
 from tests.simulation.simulation import RESUME_LIMIT_S, Simulation, create_simulation
 
@@ -63,3 +64,22 @@ def test_replacement_whose_disk_stalls_is_replaced() -> None:
         (learner,) = set(map(cluster.get_node, simulation.history.get_members(0))) - set(holders)
         start_fault(simulation, learner, "disk_slowdown")
         simulation.require_progress("stalled_disk")
+
+
+def test_tied_stage_whose_third_holder_does_not_vote_takes_a_server() -> None:
+    """No spare exists."""
+    shape = replace(TWO_SPARES.shape, step_compute_s=0.1)
+    settings = replace(TWO_SPARES, shape=shape, data_parallel_size=2, row_counts=(8,))
+    with create_simulation(settings=settings) as simulation:
+        simulation.warm_up()
+        stages = [
+            list(map(simulation.cluster.get_node, s.holders)) for s in simulation.cluster.get_status().stages
+        ]
+        assert list(map(len, stages)) == [3, 3, 2, 2]
+        start_fault(simulation, stages[0][0], "disk_slowdown")
+        start_fault(simulation, stages[0][2], "faulty_processor")
+        simulation.require_progress("two_faults")
+
+
+def test_stuck_stage_does_not_take_a_holder_that_has_just_become_slow() -> None:
+    assert run_seed(1028238, profile="two_faults").violation is None

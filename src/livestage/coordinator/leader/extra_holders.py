@@ -111,7 +111,9 @@ class ExtraHolders:
             for stage in self._committer.tied_stages:
                 # A single tie can be a transient fault, but a stage that lacks holders needs one anyway.
                 if self._has_serial_shards(stage) or self._committer.rerun_count > 1:
-                    self._add_holder(stage, 1, cause)
+                    # A tie that stays without a learner has a third holder that does not vote.
+                    is_lasting = self._committer.rerun_count > 2 and not self._is_copying(stage)
+                    self._add_holder(stage, 1 + (is_lasting and self._has_serial_shards(stage)), cause)
         if halt is not None and halt.reason is HaltReason.MODEL_ERROR:
             holders = self._fleet.stages[halt.stages[0]].get_live_holders()
             if len(halt.last_holders) < len(holders) and self._committer.get_counted_votes()[halt.stages[0]]:

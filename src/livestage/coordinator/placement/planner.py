@@ -174,7 +174,11 @@ def _take_from_largest_stage(plan: _StagePlan, plans: list[_StagePlan], roster: 
     is_short = plan.count < QUORUM_SIZE
     larger_plans = [p for p in plans if p.count >= minimum_count and (is_short or not p.is_stuck)]
     for source in sorted(
-        larger_plans, key=lambda p: (p.essential_count if roster.is_sharded else 0) - p.count
+        larger_plans,
+        key=lambda p: (
+            needs_any_server and not all(server.can_vote for server in p.holders),
+            (p.essential_count if roster.is_sharded else 0) - p.count,
+        ),
     ):
         if not roster.has_state_to_keep(roster.stages[source.index]):
             servers = source.learners + source.holders
