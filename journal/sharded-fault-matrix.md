@@ -14,12 +14,13 @@ takes the spare.
 
 ## Runs
 
-The host's 32 cores had a load average of 50 to 140 throughout.
+The host's 32 cores had a load average of 50 to 140 in the first two runs, and about 30 to 50 in the last.
 
 | Period | Result |
 |---|---|
 | The tests' own, mostly 0.2 s | Stopped after 13 tests, of which 7 passed. The others never reached a steady state or never ended their backlog |
 | Twice that, to find faults on this host | 34 of the other 36 passed |
+| The tests' own, after the fix below | All 46 passed in one run, three at a time |
 
 A saturated step took 109 ms with one shard, and 222 to 240 ms with two, which exceeds the period. A holder's worker and executor used
 35 ms of CPU a step with one shard, 53 ms for one of two, and 78 ms for both. The matrix therefore needs free cores.
