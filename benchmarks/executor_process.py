@@ -16,13 +16,14 @@ import statistics
 import time
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 from sized_stage import create_payloads
 
 from livestage.compute.executor import TorchStageExecutor
 from livestage.compute.manifest import build_manifest
-from livestage.executor.handle import ProcessExecutor
+from livestage.executor.handle import ExecutorProcess, ProcessExecutor
 from livestage.executor.template import ExecutorTemplate
 from livestage.forecasting.jobs import create_sized_job
 from livestage.forecasting.options import get_forecaster_options
@@ -66,8 +67,8 @@ async def measure_forms(job, template, step_count):
     payloads = create_payloads(options, plan.microbatch_count)
     forms = {
         "thread": (TorchStageExecutor(job, 1), lane),
-        "process": (ProcessExecutor(template, 1), lane),
-        "loop": (ProcessExecutor(template, 1), None),
+        "process": (ProcessExecutor(partial(ExecutorProcess, template, 1)), lane),
+        "loop": (ProcessExecutor(partial(ExecutorProcess, template, 1)), None),
     }
     for executor, _ in forms.values():
         executor.prepare()

@@ -9,6 +9,7 @@ import statistics
 import time
 from collections import Counter
 from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 import torch
@@ -18,7 +19,7 @@ from livestage.compute.executor import TorchStageExecutor
 from livestage.compute.manifest import build_manifest
 from livestage.compute.numerics import activate_profile
 from livestage.compute.tensors import encode_payload
-from livestage.executor.handle import ProcessExecutor
+from livestage.executor.handle import ExecutorProcess, ProcessExecutor
 from livestage.executor.template import ExecutorTemplate
 from livestage.forecasting.jobs import create_dense_job
 from livestage.protocol.records import BatchRecord, Reduction, StepSpec
@@ -83,7 +84,7 @@ def main() -> None:
     payload = encode_payload([torch.randn(shape).requires_grad_()])
     with (
         contextlib.closing(ExecutorTemplate(manifest, options.cores)) as template,
-        contextlib.closing(ProcessExecutor(template, 1)) as process_executor,
+        contextlib.closing(ProcessExecutor(partial(ExecutorProcess, template, 1))) as process_executor,
     ):
         if refusal := template.wait_for_refusal():
             parser.error(refusal)

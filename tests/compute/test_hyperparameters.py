@@ -78,7 +78,7 @@ def test_successor_keeps_the_reductions_of_a_plateau_schedule(tmp_path):
 
 
 def test_schedule_that_ends_before_the_snapshot_is_refused(tmp_path):
-    with pytest.raises(InvalidInputError, match="must extend beyond the 4 updates of initial_snapshot"):
+    with pytest.raises(InvalidInputError, match="must extend beyond the 4 updates of the stored state"):
         start_successor(tmp_path, create_job(Tuned, schedule="cycle"), total_steps=2)
 
 

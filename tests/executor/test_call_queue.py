@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import time
+from functools import partial
 
 import pytest
 
@@ -10,7 +11,7 @@ from livestage.compute.executor import TorchStageExecutor
 from livestage.compute.manifest import build_manifest
 from livestage.executor import call_queue
 from livestage.executor.channel import SLOT_COUNT
-from livestage.executor.handle import ProcessExecutor
+from livestage.executor.handle import ExecutorProcess, ProcessExecutor
 from livestage.executor.template import ExecutorTemplate
 from livestage.protocol.batches import encode_batch
 from livestage.protocol.executors import ExecutorExitError, ModelError, QueuedTask
@@ -32,7 +33,7 @@ def template():
 
 @pytest.fixture
 def executor(template):
-    with contextlib.closing(ProcessExecutor(template, 0)) as executor:
+    with contextlib.closing(ProcessExecutor(partial(ExecutorProcess, template, 0))) as executor:
         executor.initialize()
         yield executor
 

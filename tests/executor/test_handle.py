@@ -6,6 +6,7 @@ import os
 import signal
 import threading
 import time
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -13,7 +14,7 @@ import pytest
 
 from livestage.compute.executor import TorchStageExecutor
 from livestage.compute.manifest import build_manifest
-from livestage.executor.handle import ProcessExecutor
+from livestage.executor.handle import ExecutorProcess, ProcessExecutor
 from livestage.executor.template import ExecutorTemplate
 from livestage.protocol.batches import encode_batch
 from livestage.protocol.errors import CorruptDataError, InvariantError, LivestageError
@@ -52,7 +53,7 @@ def template(module_template):
 @pytest.fixture
 def stages(template):
     """The faulty stage in an executor process, and the last stage in this one."""
-    with contextlib.closing(ProcessExecutor(template, 0)) as executor:
+    with contextlib.closing(ProcessExecutor(partial(ExecutorProcess, template, 0))) as executor:
         yield initialize_stages([executor, TorchStageExecutor(create_job(), 1)])
 
 
@@ -99,7 +100,9 @@ def assert_step_is_repeatable(stages, image):
 
 
 def test_results_equal_those_in_one_process(template):
-    stages = initialize_stages([ProcessExecutor(template, stage) for stage in range(2)])
+    stages = initialize_stages(
+        [ProcessExecutor(partial(ExecutorProcess, template, stage)) for stage in range(2)]
+    )
     expected = create_local_stages(create_job())
     steps = list(enumerate([8, 3000, 1, 5000], 1))
     results = [run_step(stages, step, row_count=row_count) for step, row_count in steps]
@@ -119,7 +122,9 @@ def test_successor_with_another_optimizer_on_two_cores(tmp_path):
     job = create_job("sgd", initial_snapshot=str(path))
     expected = create_local_stages(job)
     with contextlib.closing(ExecutorTemplate(build_manifest(job), 2)) as template:
-        stages = initialize_stages([ProcessExecutor(template, stage) for stage in range(2)])
+        stages = initialize_stages(
+            [ProcessExecutor(partial(ExecutorProcess, template, stage)) for stage in range(2)]
+        )
         initial_image = stages[0].capture()
         for step in range(1, 6):
             assert run_step(stages, step) == run_step(expected, step)
@@ -163,7 +168,7 @@ def test_interrupt_ends_a_hung_call(template, stages, fault):
 
 
 def test_malformed_payload_is_not_a_model_error(template):
-    (executor,) = initialize_stages([ProcessExecutor(template, 1)])
+    (executor,) = initialize_stages([ProcessExecutor(partial(ExecutorProcess, template, 1))])
     executor.begin_step(StepSpec(1, b"", 8, 1), encode_batch(create_batch(1)))
     with pytest.raises(CorruptDataError, match="malformed"):
         executor.forward(0, b"not a tensor")
@@ -182,7 +187,9 @@ def test_idle_executor_is_replaced_after_a_kill(template, stages, is_noticed_by_
     else:
         os.kill(pid, signal.SIGKILL)
         wait_until(lambda: not list_children(template.pid))
-        ProcessExecutor(template, 1).prepare()  # The template has reported the exit by then.
+        ProcessExecutor(
+            partial(ExecutorProcess, template, 1)
+        ).prepare()  # The template has reported the exit by then.
     assert_step_is_repeatable(stages, image)
 
 
@@ -205,14 +212,14 @@ def test_template_with_another_fingerprint_computes_nothing(manifest):
     other = msgspec.structs.replace(manifest, fingerprint=manifest.fingerprint | {"model_code": "other"})
     with contextlib.closing(ExecutorTemplate(other, 1)) as template:
         with pytest.raises(ModelError, match="model_code"):
-            ProcessExecutor(template, 0).initialize()
+            ProcessExecutor(partial(ExecutorProcess, template, 0)).initialize()
         assert "model_code" in template.wait_for_refusal()
 
 
 def test_template_that_hangs_or_dies_while_loading(manifest):
     with contextlib.closing(ExecutorTemplate(manifest, 1)) as template:
         os.kill(template.pid, signal.SIGSTOP)
-        executor = ProcessExecutor(template, 0)
+        executor = ProcessExecutor(partial(ExecutorProcess, template, 0))
         threading.Timer(0.5, executor.close).start()
         with pytest.raises(ExecutorExitError):
             executor.prepare()
@@ -225,7 +232,7 @@ def test_template_that_hangs_or_dies_while_loading(manifest):
 def test_hung_template_is_replaced(manifest, monkeypatch, phase):
     monkeypatch.setattr("livestage.executor.template.TIMEOUTS", Timeouts(trend_s=0.1))
     with contextlib.closing(ExecutorTemplate(manifest, 1)) as template:
-        executor, pid = ProcessExecutor(template, 0), template.pid
+        executor, pid = ProcessExecutor(partial(ExecutorProcess, template, 0)), template.pid
         if phase == "loaded":
             template.wait_for_refusal()
         os.kill(pid, signal.SIGSTOP)
@@ -245,7 +252,7 @@ def test_refusal_ends_with_its_cause(manifest, monkeypatch, tmp_path):
         patch.syspath_prepend(tmp_path)
         template = ExecutorTemplate(manifest, 1)
     with contextlib.closing(template):
-        executor = ProcessExecutor(template, 0)
+        executor = ProcessExecutor(partial(ExecutorProcess, template, 0))
         with pytest.raises(TemplateRefusalError, match=r"tests\.executor"):
             executor.initialize()
         assert executor.initialize() == manifest.stages[0].initial_digest
@@ -258,7 +265,7 @@ def test_model_can_terminate_a_process_that_it_forks(stages):
 
 def test_close_frees_everything_but_referenced_images(template):
     descriptor_count, files = len(os.listdir("/proc/self/fd")), list_image_files("self")
-    executor = ProcessExecutor(template, 0)
+    executor = ProcessExecutor(partial(ExecutorProcess, template, 0))
     executor.initialize()
     image = executor.capture()
     for _ in range(3):
@@ -326,7 +333,7 @@ def test_download_replaces_a_pooled_image(template, stages):
 
 def test_second_executor_shares_an_image_and_does_not_reuse_it(template, stages):
     expected, second = create_local_stages(create_job()), create_local_stages(create_job())
-    second[0] = ProcessExecutor(template, 0)
+    second[0] = ProcessExecutor(partial(ExecutorProcess, template, 0))
     second[0].load(stages[0].capture())
     shared_inode = get_inode(stages[0].capture())
     assert get_inode(second[0].capture()) == shared_inode
@@ -344,7 +351,7 @@ def test_sharded_steps_have_the_bits_of_an_executor_in_this_process():
     expected, actual = LocalPipeline(job), LocalPipeline(job)
     with (
         contextlib.closing(ExecutorTemplate(build_manifest(job), 1)) as template,
-        contextlib.closing(ProcessExecutor(template, 0)) as executor,
+        contextlib.closing(ProcessExecutor(partial(ExecutorProcess, template, 0))) as executor,
     ):
         assert template.wait_for_refusal() is None
         executor.initialize()

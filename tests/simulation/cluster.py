@@ -31,7 +31,7 @@ from tests.simulation.node import Node, Process
 from tests.simulation.scheduler import Scheduler
 from tests.simulation.settings import Settings
 from tests.simulation.store import StoreClient, VirtualStore
-from tests.simulation.supervision import SimulatedExecutor
+from tests.simulation.supervision import SimulatedExecutor, SimulatedInstallations
 
 COORDINATOR_BYTES_PER_S = 1e9
 EXIT_POLL_S = 1.0
@@ -114,7 +114,12 @@ class Cluster:
             zone = f"zone{int(node.name[1:]) % self.settings.zone_count}"
             config = WorkerConfig(**common, address=f"{node.name}:1", zone=zone)
             process.machine = Worker(
-                process, node.disk, self.manifest, config, lambda stage: self._create_executor(process, stage)
+                process,
+                node.disk,
+                self.manifest,
+                config,
+                lambda stage: self._create_executor(process, stage),
+                SimulatedInstallations(),
             )
             process.check_invariants = process.machine.machine.check_invariants
             self.history.start_times[process.machine.incarnation] = self.scheduler.now

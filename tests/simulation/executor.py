@@ -93,6 +93,8 @@ class HashExecutor:
         )
         self._spec = spec
         header = struct.pack("<qqd", spec.step, spec.microbatch_count, spec.learning_rate_scale)
+        if (revision := spec.full_plan.revision) is not None:
+            header += b"%d" % revision.number
         self._step_seed = compute_digest(compute_digest(self.memory) + header + bytes(batch))
         self._begin_passes(None if spec.is_sharded else 0, self._step_seed, batch)
         self._sum_digests: dict[int, bytes] = {}

@@ -13,6 +13,7 @@ from tests.simulation.node import Node
 from tests.simulation.operations import Operations
 from tests.simulation.recovery import offer_recovered_state
 from tests.simulation.resources import check_resources
+from tests.simulation.revisions import Updater
 from tests.simulation.scheduler import Violation
 from tests.simulation.settings import add_shards, draw_settings
 from tests.simulation.simulation import (
@@ -30,6 +31,8 @@ FIRST_SHARDED_SEED = 1_000_000
 """From this seed on, the job has several shards."""
 FIRST_SINGLE_COMPUTATION_SEED = 2_000_000
 """From this seed on, it also has `computations_per_shard` = 1."""
+FIRST_REVISED_SEED = 3_000_000
+"""From this seed on, an operator also updates the job every few seconds, until the faults heal."""
 
 
 @dataclass(frozen=True)
@@ -314,6 +317,8 @@ def run_seed(
         simulation.cluster.network.traced_types = traced_messages
         try:
             check_floor_periodically(simulation)
+            if seed >= FIRST_REVISED_SEED:
+                simulation.updater = Updater(simulation.cluster)
             PROFILES[profile][1](simulation)
         except Violation as error:
             violation = (error.kind, error.detail)

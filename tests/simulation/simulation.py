@@ -13,6 +13,7 @@ from tests.simulation.executor import RAISING_BATCH
 from tests.simulation.exports import ExportClient
 from tests.simulation.faults import FaultInjector
 from tests.simulation.node import Node
+from tests.simulation.revisions import Updater
 from tests.simulation.scheduler import Violation
 from tests.simulation.settings import Settings, scale_down_limits
 
@@ -46,6 +47,7 @@ class Simulation:
         """The longest measured duration of each kind."""
         self.service_times_s: list[float] = []
         self.exports: list[ExportClient] = []
+        self.updater: Updater | None = None
         self.is_paused = False
         self.is_control_pending = False
         self.history.commit_listeners.append(self._record_service_time)
@@ -117,6 +119,8 @@ class Simulation:
     def heal(self) -> None:
         """End all faults, and undo the operator's commands."""
         self.faults.heal()
+        if self.updater is not None:
+            self.updater.is_stopped = True
         self.operator.set_fault_probability(0.0)
         for producer in self.producers:
             producer.api.loss_probability = 0.0

@@ -5,9 +5,13 @@ from collections.abc import Callable
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import check_invariant
 from livestage.protocol.executors import ExecutorExitError
+from livestage.protocol.records import Revision
+from livestage.protocol.revisions import Proposal
 from livestage.protocol.state import StateImage
 from tests.simulation.executor import HashExecutor, ModelShape
 from tests.simulation.node import CallHangs, Process
+
+ABSENT_MODEL = "absent:Model"
 
 
 class SimulatedExecutor(HashExecutor):
@@ -69,3 +73,21 @@ class SimulatedExecutor(HashExecutor):
         if self._has_exited:
             raise ExecutorExitError("killed by SIGKILL")
         check_invariant(condition, detail)
+
+
+class SimulatedInstallations:
+    """Every revision is installed, unless its model is `ABSENT_MODEL`."""
+
+    def select_revisions(
+        self, current: Revision | None, proposal: Proposal | None, retains_earlier: bool
+    ) -> None:
+        pass
+
+    def find_refusal(self, revision: Revision | None) -> str | None:
+        return "no such model" if revision is not None and ABSENT_MODEL in revision.patch else None
+
+    def start_standby(self, revision: Revision, stage: int) -> None:
+        pass
+
+    def load_standby(self, image: StateImage) -> None:
+        pass

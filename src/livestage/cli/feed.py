@@ -170,7 +170,7 @@ def feed_batches(
             receiver = digests = DigestReceiver()
         else:
             receiver = client = resources.enter_context(create_client(config))
-            manifest = client.get_manifest()
+            manifest = client.get_current_manifest()
             job = manifest.config
             if not steps:
                 # The lock precedes the query, so that no earlier feed still advances the sequence number.

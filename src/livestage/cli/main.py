@@ -40,6 +40,7 @@ COMMAND_GROUPS: dict[str, dict[str, str]] = {
         "pause": "Stop training after the steps in progress.",
         "resume": "Continue after a pause.",
         "learning-rate": "Scale the learning rate from the next step on.",
+        "update": "Change the code or the settings of the running job.",
         "export": "Write a snapshot of one committed step.",
         "evaluate": "Measure a forecaster snapshot's error on a data set.",
         "forecast": "Write a forecaster snapshot's next values for each series, as CSV.",

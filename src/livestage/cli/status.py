@@ -75,6 +75,9 @@ def format_details(status: ClusterStatus) -> Iterator[str]:
 
 def _describe_rows(status: ClusterStatus) -> Iterator[tuple[str, str]]:
     yield "Job", f"{status.job_name} ({status.job_id})"
+    if status.revision:
+        need = "still need" if status.is_earlier_revision_needed else "no longer need"
+        yield "Revision", f"{status.revision}, from step {status.revision_step}; holders {need} earlier code"
     figures = [f"{status.head} committed", f"{status.tail - status.head} waiting"]
     if status.last_commit_time is not None:
         figures.insert(

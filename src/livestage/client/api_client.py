@@ -133,7 +133,19 @@ class ApiClient:
         return self._call("GET", "/v1/curve", list[CurvePoint], {"first_step": first_step})
 
     def get_manifest(self, coordinator: str | None = None) -> JobManifest:
+        """Return the manifest with which the job started."""
         return self._call("GET", "/v1/manifest", JobManifest, coordinator=coordinator)
+
+    def get_current_manifest(self) -> JobManifest:
+        """Return the manifest with the changes of `livestage update`."""
+        return self._call("GET", "/v1/revision", JobManifest)
+
+    def propose_revision(
+        self, manifest: JobManifest, attempt_id: int, should_apply: bool
+    ) -> api.RevisionProgress:
+        """One request of `client.updates.apply_manifest`."""
+        request = api.RevisionRequest(manifest, attempt_id, should_apply)
+        return self._post("/v1/revision", api.RevisionProgress, request)
 
     # Servers.
 

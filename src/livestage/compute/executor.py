@@ -72,6 +72,7 @@ class TorchStageExecutor:
         *,
         expects_pins: bool = True,
         image_pool: ImagePool | None = None,
+        revision_number: int = 0,
     ) -> None:
         """With `expects_pins`, memory for one more image is kept ready."""
         check_invariant(0 <= stage < config.stage_count, f"stage {stage} is not below {config.stage_count}")
@@ -79,6 +80,7 @@ class TorchStageExecutor:
         self._stage = stage
         self._expects_pins = expects_pins
         self._image_pool = image_pool
+        self._revision_number = revision_number
         activate_profile(get_core_count())
         self._model = model or construct_model(config)
         self._is_built = False
@@ -113,7 +115,9 @@ class TorchStageExecutor:
             gradients = StageGradients(module)
             if is_built_in_forecaster(self._model):
                 gradients.fuse_forecaster_blocks(module)
-            state = StageState(self._model, module, self._expects_pins, self._image_pool)
+            state = StageState(
+                self._model, module, self._expects_pins, self._image_pool, self._revision_number
+            )
             with torch.enable_grad():
                 flags = read_flags()
         gradients.select_layers()

@@ -24,7 +24,8 @@ from livestage.compute.sources import (
 from livestage.compute.step.losses import UnsplittableError
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.job import JobConfig, JobManifest
-from livestage.protocol.state import StateImage
+from livestage.protocol.revisions import FIXED_JOB_KEYS, check_fixed_values
+from livestage.protocol.state import StageExecutor, StateImage
 from livestage.storage.snapshots import SnapshotReader
 
 EXECUTOR_VERSION = "1"
@@ -74,6 +75,25 @@ def build_manifest(config: JobConfig, on_stage: Callable[[int], None] | None = N
     )
 
 
+def build_revised_manifest(
+    current: JobManifest, config: JobConfig, on_stage: Callable[[int], None] | None = None
+) -> JobManifest:
+    """Like `build_manifest`, for the revision that follows `current`. It reads no `initial_snapshot`."""
+    old, replace = current.config, msgspec.structs.replace
+    inherited = [key for key in (*FIXED_JOB_KEYS, "training_mode") if getattr(config, key) is msgspec.UNSET]
+    config = replace(config, **{key: getattr(old, key) for key in (*inherited, "initial_snapshot")})
+    check_fixed_values(old, config, FIXED_JOB_KEYS)
+    trial_config = replace(config, initial_snapshot=None, training_mode=config.training_mode is True)
+    return replace(
+        build_manifest(trial_config, on_stage),
+        job_id=current.job_id,
+        config=config,
+        stages=current.stages,
+        initial_snapshot_digests=current.initial_snapshot_digests,
+        revision=(current.revision or 0) + 1,
+    )
+
+
 def _resolve_split(config: JobConfig) -> JobConfig:
     """The split's forward passes fill global caches, which the trial of a sharded job must find empty."""
     if config.data_parallel_size == 1:
@@ -87,27 +107,33 @@ def _resolve_split(config: JobConfig) -> JobConfig:
 
 def create_initial_image(manifest: JobManifest, stage: int, snapshot: Path | None = None) -> StateImage:
     """Return version 0 of `stage`. `snapshot` replaces the path of the job's `initial_snapshot`."""
-    return create_initial_executor(manifest, stage, snapshot).capture()
+    manifest = relocate_initial_snapshot(manifest, snapshot)
+    executor = TorchStageExecutor(manifest.config, stage, expects_pins=False)
+    load_initial_state(executor, manifest, stage)
+    return executor.capture()
 
 
-def create_initial_executor(manifest: JobManifest, stage: int, snapshot: Path | None) -> TorchStageExecutor:
+def relocate_initial_snapshot(manifest: JobManifest, snapshot: Path | None) -> JobManifest:
+    if snapshot is None:
+        return manifest
+    config = msgspec.structs.replace(manifest.config, initial_snapshot=str(snapshot))
+    return msgspec.structs.replace(manifest, config=config)
+
+
+def load_initial_state(executor: StageExecutor, manifest: JobManifest, stage: int) -> None:
     config = manifest.config
-    if snapshot is not None:
-        config = msgspec.structs.replace(config, initial_snapshot=str(snapshot))
-    executor = TorchStageExecutor(config, stage, expects_pins=False)
     expected = manifest.stages[stage].initial_digest
     if config.initial_snapshot is not None:
         with SnapshotReader(Path(config.initial_snapshot)) as reader:
             # A successor that version 0.1 started has its predecessor's hyperparameters.
             if reader.get_state_digests()[stage : stage + 1] == [expected]:
                 executor.load(reader.read_image(stage))
-                return executor
+                return
     if (digest := executor.initialize()) != expected:
         raise InvalidInputError(
             f"version 0 of stage {stage}, from initial_snapshot {config.initial_snapshot!r} and seed "
             f"{config.seed}, has digest {digest.hex()}, but the manifest has {expected.hex()}"
         )
-    return executor
 
 
 def find_refusal(manifest: JobManifest) -> str | None:

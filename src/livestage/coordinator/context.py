@@ -5,6 +5,8 @@ from collections import deque
 from livestage.protocol.environment import Environment
 from livestage.protocol.job import JobManifest
 from livestage.protocol.nodes import CoordinatorConfig
+from livestage.protocol.records import Revision
+from livestage.protocol.revisions import apply_revision
 from livestage.protocol.status import Incident
 
 TICK_INTERVAL_S = 0.1
@@ -17,7 +19,9 @@ MAX_INCIDENT_LENGTH = 1000
 class Context:
     def __init__(self, environment: Environment, manifest: JobManifest, config: CoordinatorConfig) -> None:
         self.environment = environment
+        self.initial_manifest = manifest
         self.manifest = manifest
+        """With `job`, that of the current revision."""
         self.job = manifest.config
         self.config = config
         self.name = config.name
@@ -30,6 +34,12 @@ class Context:
         self.unreachable_store_members: tuple[str, ...] = ()
         self._tick_raw_s = environment.get_time()
         self._tick_s = 0.0
+        self._revision: Revision | None = None
+
+    def set_revision(self, revision: Revision | None) -> None:
+        if revision != self._revision:
+            self._revision, self.manifest = revision, apply_revision(self.initial_manifest, revision)
+            self.job = self.manifest.config
 
     def get_time(self) -> float:
         """Return the seconds for which this process has run, without its pauses."""

@@ -43,7 +43,8 @@ _HALT_ADVICE = {
         "`livestage recover`."
     ),
     HaltReason.INSTALLATION_DIFFERS: (
-        "Restore the job's installation on those servers, and restart them. Their disks are kept."
+        "Restore the job's installation on those servers and restart them, or adopt theirs with "
+        "`livestage update`. Their disks are kept."
     ),
     HaltReason.MODEL_ERROR: "Read the traceback. Run `livestage skip-step` to continue without this batch.",
     HaltReason.VOTES_DISAGREE: (

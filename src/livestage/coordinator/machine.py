@@ -17,6 +17,7 @@ from livestage.coordinator.members import DrainKind
 from livestage.coordinator.node import DiskContents, Node, open_disk
 from livestage.coordinator.placement.roster import Roster
 from livestage.coordinator.transactions import Draft
+from livestage.protocol.api import RevisionProgress, RevisionRequest
 from livestage.protocol.commands import Command, CommandKind, CommandOrder
 from livestage.protocol.digests import Buffer
 from livestage.protocol.environment import Environment, FileSystem, Lane
@@ -69,7 +70,7 @@ class Coordinator:
         config: CoordinatorConfig,
         verify_snapshot: SnapshotVerifier,
     ) -> None:
-        self.manifest = manifest
+        self.initial_manifest = manifest
         self.node: Node | None = None
         """Set once the data directory is open."""
         self._context = Context(environment, manifest, config)
@@ -107,6 +108,11 @@ class Coordinator:
     def handle_message(self, sender: str, message: Message) -> None:
         if self.node is not None:
             self.node.handle_message(sender, message)
+
+    @property
+    def manifest(self) -> JobManifest:
+        """On the leader, that of the current revision."""
+        return self._context.manifest
 
     @property
     def is_leader(self) -> bool:
@@ -367,6 +373,25 @@ class Coordinator:
 
         self._run_request(request_control, callback)
 
+    def propose_revision(self, request: RevisionRequest, callback: ResultCallback[RevisionProgress]) -> None:
+        """Repeat the call until the result has a step."""
+
+        def propose(leader: Leader, done: ResultCallback[RevisionProgress]) -> None:
+            def handle_request() -> None:
+                try:
+                    done(
+                        leader.revisions.handle_request(
+                            request.manifest, request.attempt_id, request.should_apply
+                        )
+                    )
+                except LivestageError as error:
+                    done(error)
+
+            # A deposed leader could refuse a revision that its successor has stored.
+            leader.writer.confirm_term(handle_request)
+
+        self._run_request(propose, callback)
+
     def recover_stages(
         self, stages: Sequence[int], callback: ResultCallback[None], order: CommandOrder = _ARRIVAL_ORDER
     ) -> None:
@@ -440,7 +465,10 @@ class Coordinator:
             self._environment.call_later(OPEN_RETRY_DELAY_S, self._open_disk)
 
         self._environment.submit(
-            Lane.BULK_DISK, lambda: open_disk(self._file_system, self.manifest), start_node, handle_error
+            Lane.BULK_DISK,
+            lambda: open_disk(self._file_system, self.initial_manifest),
+            start_node,
+            handle_error,
         )
 
     def _handle_tick(self) -> None:

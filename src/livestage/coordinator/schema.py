@@ -11,7 +11,7 @@ from livestage.coordinator.lineage import Lineage
 from livestage.coordinator.members import Member
 from livestage.protocol.commands import CommandHistory
 from livestage.protocol.errors import InvalidInputError
-from livestage.protocol.records import BatchRecord, CommitRecord, ControlRecord
+from livestage.protocol.records import BatchRecord, CommitRecord, ControlRecord, Revision
 
 T = TypeVar("T")
 
@@ -74,6 +74,9 @@ class Settings(Struct, frozen=True):
     revoked: tuple[str, ...] = ()
     commands: CommandHistory = CommandHistory()
     """The receipts by which a repeated or delayed command is recognized."""
+    revision: Revision | None = None
+    revision_step: int = 0
+    """The first step of `revision`, which all uncommitted steps have."""
 
 
 class Progress(Struct, frozen=True):

@@ -5,7 +5,7 @@ import select
 import signal
 import time
 import weakref
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import msgspec
@@ -32,12 +32,11 @@ _USUAL_CAUSES = {
 
 
 class ProcessExecutor:
-    """Runs one stage in a process of `template`. `SupervisedExecutor` documents the methods."""
+    """Runs one stage in a process. `SupervisedExecutor` documents the methods."""
 
-    def __init__(self, template: ExecutorTemplate, stage: int) -> None:
+    def __init__(self, start_process: Callable[[], "ExecutorProcess"]) -> None:
         """The first call starts the process."""
-        self._template = template
-        self._stage = stage
+        self._start_process = start_process
         self._process: ExecutorProcess | None = None
         self._is_closed = False
 
@@ -112,7 +111,7 @@ class ProcessExecutor:
     def _get_process(self, should_restart: bool = False) -> "ExecutorProcess":
         process = self._process
         if not self._is_closed and (process is None or (should_restart and process.has_exited())):
-            process = self._process = ExecutorProcess(self._template, self._stage)
+            process = self._process = self._start_process()
         if process is None or self._is_closed:
             self.close()  # The first call can have missed a process that was starting.
             raise ExecutorExitError("the executor is closed")
@@ -122,7 +121,8 @@ class ProcessExecutor:
 class ExecutorProcess:
     """One start of the process, and the images that it shares with the worker."""
 
-    def __init__(self, template: ExecutorTemplate, stage: int) -> None:
+    def __init__(self, template: ExecutorTemplate, stage: int, is_replaying: bool = False) -> None:
+        """With `is_replaying`, every step is a committed one, so the fingerprint may differ."""
         self.ipc_s = 0.0
         self._decoder = msgspec.msgpack.Decoder(Reply)
         self._request_id = 0
@@ -142,11 +142,21 @@ class ExecutorProcess:
         self._stack_reader, stack_writer = os.pipe()
         weakref.finalize(self, os.close, self._stack_reader)
         with child_connection, open(stack_writer, "wb"):
-            template.start_executor(stage, [child_connection.fileno(), buffer_descriptor, stack_writer])
+            template.start_executor(
+                stage, is_replaying, [child_connection.fileno(), buffer_descriptor, stack_writer]
+            )
 
     @property
     def is_running(self) -> bool:
         return not (self._is_interrupted or self._has_channel_ended or self._exit_message)
+
+    @property
+    def is_idle(self) -> bool:
+        return len(self._free_slots) == SLOT_COUNT
+
+    def release_image(self) -> None:
+        """The next call must be `load_image`."""
+        self._image = None
 
     def interrupt(self) -> None:
         self._is_interrupted = True

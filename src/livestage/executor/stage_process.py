@@ -23,7 +23,7 @@ from livestage.executor.messages import PRESERVED_ERRORS, Failure, ImageReferenc
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvariantError
 from livestage.protocol.executors import TemplateRefusalError
-from livestage.protocol.job import JobConfig
+from livestage.protocol.job import JobManifest
 from livestage.protocol.state import StateDescriptor, StateImage
 from livestage.storage.memory import retain_freed_memory
 from livestage.storage.shared_memory import SharedMemory
@@ -35,7 +35,12 @@ _Response = tuple[Reply, Buffer, list[int]]
 
 
 def run_executor(
-    config: JobConfig, refusal: str | None, stage: int, channel: Channel, stack_writer: int
+    manifest: JobManifest,
+    refusal: str | None,
+    stage: int,
+    is_replaying: bool,
+    channel: Channel,
+    stack_writer: int,
 ) -> None:
     """Return when the worker closes `channel`. A crash or an interruption writes to `stack_writer`."""
     ignore_drain_signals()
@@ -45,7 +50,7 @@ def run_executor(
     with contextlib.suppress(OSError):  # A container can have a read-only /proc.
         Path("/proc/self/oom_score_adj").write_text(str(_MAX_OOM_SCORE_ADJUSTMENT))
     retain_freed_memory()
-    server = _StageServer(config, refusal, stage)
+    server = _StageServer(manifest, None if is_replaying else refusal, stage, is_replaying)
     with contextlib.suppress(ChannelClosedError):
         while True:
             envelope, start_time = channel.receive(), time.monotonic()
@@ -55,8 +60,9 @@ def run_executor(
 
 
 class _StageServer:
-    def __init__(self, config: JobConfig, refusal: str | None, stage: int) -> None:
-        self._config = config
+    def __init__(self, manifest: JobManifest, refusal: str | None, stage: int, is_replaying: bool) -> None:
+        self._manifest = manifest
+        self._is_replaying = is_replaying
         self._refusal = refusal
         self._stage = stage
         self._decoder = msgspec.msgpack.Decoder(Request)
@@ -65,7 +71,10 @@ class _StageServer:
 
     @functools.cached_property
     def _executor(self) -> TorchStageExecutor:
-        return TorchStageExecutor(self._config, self._stage, image_pool=self._pool)
+        config, number = self._manifest.config, self._manifest.revision or 0
+        executor = TorchStageExecutor(config, self._stage, image_pool=self._pool, revision_number=number)
+        executor.is_replaying = self._is_replaying
+        return executor
 
     def handle_request(self, envelope: Envelope) -> _Response:
         if self._refusal is not None:

@@ -19,12 +19,17 @@ from livestage.executor.channel import create_socket_pair
 from livestage.executor.lifetime import DRAIN_SIGNALS, describe_exit_code, fork_child
 from livestage.executor.messages import PING
 from livestage.protocol.errors import LivestageError
-from livestage.protocol.job import JobManifest
+from livestage.protocol.job import JobConfig, JobManifest
 from livestage.protocol.timeouts import OVERDUE_STEP_FACTOR, TIMEOUTS
 from livestage.storage.memory import create_memory_file
 
 _MAX_RESULT_SIZE = 1 << 16
 _CONTROL_DESCRIPTOR = 3
+
+
+def find_other_interpreter(config: JobConfig) -> str | None:
+    """Return the job's `python`, unless that is this process's interpreter."""
+    return config.python if isinstance(config.python, str) and config.python != sys.executable else None
 
 
 class ExecutorTemplate:
@@ -45,6 +50,7 @@ class ExecutorTemplate:
         # A child dies with the thread that started it, and this pool's thread lives until `close`.
         self._parent_thread = ThreadPoolExecutor(1, "template-parent")
         self._control, child_control = create_socket_pair()
+        should_fork = should_fork and find_other_interpreter(manifest.config) is None
         with child_control:
             self.pid = (self._fork_process if should_fork else self._spawn_process)(child_control)
 
@@ -63,17 +69,17 @@ class ExecutorTemplate:
             cause = describe_exit_code(self._stop_process())
         raise LivestageError(f"the process that loads model {self._manifest.config.model!r} {cause}")
 
-    def start_executor(self, stage: int, descriptors: Sequence[int]) -> None:
+    def start_executor(self, stage: int, is_replaying: bool, descriptors: Sequence[int]) -> None:
         """Request an executor, without waiting for its start.
 
         `descriptors` are its socket, buffer and stack pipe.
         """
         with self._lock:
-            if not self._is_usable():
+            if not self._is_usable(is_replaying):
                 self._replace_process()
             self._first_request_time = min(self._first_request_time, time.monotonic())
             with contextlib.suppress(ConnectionError):  # The executor's first call reports the exit.
-                socket.send_fds(self._control, [b"%d" % stage], descriptors)
+                socket.send_fds(self._control, [b"%d %d" % (stage, is_replaying)], descriptors)
 
     def close(self) -> None:
         """Kill the process, and with it all its executors."""
@@ -84,11 +90,11 @@ class ExecutorTemplate:
             self._stop_process()
             self._control.close()
 
-    def _is_usable(self) -> bool:
+    def _is_usable(self, is_replaying: bool) -> bool:
         if not self._wait_for_result(0.0):
             # A second request means that the worker has interrupted the first one.
             return time.monotonic() - self._first_request_time < TIMEOUTS.trend_s
-        if not self._result or self._decode_refusal() is not None:
+        if not self._result or not (is_replaying or self._decode_refusal() is None):
             return False
         with contextlib.suppress(ConnectionError):
             self._control.send(PING)
@@ -139,14 +145,20 @@ class ExecutorTemplate:
 
     def _spawn_process(self, child_control: socket.socket) -> int:
         arguments = map(str, (os.getpid(), _CONTROL_DESCRIPTOR, self._core_count))
+        interpreter = find_other_interpreter(self._manifest.config)
+        environment = dict(os.environ)
+        if interpreter is None:
+            interpreter, environment["PYTHONPATH"] = sys.executable, os.pathsep.join(sys.path)
+        elif not os.access(interpreter, os.X_OK):
+            raise LivestageError(f"python = {interpreter!r}: this server has no such executable")
         with open(create_memory_file("livestage-manifest"), "w+b") as manifest_file:
             manifest_file.write(msgspec.json.encode(self._manifest))
             manifest_file.seek(0)
             return self._parent_thread.submit(
                 os.posix_spawn,
-                sys.executable,
-                [sys.executable, "-P", "-m", "livestage.executor.template_process", *arguments],
-                os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)},
+                interpreter,
+                [interpreter, "-P", "-m", "livestage.executor.template_process", *arguments],
+                environment,
                 file_actions=[
                     (os.POSIX_SPAWN_DUP2, manifest_file.fileno(), 0),
                     (os.POSIX_SPAWN_DUP2, child_control.fileno(), _CONTROL_DESCRIPTOR),

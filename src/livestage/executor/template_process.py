@@ -58,7 +58,7 @@ def run_template(control: socket.socket, manifest: JobManifest, core_count: int)
 class _Supervisor:
     def __init__(self, control: socket.socket, manifest: JobManifest, refusal: str | None) -> None:
         self._control = control
-        self._run_executor = partial(run_executor, manifest.config, refusal)
+        self._run_executor = partial(run_executor, manifest, refusal)
         self._children: dict[int, _Child] = {}
 
     def serve_requests(self) -> None:
@@ -78,7 +78,8 @@ class _Supervisor:
                 if packet == PING:
                     self._control.send(PING)
                 else:
-                    self._start_child(int(packet), *descriptors)
+                    stage, is_replaying = map(int, packet.split())
+                    self._start_child(stage, bool(is_replaying), *descriptors)
 
     def _wait_for_events(self, wakeup_reader: int) -> set[int]:
         poller, timeout_ms = select.poll(), None
@@ -103,7 +104,12 @@ class _Supervisor:
             os.kill(pid, signal.SIGKILL)
 
     def _start_child(
-        self, stage: int, socket_descriptor: int, buffer_descriptor: int, stack_writer: int
+        self,
+        stage: int,
+        is_replaying: bool,
+        socket_descriptor: int,
+        buffer_descriptor: int,
+        stack_writer: int,
     ) -> None:
         connection = socket.socket(fileno=socket_descriptor)
         connection.setblocking(True)  # The model can have called `socket.setdefaulttimeout`.
@@ -113,7 +119,7 @@ class _Supervisor:
             signal.signal(signal.SIGCHLD, signal.SIG_DFL)
             for other in (self._control, *(child.connection for child in self._children.values())):
                 other.close()
-            self._run_executor(stage, Channel(connection, buffer_descriptor), stack_writer)
+            self._run_executor(stage, is_replaying, Channel(connection, buffer_descriptor), stack_writer)
 
         self._children[fork_child(run_child)] = _Child(connection)
         os.close(buffer_descriptor)

@@ -5,6 +5,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from livestage.protocol.job import JobManifest
 from livestage.protocol.nodes import NodeName
 from livestage.protocol.records import CommitRecord, ControlKind
 
@@ -114,6 +115,21 @@ class ControlRequest(OrderedRequest, frozen=True):
 class ControlResponse(Struct, frozen=True):
     step: int
     """The first step that the command affects."""
+
+
+class RevisionRequest(_Request, frozen=True):
+    manifest: JobManifest
+    """Its `revision` is the job's plus one, so the request takes effect once and in order."""
+    attempt_id: Count
+    """Random, and the same in every request of one update."""
+    should_apply: bool = False
+    """Store the revision if all workers are ready."""
+
+
+class RevisionProgress(Struct, frozen=True):
+    step: int | None = None
+    """The revision's first step, once it is stored."""
+    waiting_workers: tuple[str, ...] = ()
 
 
 class RecoverRequest(OrderedRequest, frozen=True):

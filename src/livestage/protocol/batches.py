@@ -113,3 +113,14 @@ def _get_row_count(shapes: Mapping[str, tuple[int, ...]]) -> int:
 def _quote(value: object) -> str:
     text = repr(value)
     return text if len(text) <= _MAX_QUOTED_CHARACTERS else text[:_MAX_QUOTED_CHARACTERS] + "..."
+
+
+def accepts_schema(schema: dict[str, TensorSchema], other: dict[str, TensorSchema]) -> bool:
+    """Return whether every batch that is valid for `other` is valid for `schema`."""
+    return schema.keys() == other.keys() and all(
+        (tensor.dtype, len(tensor.row_shape)) == (other[name].dtype, len(other[name].row_shape))
+        and all(
+            size in (None, old) for size, old in zip(tensor.row_shape, other[name].row_shape, strict=True)
+        )
+        for name, tensor in schema.items()
+    )

@@ -24,6 +24,8 @@ class Lane(enum.Enum):
     BULK_DISK = "bulk_disk"
     """Checkpoints and other large writes."""
     DISK_READ = "disk_read"
+    INSTALLATION = "installation"
+    """Loading the code of a revision."""
 
 
 def is_operator(peer: str) -> bool:

@@ -4,7 +4,9 @@ from collections.abc import Callable, Sequence
 from typing import Any, Literal, NamedTuple, Protocol
 
 from livestage.protocol.digests import Buffer
-from livestage.protocol.state import StageExecutor
+from livestage.protocol.records import Revision
+from livestage.protocol.revisions import Proposal
+from livestage.protocol.state import StageExecutor, StateImage
 
 
 class ModelError(Exception):
@@ -37,6 +39,24 @@ class SupervisedExecutor(StageExecutor, Protocol):
 
     def close(self) -> None:
         """Kill the process and free its memory. The running and all later calls raise `ExecutorExitError`."""
+
+
+class Installations(Protocol):
+    """The code of a job's revisions on one worker. Only `select_revisions` does not block."""
+
+    def select_revisions(
+        self, current: Revision | None, proposal: Proposal | None, retains_earlier: bool
+    ) -> None:
+        """Unload all others, except the predecessors of `current` if `retains_earlier`. Their calls fail."""
+
+    def find_refusal(self, revision: Revision | None) -> str | None:
+        """Load the code, and return why this server must not compute new steps of `revision`, or `None`."""
+
+    def start_standby(self, revision: Revision, stage: int) -> None:
+        """Build `stage` in a second executor, which takes over at the first step of `revision`."""
+
+    def load_standby(self, image: StateImage) -> None:
+        """Raise `ModelError` if the newest standby cannot continue from `image`."""
 
 
 class ExecutorCall(NamedTuple):

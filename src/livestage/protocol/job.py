@@ -24,6 +24,8 @@ class JobConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     name: Annotated[str, Meta(min_length=1, max_length=128)]
     model: str
     """`package.module:ClassName` of a `PipelineModel` subclass."""
+    python: Annotated[str, Meta(pattern=r"^/[^\x00]*\Z")] | UnsetType = UNSET
+    """The absolute path of the interpreter that runs the model on workers. Default: the worker's own."""
     stage_count: Annotated[int, Meta(ge=1, le=MAX_STAGE_COUNT)]
     seed: Annotated[int, Meta(ge=0)] = 0
     microbatch_count: Annotated[int, Meta(ge=1, le=MAX_MICROBATCH_COUNT)] = 4
@@ -97,6 +99,8 @@ class JobManifest(Struct, frozen=True, kw_only=True):
     single_microbatch_reason: str | UnsetType = UNSET
     initial_snapshot_digests: tuple[bytes, ...] | UnsetType = UNSET
     """The state digests of a full-state `initial_snapshot`. New hyperparameters give version 0 other ones."""
+    revision: int | UnsetType = UNSET
+    """Set by `revisions.apply_revision`. The stored manifest is always the initial one."""
 
     def is_initial_snapshot(self, state_digests: Sequence[bytes]) -> bool:
         """Return whether a full-state snapshot with `state_digests` gives this job's version 0."""

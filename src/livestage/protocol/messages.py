@@ -10,7 +10,8 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from livestage.protocol.catch_up import CatchUpEstimate
-from livestage.protocol.records import Reduction, StageCommit, StageResult, StepSpec
+from livestage.protocol.records import Reduction, Revision, StageCommit, StageResult, StepSpec
+from livestage.protocol.revisions import Proposal, ProposalResult
 from livestage.protocol.shards import ShardResult, StepAssignment, SumResult
 from livestage.protocol.state import StateDescriptor
 from livestage.protocol.witness import Witness
@@ -130,6 +131,7 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     """A holder of each adjacent stage answers this worker's `AnnounceRequest`."""
     skipped_tick_count: Annotated[int, Meta(ge=0)] = 0
     """The ticks since the previous heartbeat at which none was due."""
+    proposal_result: ProposalResult | None = None
 
 
 class Vote(Message, frozen=True):
@@ -224,6 +226,10 @@ class View(Message, frozen=True, kw_only=True):
     """Commits wait for another learner, which gets the whole link of the stage's only holder."""
     has_learner_priority: bool = False
     """Steps are delayed so that the stage's learners meet a deadline. Its members serve no export."""
+    revision: Revision | None = None
+    revision_step: int = 0
+    """The first step of `revision`, which all uncommitted steps have."""
+    proposal: Proposal | None = None
 
     @property
     def is_holder(self) -> bool:

@@ -39,6 +39,13 @@ class LossMode(enum.Enum):
     """
 
 
+class Revision(Struct, frozen=True, array_like=True):
+    """A job's code and settings after `number` updates. `revisions.py` creates and applies `patch`."""
+
+    number: int
+    patch: str
+
+
 class StepPlan(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     """How a batch is computed. Give a new field a default, so that stored records keep their bytes."""
 
@@ -50,6 +57,7 @@ class StepPlan(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tr
     gradient_bits: GradientBits = 32
     matmul_precision: MatmulPrecision = "float32"
     boundary_bits: BoundaryBits = 32
+    revision: Revision | None = None
 
 
 class StepSpec(Struct, frozen=True, array_like=True):

@@ -212,6 +212,11 @@ class ClusterFacts(CoordinatorFacts, frozen=True, kw_only=True):
     """The latest that the leader's process has seen."""
     slowest_stage: Bottleneck | None = None
     slowest_link: Bottleneck | None = None
+    revision: int = 0
+    revision_step: int = 0
+    """The first step of `revision`."""
+    is_earlier_revision_needed: bool = False
+    """After a restart, some holder would repeat a step of an earlier revision."""
 
 
 class ClusterStatus(ClusterFacts, frozen=True, kw_only=True):

@@ -3,10 +3,12 @@
 from dataclasses import dataclass
 from pathlib import Path
 
-from livestage.compute.executor import TorchStageExecutor
-from livestage.compute.manifest import create_initial_executor
+from livestage.compute.manifest import load_initial_state, relocate_initial_snapshot
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobManifest
+from livestage.protocol.records import Revision
+from livestage.protocol.revisions import apply_revision
+from livestage.protocol.state import StageExecutor
 from livestage.replay.verification import ReplayMismatchError
 from livestage.storage.log import BASE_SNAPSHOT_FILE, LogReader
 from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE, SnapshotReader
@@ -18,13 +20,21 @@ class Origin:
     snapshot: Path | None
     """For step 0, the job's initial snapshot, if it has one. Otherwise a full-state snapshot."""
 
-    def create_executor(self, manifest: JobManifest, stage: int) -> TorchStageExecutor:
+    def load_state(self, executor: StageExecutor, manifest: JobManifest, stage: int) -> None:
+        """For step 0, `executor` must have the manifest of `get_manifest`."""
         if self.step == 0 or self.snapshot is None:
-            return create_initial_executor(manifest, stage, self.snapshot)
-        executor = TorchStageExecutor(manifest.config, stage, expects_pins=False)
-        with SnapshotReader(self.snapshot) as reader:
-            executor.load(reader.read_image(stage))
-        return executor
+            load_initial_state(executor, manifest, stage)
+        else:
+            with SnapshotReader(self.snapshot) as reader:
+                executor.load(reader.read_image(stage))
+
+    def get_revision(self, log: LogReader, last_step: int) -> Revision | None:
+        """Return the revision of the first executor. A snapshot needs only the code of the following step."""
+        return log.read_record(min(self.step + 1, last_step)).spec.full_plan.revision if self.step else None
+
+    def get_manifest(self, log: LogReader, last_step: int) -> JobManifest:
+        manifest = apply_revision(log.manifest, self.get_revision(log, last_step))
+        return relocate_initial_snapshot(manifest, None if self.step else self.snapshot)
 
 
 def choose_origin(log: LogReader, log_directory: Path, from_snapshot: Path | None) -> Origin:

@@ -16,7 +16,9 @@ from livestage.compute.manifest import find_fingerprint_differences
 from livestage.executor.cores import choose_thread_count, count_usable_cores
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.job import JobManifest
+from livestage.protocol.revisions import apply_revision
 from livestage.protocol.state import StateDescriptor, StateImage
+from livestage.replay.executors import is_replayed_in_process
 from livestage.replay.mailbox import Channels
 from livestage.replay.origin import choose_origin
 from livestage.replay.stages import ReplayPlan, StageFailure, StageFinished, run_stages
@@ -99,7 +101,11 @@ def replay_states(
         raise InvalidInputError(f"core_count is {core_count}; expected at least 1")
     stages = log.manifest.stages
     process_count = choose_process_count(len(stages), core_count)
-    with _explain_failure_by_fingerprint(log.manifest), contextlib.ExitStack() as stack:
+    revision = origin.get_revision(log, last_step)
+    with (
+        _explain_failure_by_fingerprint(lambda: apply_revision(log.manifest, revision)),
+        contextlib.ExitStack() as stack,
+    ):
         files = [stack.enter_context(open(create_memory_file("image"), "rb")) for _ in stages]
         plan = ReplayPlan(
             log_directory,
@@ -116,6 +122,7 @@ def replay_states(
                 raise LogDamageError(
                     record.step, "the stage count or the step's batch_digest is inconsistent"
                 )
+            revision = record.spec.full_plan.revision
             verify_step(record, collector.wait_for_step(record.step, len(stages)))
             if on_progress is not None:
                 on_progress(record.step, last_step)
@@ -138,23 +145,29 @@ def choose_process_count(stage_count: int, core_count: int) -> int:
 
 
 @contextlib.contextmanager
-def _explain_failure_by_fingerprint(manifest: JobManifest) -> Iterator[None]:
+def _explain_failure_by_fingerprint(get_manifest: Callable[[], JobManifest]) -> Iterator[None]:
     """Replay checks every digest, so an installation with another fingerprint may attempt it.
 
     A log then stays replayable after any edit of the model or of livestage that leaves its bits unchanged.
     """
-    try:
-        differences = find_fingerprint_differences(manifest)
-    except LivestageError as error:
-        raise InvalidInputError(f"this installation cannot replay the job: {error}") from error
+    if is_replayed_in_process(manifest := get_manifest()):
+        _find_differences(manifest)  # The replay's processes then share the imports.
     try:
         yield
     except LivestageError as error:
-        if differences is None or isinstance(error, LogDamageError):
+        manifest = get_manifest()
+        is_explicable = is_replayed_in_process(manifest) and not isinstance(error, LogDamageError)
+        if not is_explicable or (differences := _find_differences(manifest)) is None:
             raise
-        raise InvalidInputError(
-            f"{error}. This installation differs from the job's: {differences}"
-        ) from error
+        owner = f"that of revision {manifest.revision}" if manifest.revision else "the job's"
+        raise InvalidInputError(f"{error}. This installation differs from {owner}: {differences}") from error
+
+
+def _find_differences(manifest: JobManifest) -> str | None:
+    try:
+        return find_fingerprint_differences(manifest)
+    except LivestageError as error:
+        raise InvalidInputError(f"this installation cannot replay the job: {error}") from error
 
 
 def _start_process(stack: contextlib.ExitStack, plan: ReplayPlan, index: int) -> Connection:

@@ -19,9 +19,11 @@ from typing import NamedTuple
 from livestage.compute.numerics import activate_profile
 from livestage.protocol.digests import Buffer, compute_digest
 from livestage.protocol.errors import LivestageError
-from livestage.protocol.records import Reduction
+from livestage.protocol.records import Reduction, Revision
+from livestage.protocol.revisions import apply_revision
 from livestage.protocol.schedule import get_pass
 from livestage.protocol.state import StateDescriptor
+from livestage.replay.executors import open_executor
 from livestage.replay.mailbox import Channels, Mailbox, Transfer
 from livestage.replay.origin import Origin
 from livestage.replay.verification import StageReport
@@ -67,6 +69,7 @@ class _StageReplay:
         self._log = log
         self._mailbox = mailbox
         self._reports = reports
+        self._processes = contextlib.ExitStack()
         self._is_last = stage == len(log.manifest.stages) - 1
         self._pieces: dict[int, list[Buffer]] = {}
         """By slice, in shard order."""
@@ -82,9 +85,20 @@ class _StageReplay:
             self.has_ended, self.has_completed_passes = True, False
 
     def start(self) -> None:
-        self._executor = self._plan.origin.create_executor(self._log.manifest, self.stage)
-        self._executor.is_replaying = True
+        origin, last_step = self._plan.origin, self._plan.last_step
+        manifest = origin.get_manifest(self._log, last_step)
+        self._revision = origin.get_revision(self._log, last_step)
+        self._executor = open_executor(self._processes, manifest, self.stage)
+        origin.load_state(self._executor, manifest, self.stage)
         self._begin_next_step()
+
+    def _select_revision(self, revision: Revision | None) -> None:
+        if revision != self._revision:
+            image, manifest = self._executor.capture(), apply_revision(self._log.manifest, revision)
+            self._processes.close()
+            self._revision, self._executor = revision, open_executor(self._processes, manifest, self.stage)
+            gc.collect()
+            self._executor.load(image)
 
     def _begin_next_step(self) -> None:
         while self.step < self._plan.last_step:
@@ -95,6 +109,7 @@ class _StageReplay:
                 self._record, batch = self._log.read_record(self.step), b""
             self._report = StageReport(self.step, self.stage)
             self._batch = batch
+            self._select_revision(self._record.spec.full_plan.revision)
             self._executor.begin_step(self._record.spec, b"" if self._record.spec.is_sharded else batch)
             if not self._record.spec.is_skipped:
                 self._begin_shard(0)

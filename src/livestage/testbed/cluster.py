@@ -25,11 +25,13 @@ from livestage.protocol.config_files import load_config, load_manifest, save_con
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig, JobManifest
 from livestage.protocol.nodes import WorkerConfig
+from livestage.protocol.revisions import apply_revision, get_revision_number
 from livestage.protocol.status import ClusterStatus
 from livestage.provisioning import fleet as fleet_files
 from livestage.provisioning.etcd_config import ETCD_CONFIG_NAME, ETCD_NEW_CONFIG_NAME
 from livestage.provisioning.fleet import FleetConfig, FleetCoordinator, FleetWorker, WorkerSettings
-from livestage.storage.files import lock_directory
+from livestage.storage.files import LocalFileSystem, lock_directory
+from livestage.storage.revision_file import read_revision
 from livestage.testbed import disks, linux
 from livestage.testbed.etcd import find_etcd
 from livestage.testbed.fork_server import ProcessKind, SpawnRequest
@@ -160,7 +162,11 @@ class LocalCluster:
     def _reopen_fleet(self, config: JobConfig) -> None:
         self.manifest = load_manifest(self.directory / fleet_files.MANIFEST_NAME)
         previous = load_config(self.directory / fleet_files.FLEET_NAME, FleetConfig)
-        previous_values = msgspec.json.decode(msgspec.json.encode(self.manifest.config))
+        disks = (LocalFileSystem(self.get_data_directory(worker.name)) for worker in previous.workers)
+        revision = max(map(read_revision, disks), key=get_revision_number, default=None)
+        previous_values = msgspec.json.decode(
+            msgspec.json.encode(apply_revision(self.manifest, revision).config)
+        )
         previous_values |= {"store": previous.store, "coordinator_count": len(previous.coordinators)}
         values = msgspec.json.decode(msgspec.json.encode(config))
         values |= {"store": self.store, "coordinator_count": len(self.coordinator_names)}

@@ -10,8 +10,10 @@ from typing import Any, ClassVar, NamedTuple
 
 from livestage.protocol.environment import FileSystem, Lane
 from livestage.protocol.errors import check_invariant
-from livestage.protocol.executors import ExecutorCall
+from livestage.protocol.executors import ExecutorCall, Installations
 from livestage.protocol.messages import Message
+from livestage.protocol.records import Revision
+from livestage.protocol.revisions import Proposal
 from livestage.protocol.state import StageExecutor
 
 
@@ -42,6 +44,13 @@ class ComputeTask(Task):
     def describe_call(self) -> ExecutorCall | None:
         """See `QueuedTask.call`."""
         return None
+
+
+class InstallationTask(Task):
+    lane = Lane.INSTALLATION
+
+    @abc.abstractmethod
+    def run(self, installations: Installations) -> object: ...
 
 
 @dataclass(eq=False)
@@ -113,13 +122,21 @@ class OpenExecutor(NamedTuple):
     stage: int
 
 
+class SelectRevisions(NamedTuple):
+    current: Revision | None
+    proposal: Proposal | None
+    retains_earlier: bool
+
+
 class StopExecutor(enum.Enum):
     INTERRUPT = "interrupt"
     """End the running call. The executor then has no state."""
     CLOSE = "close"
 
 
-Action = Send | Task | SetTimer | SetAddress | SetRevoked | Log | OpenExecutor | StopExecutor
+Action = (
+    Send | Task | SetTimer | SetAddress | SetRevoked | Log | OpenExecutor | StopExecutor | SelectRevisions
+)
 
 
 class Outbox:

@@ -50,7 +50,7 @@ class CheckpointSchedule:
         is then written early, so that the pin has a whole interval before the next one is overdue.
         """
         context, counters = self._context, self._context.report.counters
-        job, restart_time_s = context.manifest.config, context.config.restart_time_s
+        job, restart_time_s = context.get_job(view.revision), context.config.restart_time_s
         record_bytes = RECORD_BYTES_FACTOR * context.state_bytes * restart_time_s / DEFAULT_RESTART_TIME_S
         byte_limit = min(max(MIN_RETAINED_BYTES, record_bytes), context.spare_disk_bytes / 2)
         compute_s = counters.replay_s - self._start_compute_s

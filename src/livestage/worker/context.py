@@ -1,11 +1,12 @@
 """What every part of a worker's session is given: constants, the outbox and the report."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 
-from livestage.protocol.job import JobManifest
+from livestage.protocol.job import JobConfig, JobManifest
 from livestage.protocol.nodes import WorkerConfig
-from livestage.protocol.records import StepSpec
+from livestage.protocol.records import Revision, StepSpec
+from livestage.protocol.revisions import apply_revision
 from livestage.worker.actions import Outbox
 from livestage.worker.report import Report
 
@@ -15,8 +16,15 @@ class StageContext:
     outbox: Outbox
     report: Report
     manifest: JobManifest
+    """The initial one."""
     config: WorkerConfig
     stage: int
+    _jobs: dict[Revision | None, JobConfig] = field(default_factory=dict)
+
+    def get_job(self, revision: Revision | None) -> JobConfig:
+        if revision not in self._jobs:
+            self._jobs[revision] = apply_revision(self.manifest, revision).config
+        return self._jobs[revision]
 
     @cached_property
     def is_first_stage(self) -> bool:

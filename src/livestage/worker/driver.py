@@ -5,10 +5,11 @@ from functools import partial
 
 from livestage.protocol.environment import Environment, FileSystem, is_operator
 from livestage.protocol.errors import InvariantError
-from livestage.protocol.executors import CallTimes, QueuedTask, SupervisedExecutor
+from livestage.protocol.executors import CallTimes, Installations, QueuedTask, SupervisedExecutor
 from livestage.protocol.job import JobManifest
 from livestage.protocol.messages import Message, StreamPayload
 from livestage.protocol.nodes import WorkerConfig
+from livestage.protocol.records import Revision
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.protocol.trace import TraceEvent, TraceRequest, TraceResponse
 from livestage.storage.witness_file import read_witness
@@ -29,21 +30,24 @@ class Worker:
         manifest: JobManifest,
         config: WorkerConfig,
         create_executor: Callable[[int], SupervisedExecutor],
+        installations: Installations,
+        revision: Revision | None = None,
         refusal: str | None = None,
         queue_task: Callable[[QueuedTask], None] | None = None,
         background_file_system: FileSystem | None = None,
     ) -> None:
-        """`create_executor(stage)` must be quick. `refusal` says why this server cannot run the job.
+        """`create_executor(stage)` must be quick. `refusal` says why this server cannot run `revision`.
 
         `queue_task` replaces the compute lane. It finishes tasks in order, and never during its own call.
         """
-        self.machine = WorkerMachine(environment.random, manifest, config, refusal)
+        self.machine = WorkerMachine(environment.random, manifest, config, revision, refusal)
         self.incarnation = self.machine.incarnation
         self._environment = environment
         self._file_system = file_system
         self._background_file_system = background_file_system or file_system
         self._job_id = manifest.job_id
         self._create_executor = create_executor
+        self._installations = installations
         self._executor: SupervisedExecutor | None = None
         self._queue_task = queue_task
         self._trace = TraceRecorder()
@@ -96,6 +100,10 @@ class Worker:
                     self._submit_compute_task(action, self._executor)
                 case DiskTask():
                     self._submit_disk_task(action)
+                case actions.InstallationTask():
+                    self._submit_task(action, partial(action.run, self._installations))
+                case actions.SelectRevisions():
+                    self._installations.select_revisions(*action)
                 case actions.SetTimer(delay_s, callback):
                     environment.call_later(delay_s, partial(self.handle_event, actions.TimerFired(callback)))
                 case actions.Log(event, fields):
@@ -128,9 +136,12 @@ class Worker:
 
     def _submit_disk_task(self, task: DiskTask) -> None:
         file_system = self._background_file_system if task.is_background else self._file_system
+        self._submit_task(task, partial(task.run, file_system))
+
+    def _submit_task(self, task: Task, function: Callable[[], object]) -> None:
         environment = self._environment
         trace_event = self._trace.create_task_event(task, environment.get_time())
-        run_task = partial(_run_task, task, partial(task.run, file_system), trace_event, environment.get_time)
+        run_task = partial(_run_task, task, function, trace_event, environment.get_time)
         handle_result = partial(self._handle_result, trace_event)
         environment.submit(task.lane, run_task, handle_result, partial(self._handle_error, task))
 

@@ -19,6 +19,7 @@ from livestage.protocol.heartbeats import IDLE_HEARTBEAT_INTERVAL_S, compute_hea
 from livestage.protocol.job import JobManifest
 from livestage.protocol.messages import NO_VERSION, Heartbeat, ReadRequest, Role, View
 from livestage.protocol.nodes import WorkerConfig
+from livestage.protocol.records import Revision
 from livestage.protocol.replication import DiscardWitness, StoreWitness
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.protocol.witness import Witness
@@ -28,6 +29,7 @@ from livestage.worker import actions
 from livestage.worker.actions import Action, DiskTask, Event, MessageReceived, Outbox, Task, TaskFinished
 from livestage.worker.context import StageContext
 from livestage.worker.report import FileKind, Report
+from livestage.worker.revision_keeper import RevisionKeeper
 from livestage.worker.session import StageSession
 from livestage.worker.witness_keeper import WitnessKeeper, WriteWitness
 
@@ -53,7 +55,12 @@ class _DeleteIncompleteFiles(DiskTask):
 
 class WorkerMachine:
     def __init__(
-        self, generator: random.Random, manifest: JobManifest, config: WorkerConfig, refusal: str | None
+        self,
+        generator: random.Random,
+        manifest: JobManifest,
+        config: WorkerConfig,
+        revision: Revision | None,
+        refusal: str | None,
     ) -> None:
         self.incarnation = generator.getrandbits(62)
         self.phase = WorkerPhase.IDLE
@@ -64,6 +71,7 @@ class WorkerMachine:
         self._config = config
         self._outbox = Outbox(generator)
         self._report = Report(self._outbox, refusal)
+        self._revisions = RevisionKeeper(self._outbox, self._report, revision)
         self._witnesses = WitnessKeeper(self._outbox)
         self._leader: str | None = None
         self._disk_stage: int | None = None
@@ -152,6 +160,7 @@ class WorkerMachine:
                 outbox.add_action(actions.SetAddress(peer.name, peer.address))
         if old is None or (view.role, view.stage) != (old.role, old.stage):
             outbox.log_event("role_changed", role=view.role.value, stage=view.stage, head=view.head)
+        self._revisions.handle_view(view, self.session)
         if old is None or view.stage != old.stage:
             self._change_stage(view.stage)
         elif self.session is not None:
@@ -184,6 +193,8 @@ class WorkerMachine:
             self._witnesses.finish_write(event.task, event.result)
             if event.task.waiting_coordinator is not None:
                 self._outbox.send(event.task.waiting_coordinator, self._create_heartbeat())
+        elif isinstance(event.task, actions.InstallationTask):
+            self._revisions.handle_task(event, self.session)
         elif self.session is not None:
             self.session.handle_task(event)
         elif isinstance(event.task, _ClaimFiles) and self.view is not None:
@@ -198,6 +209,8 @@ class WorkerMachine:
 
     def _handle_tick(self) -> None:
         self._witnesses.continue_discard()
+        if self.view is not None:
+            self._revisions.handle_tick(self.view, self.session)
         if self.session is not None:
             self.session.handle_tick()
         is_broadcast = self._outbox.now >= self._broadcast_time or self.view is None
@@ -281,5 +294,6 @@ class WorkerMachine:
             step_compute_s=session.stepper.last_compute_s if session else 0.0,
             transfer_s=session.get_transfer_s() if session else {},
             counters=report.counters,
+            proposal_result=self._revisions.proposal_result,
             witness=self._witnesses.durable_witness,
         )

@@ -10,14 +10,14 @@ from pathlib import Path
 
 from livestage.executor.call_queue import CallQueue
 from livestage.executor.cores import choose_thread_count, count_usable_cores
-from livestage.executor.handle import ProcessExecutor
-from livestage.executor.template import ExecutorTemplate
+from livestage.executor.installations import RevisedExecutor, TemplateInstallations
 from livestage.protocol.config_files import load_manifest
 from livestage.protocol.job import JobManifest
 from livestage.protocol.nodes import WorkerConfig
 from livestage.storage.background_files import BackgroundFileSystem
 from livestage.storage.files import LocalFileSystem, lock_directory
-from livestage.storage.memory import release_freed_memory, retain_freed_memory
+from livestage.storage.memory import retain_freed_memory
+from livestage.storage.revision_file import read_revision, write_revision
 from livestage.transport.environment import AsyncioEnvironment, run_event_loop
 from livestage.worker.driver import Worker
 
@@ -26,13 +26,6 @@ _GIL_SWITCH_INTERVAL_S = 0.001
 _EXIT_POLL_INTERVAL_S = 0.02
 _LANE_EXIT_TIMEOUT_S = 0.5
 _MIN_DISK_STATE_COUNT = 2.2
-
-
-class _SessionExecutor(ProcessExecutor):
-    def close(self) -> None:
-        """The session has ended, so also return the memory of its payloads to the kernel."""
-        super().close()
-        release_freed_memory()
 
 
 def run_worker(config: WorkerConfig) -> int:
@@ -45,11 +38,17 @@ def run_worker(config: WorkerConfig) -> int:
     core_count = config.core_count or choose_thread_count(
         manifest, count_usable_cores() // config.host_worker_count
     )
-    template = ExecutorTemplate(manifest, core_count, should_fork=True)
-    with contextlib.closing(template), lock_directory(data_directory):
-        refusal = template.wait_for_refusal() or _check_disk_limit(config, manifest)
+    installations = TemplateInstallations(
+        manifest,
+        core_count,
+        read_revision(file_system),
+        partial(write_revision, file_system),
+        _check_disk_limit(config, manifest),
+    )
+    with contextlib.closing(installations), lock_directory(data_directory):
+        refusal = installations.find_refusal(installations.current)
         gc.freeze()  # Keeps the imported modules out of every full collection.
-        run_event_loop(_serve(config, manifest, file_system, template, refusal))
+        run_event_loop(_serve(config, manifest, file_system, installations, refusal))
     return 0
 
 
@@ -64,17 +63,26 @@ async def _serve(
     config: WorkerConfig,
     manifest: JobManifest,
     file_system: LocalFileSystem,
-    template: ExecutorTemplate,
+    installations: TemplateInstallations,
     refusal: str | None,
 ) -> None:
     environment = AsyncioEnvironment(
         config.name, config.tls, manifest.job_id, max_bandwidth_mbps=config.max_bandwidth_mbps
     )
-    create_executor = partial(_SessionExecutor, template)
+    create_executor = partial(RevisedExecutor, installations)
     queue = CallQueue(environment)
     background_files = BackgroundFileSystem(Path(config.data_directory), queue.executor_idle)
     worker = Worker(
-        environment, file_system, manifest, config, create_executor, refusal, queue.submit, background_files
+        environment,
+        file_system,
+        manifest,
+        config,
+        create_executor,
+        installations,
+        installations.current,
+        refusal,
+        queue.submit,
+        background_files,
     )
     signal_received = asyncio.Event()
 

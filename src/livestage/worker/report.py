@@ -33,7 +33,7 @@ class Report:
         totals = {name: getattr(self.counters, name) + increment for name, increment in increments.items()}
         self.counters = replace(self.counters, **totals)
 
-    def record_refusal(self, refusal: str) -> None:
+    def record_refusal(self, refusal: str | None) -> None:
         self.refusal = refusal
 
     def record_corruption(self, detail: str) -> None:

@@ -7,6 +7,7 @@ to operators, gradients to the members only, and `publication.py` sends tensors 
 from livestage.protocol import messages
 from livestage.protocol.environment import is_operator
 from livestage.protocol.errors import CorruptDataError, check_invariant
+from livestage.protocol.job import MAX_SHARD_COUNT
 from livestage.protocol.messages import MAIN_STREAM, NO_VERSION, CopyProgress, Direction, Message, View, Vote
 from livestage.protocol.state import StateImage
 from livestage.protocol.timeouts import TIMEOUTS
@@ -43,14 +44,7 @@ class StageSession:
         self._keeper = StateKeeper(context, files)
         self._catch_up = CatchUp(context, self._reader)
         self._inputs = StepInputs(context, self._keeper.records, self._reader)
-        has_neighbor = (not context.is_last_stage, not context.is_first_stage)
-        shard_count = context.manifest.config.data_parallel_size
-        self._publications = {
-            (stream, direction): Publication(context, direction, stream)
-            for stream in range(MAIN_STREAM, shard_count if shard_count > 1 else 0)
-            for direction in Direction
-            if has_neighbor[direction]
-        }
+        self._publications: dict[tuple[int, Direction], Publication] = {}
         self._gradient_server = GradientServer(context)
         self._last_vote: tuple[Vote | None, int, float] = (None, 0, 0.0)
         """With its term, and the time at which to repeat it."""
@@ -77,7 +71,7 @@ class StageSession:
                 if message.stream == MAIN_STREAM or not self._is_computing():
                     self._update_after_progress()
             case messages.Subscribe() | messages.Unsubscribe() | messages.AnnounceRequest():
-                if (publication := self._publications.get((message.stream, message.direction))) is not None:
+                if (publication := self._find_publication(message.stream, message.direction)) is not None:
                     publication.handle_message(sender, message, self.stepper.outputs)
             case messages.GradientPayload() | messages.GradientInventory():
                 self._inputs.handle_gradient_message(sender, message, self.view, self.stepper)
@@ -194,6 +188,17 @@ class StageSession:
         )
         first_step = max(checkpointer.base_version, self.view.retention_floor) + 1
         check_invariant(first_step > version or first_step in self.stepper.outputs, "outputs are retained")
+
+    def _find_publication(self, stream: int, direction: Direction) -> Publication | None:
+        """It is created on the first request, since steps of earlier revisions can have other shards."""
+        context, key = self._context, (stream, direction)
+        is_at_end = context.is_last_stage if direction is Direction.FORWARD else context.is_first_stage
+        if key not in self._publications and not is_at_end and MAIN_STREAM <= stream < MAX_SHARD_COUNT:
+            publication = self._publications[key] = Publication(context, direction, stream)
+            publication.handle_view(self.view)
+            if (vote := self._last_vote[0]) is not None:
+                publication.record_vote(vote.step)
+        return self._publications.get(key)
 
     def _has_state_access(self, peer: str) -> bool:
         return is_operator(peer) or any(member.name == peer for member in self.view.members)

@@ -33,7 +33,7 @@ class StageBuilder:
         """When version 0 may be created. Infinite while that runs."""
 
     def can_initialize(self, view: View) -> bool:
-        return view.head == 0 and self._context.manifest.config.initial_snapshot is None
+        return not (view.head or view.revision or self._context.manifest.config.initial_snapshot)
 
     def prepare_executor(self) -> None:
         """Build the module, and leave memory for an image, while that image is read or copied."""

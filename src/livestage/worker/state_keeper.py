@@ -69,6 +69,8 @@ class StateKeeper:
             return False
         if max(self._due_version, self.records.last_lost_step) > versions[0]:
             return True
+        if versions[0] < view.revision_step - 1 <= self._version:
+            return True  # A restart from it needs no code of an earlier revision.
         is_last_shared = pins.has_leases and pins.can_hold(self._version) and not pins.can_hold(None)
         return self._schedule.is_due(
             view, self._version, self._version - versions[0], pins.has_leases, is_last_shared

@@ -17,7 +17,7 @@ def create_streams() -> StreamPair:
 
 
 def get_stream_microbatches(spec: StepSpec, stream: int) -> range:
-    is_empty = (stream == MAIN_STREAM) == spec.is_sharded
+    is_empty = (stream == MAIN_STREAM) == spec.is_sharded or stream >= spec.shard_count
     return range(0) if is_empty else get_shard_microbatches(spec, max(0, stream))
 
 

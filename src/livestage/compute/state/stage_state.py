@@ -25,6 +25,7 @@ from livestage.compute.state.module_state import ModuleState
 from livestage.compute.state.object_graph import ObjectGraph
 from livestage.compute.state.optimizer import StageOptimizer
 from livestage.compute.state.quantized_weights import QuantizedWeights
+from livestage.compute.state.reconfiguration import Reconfiguration
 from livestage.compute.state.values import decode_values, encode_values
 from livestage.compute.tensors import view_as_bytes
 from livestage.protocol.digests import compute_digest
@@ -38,6 +39,8 @@ MODEL_ROOT = "model"
 """The start of the paths of the objects that the `PipelineModel` refers to."""
 ATTRIBUTES_KEY = "attributes"
 """In an image's values, if any attribute has changed."""
+_REVISION_KEY = "revision"
+"""In an image's values: the revision of its last update, unless that is 0."""
 
 
 class StageState:
@@ -46,8 +49,14 @@ class StageState:
     image: StateImage
 
     def __init__(
-        self, model: PipelineModel, module: nn.Module, fills_pool: bool, image_pool: ImagePool | None
+        self,
+        model: PipelineModel,
+        module: nn.Module,
+        fills_pool: bool,
+        image_pool: ImagePool | None,
+        revision_number: int,
     ) -> None:
+        self._revision_number = revision_number
         self.module_state = ModuleState(module)
         self._entries = {parameter: entry for entry, parameter in self.module_state.parameters.items()}
         self._pool = image_pool or ImagePool()
@@ -55,6 +64,7 @@ class StageState:
         self._snapshot_names = model.snapshot_names
         self._fills_pool = fills_pool
         self.optimizer = StageOptimizer(model, module, self.module_state.parameter_names)
+        self._reconfiguration = Reconfiguration(self.optimizer)
         self.global_variables = GlobalVariables(model, module)
         graph = ObjectGraph(
             {MODEL_ROOT: model, "stage": module, "optimizer": self.optimizer.optimizer},
@@ -148,11 +158,22 @@ class StageState:
         self.module_state.bind_parameters(buffer)
         values = decode_values(trailer.values)
         self.attributes.restore(StoredAttributes())
+        if values.get(_REVISION_KEY, 0) != self._revision_number:
+            values = self.reconfigure_values(values)
         self.optimizer.load_values(values)
         if not self.has_fixed_layout:
             self._bind_optimizer_tensors(buffer)
         tensors = [buffer.get_tensor(entry) for entry in entries if entry.kind is TensorKind.ATTRIBUTE]
         self._set_version(buffer, image, StoredAttributes(values.get(ATTRIBUTES_KEY, []), tensors))
+
+    def reconfigure_values(self, stored: dict[str, Any]) -> dict[str, Any]:
+        """Return the values of another revision's or job's image, with this one's settings. Then `load`."""
+        values = stored | self._reconfiguration.merge_values(stored)
+        values.pop(_REVISION_KEY, None)
+        if ATTRIBUTES_KEY in values:  # The new code may lack an object of the old one.
+            nodes = self.attributes.graph.nodes
+            values[ATTRIBUTES_KEY] = [item for item in values[ATTRIBUTES_KEY] if item[0] in nodes]
+        return values
 
     def begin_step(self, spec: StepSpec) -> None:
         """Version 0.1 neither stored nor reset attributes, so the first later step resets them."""
@@ -332,6 +353,8 @@ class StageState:
         values = self.optimizer.get_values()
         if attributes.values:
             values[ATTRIBUTES_KEY] = attributes.values
+        if self._revision_number:
+            values[_REVISION_KEY] = self._revision_number
         return self._layout.encode_trailer(encode_values(values))
 
     def _set_version(

@@ -87,6 +87,8 @@ class ClusterRoutes:
         return [
             web.get("/v1/leader", self._get_leader),
             web.get("/v1/manifest", self._get_manifest),
+            web.get("/v1/revision", self._get_current_manifest),
+            web.post("/v1/revision", self._propose_revision),
             web.get("/v1/status", self._get_status),
             web.get("/v1/producer", self._get_producer),
             web.get("/v1/commits", self._get_commits),
@@ -121,7 +123,15 @@ class ClusterRoutes:
         )
 
     async def _get_manifest(self, request: web.Request) -> web.Response:
+        return create_json_response(self._coordinator.initial_manifest)
+
+    async def _get_current_manifest(self, request: web.Request) -> web.Response:
+        await await_callback(self._coordinator.confirm_leadership)
         return create_json_response(self._coordinator.manifest)
+
+    async def _propose_revision(self, request: web.Request) -> web.Response:
+        body = await parse_json_body(request, api.RevisionRequest)
+        return create_json_response(await await_callback(partial(self._coordinator.propose_revision, body)))
 
     async def _get_status(self, request: web.Request) -> web.Response:
         await self._probes.prepare_status()

@@ -115,6 +115,10 @@ class Assignments:
         is_hung = self._is_blocked and worker.report is not None and worker.report.is_computing
         return self._is_working(worker) and not (is_hung or self.is_avoided(worker.member.name))
 
+    def discard_steps(self) -> None:
+        """Forget all assignments, because the steps' plans have changed."""
+        self._layouts, self._layout_holders, self._steps, self._overdue_count = {}, {}, {}, 0
+
     def add_runnable_steps(self) -> None:
         for step in range(self._state.head + 1, self._clock.runnable_step + 1) if self._layouts else ():
             if step not in self._steps:

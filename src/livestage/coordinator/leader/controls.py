@@ -49,7 +49,13 @@ def get_step_controls(state: StoredState, step: int) -> tuple[ControlRecord, ...
 
 def create_step_spec(state: StoredState, step: int, manifest: JobManifest) -> StepSpec:
     is_skipped = any(control.kind is ControlKind.SKIP_STEP for control in get_step_controls(state, step))
-    return plan_step(manifest, state.batches[step], get_learning_rate_scale(state, step), is_skipped)
+    return plan_step(
+        manifest,
+        state.batches[step],
+        get_learning_rate_scale(state, step),
+        is_skipped,
+        state.settings.revision,
+    )
 
 
 def get_last_runnable_step(state: StoredState) -> int:

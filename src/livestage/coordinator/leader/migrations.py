@@ -150,7 +150,7 @@ class Migrations:
     def _find_phase(self, migration: Migration, worker: WorkerState) -> MigrationPhase:
         """No time counts while the learner is offline, deferred, without a source, or waits at the head."""
         head, now = self._state.head, self._context.get_time()
-        can_initialize = head == 0 and self._context.job.initial_snapshot is None
+        can_initialize = not (head or self._state.settings.revision or self._context.job.initial_snapshot)
         has_source = can_initialize or bool(self._fleet.stages[migration.stage].get_live_holders())
         if not worker.is_live or not has_source or migration.is_deferred or worker.version >= head:
             migration.active_time = migration.converging_time = now

@@ -71,6 +71,13 @@ def collect_facts(
         data_parallel_size=context.job.data_parallel_size,
         useful_compute_share=_compute_useful_share(stages, workers, context.job.data_parallel_size),
         stages=stages,
+        revision=context.manifest.revision or 0,
+        revision_step=state.settings.revision_step,
+        is_earlier_revision_needed=any(
+            (worker.report.base_version if worker.report else 0) < state.settings.revision_step - 1
+            for stage in fleet.stages
+            for worker in stage.holders
+        ),
         slowest_stage=find_slowest_stage(fleet),
         slowest_link=find_slowest_link(fleet, leader.clock.step_time_s or 0.0),
         workers=workers,

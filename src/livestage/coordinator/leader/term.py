@@ -22,6 +22,7 @@ from livestage.coordinator.leader.health import Health
 from livestage.coordinator.leader.membership import Membership, MembershipChange
 from livestage.coordinator.leader.migrations import Migrations
 from livestage.coordinator.leader.reruns import Reruns
+from livestage.coordinator.leader.revisions import Revisions
 from livestage.coordinator.leader.sequencer import Sequencer
 from livestage.coordinator.leader.slow_steps import is_step_slow
 from livestage.coordinator.leader.step_clock import StepClock
@@ -37,6 +38,7 @@ from livestage.protocol.errors import check_invariant
 from livestage.protocol.messages import BatchResponse, Heartbeat, Role, Vote
 from livestage.protocol.metadata import MetadataStore
 from livestage.protocol.records import CommitRecord
+from livestage.protocol.status import JobState
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.transfer.batch_fetcher import MAX_PUSHED_BATCH_BYTES
 
@@ -61,6 +63,7 @@ class Leader:
         on_conflict: Callable[[], None],
     ) -> None:
         self.phase = TermPhase.LEADING if state.head else TermPhase.STARTING
+        context.set_revision(state.settings.revision)
         self.context = context
         self.state = state
         self.writer = TransactionWriter(
@@ -72,6 +75,7 @@ class Leader:
         self.committer = Committer(context, state, self.fleet, log)
         self.tickets = TicketIssuer(context, state)
         self.controls = Controls(context, state, self.committer.discard_votes)
+        self.revisions = Revisions(context, state, self.fleet, self._handle_revision)
         self.migrations = Migrations(context, state, self.fleet)
         self.health = Health(context, state, peers, self.fleet, self.clock, self.committer)
         self.assignments = Assignments(context, state, self.fleet, self.clock, self.committer, self.health)
@@ -99,6 +103,7 @@ class Leader:
             self.throttle,
             self.assignments,
             self._reruns,
+            self.revisions,
         )
         self._pending = pending
         self._replica = replica
@@ -219,7 +224,10 @@ class Leader:
             self.tickets.add_tickets(draft)
             return
         proposers = [self._add_commit, self._add_membership_change][:: -1 if self._was_commit_last else 1]
-        any(propose(draft) for propose in (self.controls.add_command, *proposers, self._add_floor))
+        any(
+            propose(draft)
+            for propose in (self._add_revision, self.controls.add_command, *proposers, self._add_floor)
+        )
         self._was_commit_last = schema.HEAD_KEY in draft.counters
         self.sequencer.add_accepted_batches(draft)
         self.tickets.add_tickets(draft)
@@ -228,6 +236,22 @@ class Leader:
             self.sequencer.add_archived_records(draft)
         if draft.counters:
             self._write_time = self.context.get_time()
+
+    def _add_revision(self, draft: Draft) -> bool:
+        """A revision discards the running step, so it waits for the next commit if one is coming."""
+        if not self.revisions.is_due:
+            return False
+        is_running = self.health.get_job_state(self.health.find_halt()) is JobState.RUNNING
+        is_commit_coming = is_running and self.state.head < self.clock.runnable_step
+        if is_commit_coming and not self._was_commit_last and self.health.get_stuck_time() is None:
+            return False
+        return self.revisions.add_revision(draft)
+
+    def _handle_revision(self) -> None:
+        self.committer.discard_votes()
+        self.assignments.discard_steps()
+        self._views.publish_members()
+        self._request_pass()
 
     def _add_commit(self, draft: Draft) -> bool:
         state = self.state

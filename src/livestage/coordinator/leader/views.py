@@ -11,6 +11,7 @@ from livestage.coordinator.leader.fleet import Fleet, StageWorkers, WorkerState
 from livestage.coordinator.leader.migrations import Migrations
 from livestage.coordinator.leader.replica_order import order_replicas
 from livestage.coordinator.leader.reruns import Reruns
+from livestage.coordinator.leader.revisions import Revisions
 from livestage.coordinator.leader.slow_steps import is_step_slow, list_restarting_holders
 from livestage.coordinator.leader.step_clock import StepClock
 from livestage.coordinator.leader.throttle import Throttle
@@ -40,8 +41,12 @@ def _create_peer(worker: WorkerState, retention_floor: int) -> Peer:
 
 
 def _is_retiring_with_state(worker: WorkerState) -> bool:
-    """Such a worker is told only the outcome, so it still has its state in memory if it returns."""
-    return worker.member.is_retiring and worker.member.last_version != NO_VERSION
+    """Such a worker is told only the outcome, so it still has its state in memory if it returns.
+
+    One that refuses the job needs views, since a revision can end its refusal.
+    """
+    is_refused = worker.heartbeat is not None and worker.heartbeat.refusal is not None
+    return worker.member.is_retiring and worker.member.last_version != NO_VERSION and not is_refused
 
 
 class Views:
@@ -55,6 +60,7 @@ class Views:
         throttle: Throttle,
         assignments: Assignments,
         reruns: Reruns,
+        revisions: Revisions,
     ) -> None:
         self._context = context
         self._state = state
@@ -64,6 +70,7 @@ class Views:
         self._throttle = throttle
         self._assignments = assignments
         self._reruns = reruns
+        self._revisions = revisions
         self._step_assignments: dict[int, tuple[StepAssignment, ...]] = {}
         self._priority_stages: set[int] = set()
         self._sequence = 0
@@ -72,7 +79,8 @@ class Views:
         self._learner_floors: dict[int, int] = {}
         self._specs: tuple[StepSpec, ...] = ()
         self._job_view: object = None
-        self._revoked = state.settings.revoked
+        self._fleet_view: object = None
+        """What concerns workers without a stage too."""
         self._sent_views: dict[str, tuple[View, float]] = {}
         """With the time at which each was last sent."""
 
@@ -119,12 +127,13 @@ class Views:
         job_view = (state.head, state.generation, floor, self._specs, self._reruns.first_step)
         if job_view != self._job_view:
             self._is_compute_bound = fleet.is_compute_bound(self._clock.step_time_s)
-        names = dict.fromkeys(fleet.workers if state.settings.revoked != self._revoked else changed_workers)
+        fleet_view = (state.settings.revoked, state.settings.revision, self._revisions.proposal)
+        names = dict.fromkeys(fleet.workers if fleet_view != self._fleet_view else changed_workers)
         for index, stage in enumerate(fleet.stages):
             if index in stages or job_view != self._job_view:
                 self._step_assignments[index] = self._assignments.get_step_assignments(index)
                 names |= {worker.member.name: None for worker in stage.holders + stage.learners}
-        self._job_view, self._revoked = job_view, state.settings.revoked
+        self._job_view, self._fleet_view = job_view, fleet_view
         self._sequence += bool(names)
         for name in names:
             if name in fleet.workers and not _is_retiring_with_state(fleet.workers[name]):
@@ -180,7 +189,10 @@ class Views:
             assignments=() if stage is None else self._step_assignments[stage],
             is_compute_bound=self._is_compute_bound,
             rerun_step=self._reruns.first_step,
-            revoked=self._revoked,
+            revoked=state.settings.revoked,
+            revision=state.settings.revision,
+            revision_step=state.settings.revision_step,
+            proposal=self._revisions.proposal,
             is_step_slow=own.is_step_slow,
             should_restart_call=member.name in own.restarting_holders,
             is_copy_deferred=member.name in own.deferred_learners,

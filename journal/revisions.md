@@ -1,0 +1,40 @@
+# Job revisions
+
+**Problem.** Any change to a job took a successor: new certificates, a new log and a stopped fleet. A comment in the model's
+package halted the job at the next restart.
+
+## Where the revision is stored
+
+| Option | Why not |
+|---|---|
+| A record of its own in the log, and the manifest looked up by step | A trimmed log loses the record. Workers, step records, `log copy` and log replication each need a way to fetch it |
+| A file for each revision beside `manifest.json`, named by digest in the plan | The same fetching, and a second thing to replicate and repair |
+| The whole manifest in every plan | Several KB in every view |
+| **A patch of the initial manifest in every plan** | Chosen. A changed setting or probe takes some tens of bytes, and nothing is fetched |
+
+These were compared on paper; only the last was built. The patch is not a JSON merge patch, because `options` can hold nulls, and
+model code can depend on their order.
+
+## When it takes effect
+
+The first plan was the first step that no view has listed, like a pause. Then up to two uncommitted steps have the old revision, the leader
+assigns shards for two values of `data_parallel_size` at once, and a halted job needs a second rule.
+
+Instead, a revision always applies from `head + 1`, with a new generation, in the transaction after a commit. That discards only the part
+of the next step that overlapped the commit. It also gives the rule that makes edited installations repairable: *every step of a superseded
+revision is committed*, so its digests check any code that repeats it, and its fingerprint need not match.
+
+A voted step without passes was not needed either. An image's values have the number of the revision that last updated it. An executor that
+loads another revision's image merges the new hyperparameters in memory, so nothing is copied and the parent digest stays the same.
+
+## Once and in order
+
+A request names its number, and the leader stores only the successor of the current one, so it needs no ticket. The client first polls without
+`should_apply`. A timeout or Ctrl-C during the trial therefore cannot leave a revision that applies later.
+
+## What failed
+
+- Workers that refuse the job stay *retiring* while their stage has no holder, and retiring workers got no views. They never saw the
+  proposal that would have repaired them.
+- Switching the executor at the reload that a new generation causes looked natural. But holders outside the leading replicas are often
+  one step behind then, and would build the old stage again. The executor switches when a step of another revision begins.

@@ -1,0 +1,123 @@
+"""Has the workers try a proposed revision, and then makes it that of all uncommitted steps.
+
+    none -> trying -> due -> none
+
+A proposal exists only in this leader's memory, for as long as its client repeats the request. One
+transaction stores the revision and increments the generation, so no step mixes two revisions.
+"""
+
+from collections.abc import Callable
+
+from livestage.coordinator import schema
+from livestage.coordinator.context import Context
+from livestage.coordinator.errors import ConflictError
+from livestage.coordinator.leader.commands import add_settings
+from livestage.coordinator.leader.fleet import Fleet
+from livestage.coordinator.schema import StoredState
+from livestage.coordinator.transactions import Draft
+from livestage.protocol.api import RevisionProgress
+from livestage.protocol.batches import accepts_schema
+from livestage.protocol.job import JobManifest
+from livestage.protocol.messages import Role
+from livestage.protocol.revisions import Proposal, create_revision, describe_changes, get_revision_number
+from livestage.protocol.text import format_names, format_stages
+from livestage.protocol.timeouts import TIMEOUTS
+
+
+class Revisions:
+    def __init__(
+        self, context: Context, state: StoredState, fleet: Fleet, on_applied: Callable[[], None]
+    ) -> None:
+        self.proposal: Proposal | None = None
+        self.is_due = False
+        self._context = context
+        self._state = state
+        self._fleet = fleet
+        self._on_applied = on_applied
+        self._proposed_manifest = context.manifest
+        self._request_time = 0.0
+
+    def handle_request(self, manifest: JobManifest, attempt_id: int, should_apply: bool) -> RevisionProgress:
+        """Raises `ConflictError`, and drops the proposal, if the revision cannot work."""
+        settings = self._state.settings
+        proposal = Proposal(attempt_id, create_revision(self._context.initial_manifest, manifest))
+        if proposal.revision == settings.revision:
+            return RevisionProgress(settings.revision_step)
+        if manifest.revision != (number := get_revision_number(settings.revision)) + 1:
+            raise ConflictError(f"another update has stored revision {number}; repeat the command")
+        if self.proposal not in (None, proposal):
+            raise ConflictError("another update is in progress; repeat the command in a few seconds")
+        self.proposal, self._proposed_manifest = proposal, manifest
+        self._request_time = self._context.get_time()
+        if self.is_due:
+            return RevisionProgress()
+        try:
+            waiting_workers = self._check_workers(proposal)
+            if self._rejects_queued_batches():
+                raise ConflictError(
+                    f"the new batch schema may reject the {self._state.tail - self._state.head} queued "
+                    "batches; stop the producers, and repeat the command when they are committed"
+                )
+        except ConflictError:
+            self.proposal = None
+            raise
+        self.is_due = should_apply and not waiting_workers
+        return RevisionProgress(waiting_workers=waiting_workers)
+
+    def handle_tick(self) -> None:
+        if not self.is_due and self._context.get_time() - self._request_time > TIMEOUTS.demotion_s:
+            self.proposal = None
+
+    def add_revision(self, draft: Draft) -> bool:
+        """Call it only while `is_due`."""
+        state, proposal = self._state, self.proposal
+        if proposal is None or self._rejects_queued_batches():
+            self.is_due = False
+            return False
+        add_settings(draft, state, revision=proposal.revision, revision_step=state.head + 1)
+        draft.counters[schema.GENERATION_KEY] = state.generation + 1
+        draft.on_applied.append(self._handle_applied)
+        return True
+
+    def _handle_applied(self) -> None:
+        context, settings = self._context, self._state.settings
+        changes = "; ".join(describe_changes(context.manifest, self._proposed_manifest))
+        self.proposal, self.is_due = None, False
+        context.set_revision(settings.revision)
+        context.report_incident(
+            "control",
+            f"An operator applied revision {context.manifest.revision} from step {settings.revision_step}: "
+            + changes,
+        )
+        self._on_applied()
+
+    def _rejects_queued_batches(self) -> bool:
+        return self._state.tail > self._state.head and not accepts_schema(
+            self._proposed_manifest.batch_schema, self._context.manifest.batch_schema
+        )
+
+    def _check_workers(self, proposal: Proposal) -> tuple[str, ...]:
+        """Return the live workers that have not answered. One that refuses the job already may fail."""
+        waiting_workers: list[str] = []
+        errors: dict[str, str] = {}
+        ready_stages: set[int | None] = set()
+        for name, worker in sorted(self._fleet.workers.items()):
+            heartbeat = worker.heartbeat
+            if not worker.is_live or worker.member.role is Role.RELEASED:
+                continue
+            result = None if heartbeat is None else heartbeat.proposal_result
+            if heartbeat is None or result is None or result.proposal_id != proposal.proposal_id:
+                waiting_workers.append(name)
+            elif result.error is None:
+                ready_stages.add(heartbeat.disk_stage)
+            elif heartbeat.refusal is None:
+                raise ConflictError(f"{name} cannot run the revision: {result.error}")
+            else:
+                errors[name] = result.error
+        stages = [stage for stage in range(self._context.job.stage_count) if stage not in ready_stages]
+        if stages and not waiting_workers:
+            cause = (
+                f"; {format_names(list(errors))} refuse it: {next(iter(errors.values()))}" if errors else ""
+            )
+            raise ConflictError(f"no live server with {format_stages(stages)} can run the revision{cause}")
+        return tuple(waiting_workers)

@@ -1,0 +1,151 @@
+"""A template for each revision that a worker needs, and an executor that follows its steps' revisions."""
+
+import threading
+from collections.abc import Callable
+
+from livestage.executor.handle import ExecutorProcess, ProcessExecutor
+from livestage.executor.template import ExecutorTemplate
+from livestage.protocol.digests import Buffer
+from livestage.protocol.errors import InvalidInputError, LivestageError
+from livestage.protocol.executors import ExecutorExitError, ModelError, TemplateRefusalError
+from livestage.protocol.job import JobManifest
+from livestage.protocol.records import Revision, StepSpec
+from livestage.protocol.revisions import Proposal, apply_revision, get_revision_number
+from livestage.protocol.state import StateImage
+from livestage.storage.memory import release_freed_memory
+
+
+class TemplateInstallations:
+    """`protocol.executors.Installations` documents the methods."""
+
+    def __init__(
+        self,
+        manifest: JobManifest,
+        core_count: int,
+        revision: Revision | None,
+        save_revision: Callable[[Revision], None],
+        fixed_refusal: str | None,
+    ) -> None:
+        """Starts the template of `revision`. `fixed_refusal` applies to every revision."""
+        self.current = revision
+        self._manifest = manifest
+        self._core_count = core_count
+        self._save_revision = save_revision
+        self._fixed_refusal = fixed_refusal
+        self._saved_revision = revision
+        self._proposal: Proposal | None = None
+        self._lock = threading.Lock()
+        # A local cluster's worker has inherited the initial model's imports.
+        self._templates = {
+            revision: ExecutorTemplate(
+                apply_revision(manifest, revision), core_count, should_fork=revision is None
+            )
+        }
+        self._standbys: dict[tuple[Revision | None, int], ExecutorProcess] = {}
+        """By revision and stage, the newest last."""
+
+    def select_revisions(
+        self, current: Revision | None, proposal: Proposal | None, retains_earlier: bool
+    ) -> None:
+        with self._lock:
+            retained = {current}
+            if proposal is not None and proposal == self._proposal:
+                retained.add(proposal.revision)
+            self.current, self._proposal = current, proposal
+            if retains_earlier:
+                retained.update(filter(self._is_superseded, self._templates))
+            self._standbys = {key: item for key, item in self._standbys.items() if key[0] in retained}
+            for revision in self._templates.keys() - retained:
+                threading.Thread(target=self._templates.pop(revision).close, daemon=True).start()
+
+    def find_refusal(self, revision: Revision | None) -> str | None:
+        if revision is not None and revision == self.current != self._saved_revision:
+            self._saved_revision = revision
+            self._save_revision(revision)
+        return self._get_template(revision).wait_for_refusal() or self._fixed_refusal
+
+    def start_standby(self, revision: Revision, stage: int) -> None:
+        process = ExecutorProcess(self._get_template(revision), stage)
+        with self._lock:
+            self._standbys[revision, stage] = process
+        process.call_method("prepare")
+
+    def load_standby(self, image: StateImage) -> None:
+        for process in list(self._standbys.values())[-1:]:
+            try:
+                process.load_image(image)
+            except ModelError as error:  # A state that does not fit needs no traceback.
+                raise ModelError(
+                    str(error).rpartition(f"{InvalidInputError.__name__}: ")[2].strip()
+                ) from error
+            process.release_image()
+
+    def start_process(self, revision: Revision | None, stage: int) -> ExecutorProcess:
+        with self._lock:
+            standby = self._standbys.pop((revision, stage), None)
+        if standby is not None and standby.is_idle and not standby.has_exited():
+            return standby
+        if standby is not None:
+            standby.interrupt()
+        return ExecutorProcess(self._get_template(revision), stage, self._is_superseded(revision))
+
+    def discard_standbys(self) -> None:
+        with self._lock:
+            while self._standbys:
+                self._standbys.popitem()[1].interrupt()
+
+    def close(self) -> None:
+        for template in list(self._templates.values()):
+            template.close()
+
+    def _is_superseded(self, revision: Revision | None) -> bool:
+        """All its steps are committed, so their digests check any code that repeats them."""
+        return get_revision_number(revision) < get_revision_number(self.current)
+
+    def _get_template(self, revision: Revision | None) -> ExecutorTemplate:
+        with self._lock:
+            is_proposed = self._proposal is not None and revision == self._proposal.revision
+            if not (revision == self.current or is_proposed or self._is_superseded(revision)):
+                raise ExecutorExitError(f"revision {get_revision_number(revision)} was withdrawn")
+            if revision not in self._templates:
+                try:
+                    manifest = apply_revision(self._manifest, revision)
+                    self._templates[revision] = ExecutorTemplate(manifest, self._core_count)
+                except LivestageError as error:
+                    raise TemplateRefusalError(str(error)) from error
+            return self._templates[revision]
+
+
+class RevisedExecutor(ProcessExecutor):
+    """Moves its state to another process when a step has another revision."""
+
+    def __init__(self, installations: TemplateInstallations, stage: int) -> None:
+        super().__init__(lambda: installations.start_process(self._revision, stage))
+        self._installations = installations
+        self._revision = installations.current
+
+    def load(self, image: StateImage) -> None:
+        if self._process is None or self._process.has_exited():
+            self._revision = self._installations.current
+        try:
+            super().load(image)
+        except ModelError:
+            if self._revision == self._installations.current:
+                raise
+            self._switch_process(self._installations.current, image)
+
+    def begin_step(self, spec: StepSpec, batch: Buffer) -> None:
+        if spec.full_plan.revision != self._revision:
+            self._switch_process(spec.full_plan.revision, self.capture())
+        super().begin_step(spec, batch)
+
+    def close(self) -> None:
+        """The session has ended, so also return the memory of its payloads to the kernel."""
+        super().close()
+        self._installations.discard_standbys()
+        release_freed_memory()
+
+    def _switch_process(self, revision: Revision | None, image: StateImage) -> None:
+        self._revision = revision
+        self.interrupt()
+        super().load(image)

@@ -1,0 +1,115 @@
+"""Job revisions. Every step's plan carries its revision, as a patch of the job's initial manifest.
+
+So views, step records and commit records each say which code and settings compute their step, and a
+trimmed log needs no earlier record. See journal/revisions.md.
+"""
+
+from collections.abc import Iterator
+from typing import Any
+
+import msgspec
+from msgspec import Struct
+
+from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.job import JobManifest
+from livestage.protocol.records import Revision
+
+MAX_PATCH_LENGTH = 8192
+_FIXED_MANIFEST_FIELDS = ("format_version", "job_id", "stages", "initial_snapshot_digests")
+FIXED_JOB_KEYS = ("stage_count", "seed", "initial_snapshot", "split_points", "stage_layers")
+
+
+class Proposal(Struct, frozen=True, array_like=True):
+    """A revision that workers try. Each attempt has a new id, since an installation can change."""
+
+    proposal_id: int
+    revision: Revision
+
+
+class ProposalResult(Struct, frozen=True, array_like=True):
+    proposal_id: int
+    error: str | None
+
+
+def get_revision_number(revision: Revision | None) -> int:
+    return 0 if revision is None else revision.number
+
+
+def apply_revision(initial: JobManifest, revision: Revision | None) -> JobManifest:
+    if revision is None:
+        return initial
+    document = _apply_patch(_create_document(initial), msgspec.json.decode(revision.patch))
+    return msgspec.convert(document | {"revision": revision.number}, JobManifest)
+
+
+def create_revision(initial: JobManifest, revised: JobManifest) -> Revision:
+    """Raises `InvalidInputError` if `revised` changes what no revision can."""
+    check_fixed_values(initial, revised, _FIXED_MANIFEST_FIELDS)
+    check_fixed_values(initial.config, revised.config, FIXED_JOB_KEYS)
+    changes = _create_patch(_create_document(initial), _create_document(revised))
+    patch = msgspec.json.encode(changes).decode()
+    if len(patch) > MAX_PATCH_LENGTH:
+        raise InvalidInputError(
+            f"the differences from the initial job take {len(patch)} characters, and the limit is "
+            f"{MAX_PATCH_LENGTH}; move large options into the model's code"
+        )
+    return Revision(revised.revision or 0, patch)
+
+
+def check_fixed_values(old: object, new: object, names: tuple[str, ...]) -> None:
+    for name in names:
+        if (value := getattr(new, name)) != (expected := getattr(old, name)):
+            raise InvalidInputError(
+                f"{name} = {value!r:.200}: the job has {expected!r:.200}, and only a successor job changes it"
+            )
+
+
+def describe_changes(old: JobManifest, new: JobManifest) -> list[str]:
+    """Return one line for each job key, fingerprint probe and batch tensor that differs."""
+    return list(_iterate_changes("", _create_document(old), _create_document(new)))
+
+
+def _iterate_changes(path: str, old: Any, new: Any) -> Iterator[str]:
+    if isinstance(old, dict) and isinstance(new, dict):
+        for key in old | new:
+            yield from _iterate_changes(f"{path}{key}.", old.get(key), new.get(key))
+    elif (old_text := _encode_value(old)) != (new_text := _encode_value(new)):
+        yield f"{path[:-1]}: {old_text} -> {new_text}"
+
+
+def _create_document(manifest: JobManifest) -> dict[str, Any]:
+    document: dict[str, Any] = msgspec.json.decode(msgspec.json.encode(manifest))
+    document.pop("revision", None)
+    return document
+
+
+def _encode_value(value: Any) -> str:
+    """Unlike `==`, the text tells 1 from 1.0 and true."""
+    return msgspec.json.encode(value).decode()
+
+
+def _create_patch(old: dict[str, Any], new: dict[str, Any]) -> dict[str, Any]:
+    """For each changed key, a patch has `[value]`, `[]` for a deletion, or the patch of a nested object."""
+    patch: dict[str, Any] = {key: [] for key in old if key not in new}
+    for key, value in new.items():
+        if key in old and _encode_value(old[key]) == _encode_value(value):
+            continue
+        patch[key] = [value]
+        if isinstance(value, dict) and isinstance(old.get(key), dict):
+            nested = _create_patch(old[key], value)
+            # Model code can depend on the order of its options.
+            if _encode_value(_apply_patch(old[key], nested)) == _encode_value(value):
+                patch[key] = nested
+    return patch
+
+
+def _apply_patch(document: dict[str, Any], patch: dict[str, Any]) -> dict[str, Any]:
+    result = dict(document)
+    for key, change in patch.items():
+        if isinstance(change, dict):
+            result[key] = _apply_patch(document[key], change)
+        elif change:
+            result[key] = change[0]
+        else:
+            del result[key]
+    return result

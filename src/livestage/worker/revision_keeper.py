@@ -1,0 +1,90 @@
+"""Keeps the worker's installations in line with the view, and tries a proposed revision.
+
+A trial checks the fingerprint, builds the worker's stage in a standby executor, and loads the settled state.
+"""
+
+from dataclasses import dataclass
+
+from livestage.protocol.environment import Lane
+from livestage.protocol.executors import Installations
+from livestage.protocol.messages import MAX_TRACEBACK_LENGTH, NO_VERSION, View
+from livestage.protocol.records import Revision
+from livestage.protocol.revisions import Proposal, ProposalResult
+from livestage.protocol.state import StateImage
+from livestage.worker.actions import InstallationTask, Outbox, SelectRevisions, TaskFinished
+from livestage.worker.report import Report
+from livestage.worker.session import StageSession
+
+
+@dataclass(eq=False)
+class _CheckRevision(InstallationTask):
+    revision: Revision | None
+
+    def run(self, installations: Installations) -> str | None:
+        return installations.find_refusal(self.revision)
+
+
+@dataclass(eq=False)
+class _PrepareProposal(InstallationTask):
+    proposal: Proposal
+    stage: int | None
+
+    def run(self, installations: Installations) -> str | None:
+        refusal = installations.find_refusal(self.proposal.revision)
+        if refusal is None and self.stage is not None:
+            installations.start_standby(self.proposal.revision, self.stage)
+        return refusal
+
+
+@dataclass(eq=False)
+class _LoadStandby(InstallationTask):
+    proposal: Proposal
+    image: StateImage
+
+    def run(self, installations: Installations) -> None:
+        installations.load_standby(self.image)
+
+
+class RevisionKeeper:
+    def __init__(self, outbox: Outbox, report: Report, checked_revision: Revision | None) -> None:
+        """`report.refusal` is that of `checked_revision`."""
+        self.proposal_result: ProposalResult | None = None
+        self._outbox = outbox
+        self._report = report
+        self._checked_revision = checked_revision
+        self._selection = SelectRevisions(checked_revision, None, retains_earlier=False)
+
+    def handle_tick(self, view: View, session: StageSession | None) -> None:
+        """Also call it for each view, before the session gets that."""
+        base_version = NO_VERSION if session is None else session.get_base_version()
+        selection = SelectRevisions(view.revision, view.proposal, 0 <= base_version < view.revision_step)
+        if selection != self._selection:
+            if view.proposal != self._selection.proposal:
+                self.proposal_result = None
+            self._selection = selection
+            self._outbox.add_action(selection)
+        if self._outbox.get_running_task(Lane.INSTALLATION) is not None:
+            return
+        if view.revision != self._checked_revision:
+            self._outbox.start_task(_CheckRevision(view.revision))
+        elif view.proposal is not None and self.proposal_result is None:
+            self._outbox.start_task(_PrepareProposal(view.proposal, view.stage))
+
+    def handle_view(self, view: View, session: StageSession | None) -> None:
+        if view.proposal != self._selection.proposal:
+            self._outbox.cancel_tasks(_PrepareProposal)
+            self._outbox.cancel_tasks(_LoadStandby)
+        self.handle_tick(view, session)
+
+    def handle_task(self, event: TaskFinished, session: StageSession | None) -> None:
+        error = None if event.result is None else str(event.result)[-MAX_TRACEBACK_LENGTH:]
+        image = None if session is None else session.stepper.image
+        match event.task:
+            case _CheckRevision(revision) if revision == self._selection.current:
+                self._checked_revision = revision
+                self._report.record_refusal(error)
+            case _PrepareProposal(proposal) if error is None and image is not None:
+                self._outbox.start_task(_LoadStandby(proposal, image))
+            case _PrepareProposal(proposal) | _LoadStandby(proposal):
+                self.proposal_result = ProposalResult(proposal.proposal_id, error)
+                self._outbox.log_event("revision_tried", revision=proposal.revision.number, error=error)
