@@ -38,3 +38,17 @@ A request names its number, and the leader stores only the successor of the curr
   proposal that would have repaired them.
 - Switching the executor at the reload that a new generation causes looked natural. But holders outside the leading replicas are often
   one step behind then, and would build the old stage again. The executor switches when a step of another revision begins.
+
+## Rollback
+
+A rollback is a step without passes whose plan has the restored digests, and whose *step record is the image*. Writing, serving,
+fetching and replaying that record, also after a power loss or by a learner, is then the existing code.
+
+The design had the image staged on the holders before the record is logged. That needs a further kind of file with its own cleanup, and the steps
+that train meanwhile are discarded anyway, with their batches. So the step is logged first and waits. If its client dies, a second new
+generation cancels it. For that to lose nothing, the rollback takes step `head + 1`, and the queued batches are skipped after it and not before.
+
+Two votes are not enough for this step: a third holder could not compute it, and P1 lets any one holder be the survivor. It commits when
+all holders have voted and no exit is unconfirmed, and no learner before it is promoted.
+
+The simulator found that a resume during a pending rollback was logged one step late if that rollback was then cancelled.

@@ -4,10 +4,17 @@ from collections import defaultdict
 
 from msgspec.structs import replace
 
+from livestage.coordinator.leader.rollbacks import EMPTY_BATCH
 from livestage.protocol.digests import compute_secure_digest
 from livestage.protocol.errors import LivestageError
 from livestage.protocol.messages import Vote
-from livestage.protocol.records import BatchRecord, CommitRecord, ControlKind, ControlRecord
+from livestage.protocol.records import (
+    ROLLBACK_PRODUCER,
+    BatchRecord,
+    CommitRecord,
+    ControlKind,
+    ControlRecord,
+)
 from livestage.storage.log import LogReader
 from tests.simulation.cluster import Cluster
 from tests.simulation.durability import DiskInspector
@@ -35,6 +42,8 @@ class BatchChecker:
 
     def check_batch_record(self, record: BatchRecord) -> None:
         key, tail = (record.producer, record.sequence), len(self._cluster.history.batches)
+        if record.producer == ROLLBACK_PRODUCER and record.row_count == 0:
+            self.record_submission(*key, EMPTY_BATCH)
         if record.step != tail + 1:
             raise Violation("P6", f"batch {key} was given step {record.step}, but the tail is {tail}")
         if key in self._steps:
@@ -182,7 +191,7 @@ class ControlChecker:
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
         self._scale = 1.0
-        self._is_paused = False
+        self._is_paused = self._is_after_rollback = False
         cluster.history.commit_listeners.append(self.check_commit)
         self._expected: list[ControlRecord] = []
 
@@ -198,7 +207,14 @@ class ControlChecker:
             elif control.kind in (ControlKind.PAUSE, ControlKind.RESUME):
                 self._is_paused = control.kind is ControlKind.PAUSE
         is_skipped = any(control.kind is ControlKind.SKIP_STEP for control in record.controls)
-        if self._is_paused or (record.spec.learning_rate_scale, record.spec.is_skipped) != (
+        self._is_after_rollback = bool(record.spec.rollback) or (
+            self._is_after_rollback and record.spec.is_skipped
+        )
+        is_skipped |= self._is_after_rollback or record.batch.producer == ROLLBACK_PRODUCER
+        if (self._is_paused and not self._is_after_rollback) or (
+            record.spec.learning_rate_scale,
+            record.spec.is_skipped,
+        ) != (
             self._scale,
             is_skipped,
         ):

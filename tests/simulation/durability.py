@@ -63,9 +63,12 @@ class DiskInspector:
         result, is_sharded = expected.results[stage], expected.spec.is_sharded
         count = expected.spec.slice_count if is_sharded else expected.spec.microbatch_count
         needs_batch = count > 0 and not is_sharded and stage in (0, len(expected.results) - 1)
+        has_batch = record.batch == (expected.batch if needs_batch else b"")
+        if expected.spec.rollback is not None:
+            has_batch = describe_state(record.batch).compute_state_digest() == result.state_digest
         is_valid = (
             record.spec == expected.spec
-            and record.batch == (expected.batch if needs_batch else b"")
+            and has_batch
             and compute_stream_digest(record.forward.payloads[:count]) == result.forward_input
             and compute_stream_digest(record.backward.payloads)
             == (compute_stream_digest(()) if is_sharded else result.backward_input)

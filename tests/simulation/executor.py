@@ -232,6 +232,18 @@ class ReferenceExecution:
         self.state_digests = [tuple(executor.initialize() for executor in self.executors)]
         """Indexed by version, then by stage."""
         self.steps: dict[int, ReferenceStep] = {}
+        self._shape = shape
+
+    def rebuild_images(self, version: int) -> list[StateImage]:
+        steps = []
+        while version:
+            rollback = self.steps[version].spec.rollback
+            steps += [] if rollback else [self.steps[version]]
+            version = rollback.version if rollback else version - 1
+        execution = ReferenceExecution(self._shape)
+        for step in reversed(steps):
+            execution.run_step(step.spec, step.batch)
+        return [executor.capture() for executor in execution.executors]
 
     def run_step(self, spec: StepSpec, batch: bytes) -> ReferenceStep:
         if spec.is_sharded:
@@ -250,6 +262,12 @@ class ReferenceExecution:
                 total = total.add(executor.finish_backward())
             backward.insert(0, [] if spec.is_skipped else [*gradients, total.encode()])
         self.state_digests.append(tuple(executor.apply(total) for executor in self.executors))
+        if spec.rollback is not None:
+            for executor, image in zip(
+                self.executors, self.rebuild_images(spec.rollback.version), strict=True
+            ):
+                executor.load(image)
+            self.state_digests[-1] = self.state_digests[spec.rollback.version]
         streams = [(forward[at], forward[at + 1], backward[at + 1], backward[at]) for at in stages]
         results = tuple(
             StageResult(*map(compute_stream_digest, streams[stage]), self.state_digests[-1][stage])

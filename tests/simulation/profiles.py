@@ -13,6 +13,7 @@ from tests.simulation.node import Node
 from tests.simulation.operations import Operations
 from tests.simulation.recovery import offer_recovered_state
 from tests.simulation.resources import check_resources
+from tests.simulation.restores import RollbackOperator
 from tests.simulation.revisions import Updater
 from tests.simulation.scheduler import Violation
 from tests.simulation.settings import add_shards, draw_settings
@@ -30,9 +31,11 @@ DRAIN_NOTICE_S = 60.0
 FIRST_SHARDED_SEED = 1_000_000
 """From this seed on, the job has several shards."""
 FIRST_SINGLE_COMPUTATION_SEED = 2_000_000
-"""From this seed on, it also has `computations_per_shard` = 1."""
+"""Up to the next group, it also has `computations_per_shard` = 1."""
 FIRST_REVISED_SEED = 3_000_000
 """From this seed on, an operator also updates the job every few seconds, until the faults heal."""
+FIRST_ROLLBACK_SEED = 4_000_000
+"""From this seed on, an operator also rolls the job back during the faults."""
 
 
 @dataclass(frozen=True)
@@ -54,9 +57,14 @@ def disturb_cluster(simulation: Simulation, duration_s: float) -> None:
     actions = simulation.faults.list_faults() + Operations(simulation).list_operations()
     actions = generator.sample(actions, generator.choice((2, 4, 8, len(actions))))
     mean_gap_s, end_s = generator.choice((0.3, 1.0, 2.5)), scheduler.now + duration_s
+    operator = (
+        RollbackOperator(simulation.cluster) if simulation.cluster.seed >= FIRST_ROLLBACK_SEED else None
+    )
     while scheduler.now < end_s:
         generator.choice(actions)()
         scheduler.run_for(min(generator.expovariate(1 / mean_gap_s), duration_s))
+    if operator is not None:
+        operator.is_stopped = True
 
 
 def heal_and_require_progress(simulation: Simulation, cause: str) -> None:
@@ -310,7 +318,9 @@ def run_seed(
     drawn_profile = generator.choices(list(PROFILES), [weight for weight, _ in PROFILES.values()])[0]
     profile, settings, violation = profile or drawn_profile, draw_settings(generator, server_count), None
     if seed >= FIRST_SHARDED_SEED:
-        settings = add_shards(settings, generator, 2 if seed < FIRST_SINGLE_COMPUTATION_SEED else 1)
+        settings = add_shards(
+            settings, generator, 1 if FIRST_SINGLE_COMPUTATION_SEED <= seed < FIRST_REVISED_SEED else 2
+        )
     if trace is not None:
         trace(f"seed {seed}, {profile}, {settings}")
     with create_simulation(seed, settings, trace) as simulation:

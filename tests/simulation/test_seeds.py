@@ -2,7 +2,13 @@
 
 import pytest
 
-from tests.simulation.profiles import FIRST_SHARDED_SEED, FIRST_SINGLE_COMPUTATION_SEED, run_seed
+from tests.simulation.profiles import (
+    FIRST_REVISED_SEED,
+    FIRST_ROLLBACK_SEED,
+    FIRST_SHARDED_SEED,
+    FIRST_SINGLE_COMPUTATION_SEED,
+    run_seed,
+)
 
 SEED_COUNTS = {0: 400, FIRST_SHARDED_SEED: 200, FIRST_SINGLE_COMPUTATION_SEED: 40}
 SEEDS_PER_TEST = 10
@@ -14,6 +20,16 @@ def test_small_fleets_keep_every_promise(first_seed: int) -> None:
     results = [run_seed(seed) for seed in range(first_seed, first_seed + SEEDS_PER_TEST)]
     assert {result.seed: result.violation for result in results if result.violation} == {}
     assert all(result.commit_count >= 3 for result in results)
+
+
+@pytest.mark.parametrize("offset", [0, 10, 20])
+@pytest.mark.parametrize(
+    ("first_seed", "event"), [(FIRST_REVISED_SEED, "update"), (FIRST_ROLLBACK_SEED, "rollback")]
+)
+def test_updates_and_rollbacks_keep_every_promise(first_seed: int, event: str, offset: int) -> None:
+    results = [run_seed(first_seed + offset + index) for index in range(SEEDS_PER_TEST)]
+    assert {result.seed: result.violation for result in results if result.violation} == {}
+    assert any(f"simulator.{event}" in result.coverage for result in results)
 
 
 @pytest.mark.parametrize("profile", ["chaos", "planned"])

@@ -52,6 +52,7 @@ COMMAND_GROUPS: dict[str, dict[str, str]] = {
         "revoke": "Refuse a certificate from now on.",
         "renew": "Replace every certificate and key of a running fleet.",
         "skip-step": "Commit the next step without an update.",
+        "rollback": "Continue the job from the state of an earlier step.",
         "recover": "Rebuild lost stages from the log.",
         "history": "Choose between two histories of a job, and keep all batches.",
         "log": "Show, verify, copy or trim the step log, or resubmit its batches.",

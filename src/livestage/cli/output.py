@@ -51,6 +51,16 @@ def create_progress_bar(*extra_columns: "ProgressColumn", auto_refresh: bool = T
 
 
 @contextlib.contextmanager
+def show_phases() -> Iterator[Callable[[str, int, int], None]]:
+    """Yield `update(phase, completed, total)`, for a caller that forks."""
+    with create_progress_bar(auto_refresh=False) as progress:
+        task = progress.add_task("Connecting", total=None)
+        yield lambda phase, completed, total: progress.update(
+            task, description=phase, completed=completed, total=total, refresh=True
+        )
+
+
+@contextlib.contextmanager
 def show_progress(description: str) -> Iterator[Callable[[int, int], None]]:
     """Yield `update(completed, total)`: a bar on a terminal, and otherwise a line every few seconds."""
     if sys.stderr.isatty():

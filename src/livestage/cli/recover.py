@@ -7,7 +7,7 @@ from typing import Annotated
 import typer
 
 from livestage.cli.options import ConfigOption, JsonOption, create_client
-from livestage.cli.output import create_progress_bar, print_json
+from livestage.cli.output import print_json, show_phases
 
 app = typer.Typer()
 
@@ -39,13 +39,8 @@ def recover_cluster(
     with (
         create_client(config) as client,
         tempfile.TemporaryDirectory(prefix="livestage-recover-", dir=work_directory) as directory,
-        create_progress_bar(auto_refresh=False) as progress,
+        show_phases() as show_progress,
     ):
-        task = progress.add_task("Connecting", total=None)
-
-        def show_progress(phase: str, completed: int, total: int) -> None:
-            progress.update(task, description=phase, completed=completed, total=total, refresh=True)
-
         start_job_for_recovery(client)
         has_initial_snapshot = client.get_manifest().config.initial_snapshot is not None
         if from_snapshot is None and has_initial_snapshot and client.get_status().head == 0:

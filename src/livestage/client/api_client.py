@@ -147,6 +147,10 @@ class ApiClient:
         request = api.RevisionRequest(manifest, attempt_id, should_apply)
         return self._post("/v1/revision", api.RevisionProgress, request)
 
+    def request_rollback(self, request: api.RollbackRequest) -> api.RollbackProgress:
+        """One request of `client.rollback.restore_images`."""
+        return self._post("/v1/rollback", api.RollbackProgress, request)
+
     # Servers.
 
     def assess_stop(self, nodes: Sequence[str]) -> StopAssessment:

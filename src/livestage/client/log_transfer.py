@@ -63,6 +63,12 @@ def trim_log(client: ApiClient, snapshot: Path, on_progress: Callable[[int, int]
             f"snapshot {str(snapshot)!r} has step {step}, which this job has not committed"
         )
     check_snapshot(snapshot, record)
+    for version, rollback_step in client.get_status().rollbacks:
+        if version < step < rollback_step:
+            raise InvalidInputError(
+                f"snapshot {str(snapshot)!r} has step {step}, which the rollback in step {rollback_step} "
+                "discarded; export a new one"
+            )
     names = [endpoint.name for endpoint in client.config.coordinators]
     for name in names:
         try:

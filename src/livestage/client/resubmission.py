@@ -18,7 +18,7 @@ from livestage.storage.snapshot_check import SnapshotSummary, verify_snapshot
 class PlannedBatch(NamedTuple):
     record: BatchRecord
     is_submitted: bool
-    """Otherwise it precedes the snapshot or was skipped, and only advances its producer."""
+    """Otherwise it precedes the snapshot or was skipped or rolled back, and only advances its producer."""
 
 
 class Resubmission(NamedTuple):
@@ -34,8 +34,16 @@ class Resubmission(NamedTuple):
 def plan_resubmission(job: StoppedJob, snapshot: Path) -> Resubmission:
     """List the job's batches after the step of `snapshot`. Raise unless all are intact."""
     summary = _verify_job_snapshot(job, snapshot)
-    commits = map(job.read_record, range(summary.step + 1, job.head + 1))
-    batches = [PlannedBatch(commit.batch, not commit.spec.is_skipped) for commit in commits]
+    batches, version = [], job.head
+    for commit in map(job.read_record, range(job.head, summary.step, -1)):
+        batches.append(PlannedBatch(commit.batch, commit.step == version and not commit.spec.is_skipped))
+        if commit.step == version:
+            version = version - 1 if commit.spec.rollback is None else commit.spec.rollback.version
+    if version < summary.step:
+        raise InvalidInputError(
+            f"snapshot {str(snapshot)!r} has step {summary.step}, which a rollback discarded"
+        )
+    batches.reverse()
     batches += [PlannedBatch(record, True) for record in job.list_queued_batches()]
     records = [batch.record for batch in batches if batch.is_submitted]
     for record in records:

@@ -17,7 +17,7 @@ from livestage.coordinator.members import DrainKind
 from livestage.coordinator.node import DiskContents, Node, open_disk
 from livestage.coordinator.placement.roster import Roster
 from livestage.coordinator.transactions import Draft
-from livestage.protocol.api import RevisionProgress, RevisionRequest
+from livestage.protocol.api import RevisionProgress, RevisionRequest, RollbackProgress, RollbackRequest
 from livestage.protocol.commands import Command, CommandKind, CommandOrder
 from livestage.protocol.digests import Buffer
 from livestage.protocol.environment import Environment, FileSystem, Lane
@@ -28,7 +28,7 @@ from livestage.protocol.job import JobManifest
 from livestage.protocol.messages import Message
 from livestage.protocol.metadata import MetadataStore
 from livestage.protocol.nodes import CoordinatorConfig
-from livestage.protocol.records import CommitRecord, ControlKind, ControlRecord
+from livestage.protocol.records import CommitRecord, ControlKind, ControlRecord, Rollback
 from livestage.protocol.status import (
     ClusterStatus,
     CoordinatorFacts,
@@ -375,22 +375,18 @@ class Coordinator:
 
     def propose_revision(self, request: RevisionRequest, callback: ResultCallback[RevisionProgress]) -> None:
         """Repeat the call until the result has a step."""
+        self._run_confirmed_request(
+            lambda leader: leader.revisions.handle_request(
+                request.manifest, request.attempt_id, request.should_apply
+            ),
+            callback,
+        )
 
-        def propose(leader: Leader, done: ResultCallback[RevisionProgress]) -> None:
-            def handle_request() -> None:
-                try:
-                    done(
-                        leader.revisions.handle_request(
-                            request.manifest, request.attempt_id, request.should_apply
-                        )
-                    )
-                except LivestageError as error:
-                    done(error)
-
-            # A deposed leader could refuse a revision that its successor has stored.
-            leader.writer.confirm_term(handle_request)
-
-        self._run_request(propose, callback)
+    def request_rollback(
+        self, request: RollbackRequest, target: Rollback, callback: ResultCallback[RollbackProgress]
+    ) -> None:
+        """Repeat the call until the result has a step. The caller has read `target` from the log."""
+        self._run_confirmed_request(lambda leader: leader.rollbacks.handle_request(request, target), callback)
 
     def recover_stages(
         self, stages: Sequence[int], callback: ResultCallback[None], order: CommandOrder = _ARRIVAL_ORDER
@@ -519,6 +515,20 @@ class Coordinator:
             on_error(UnavailableError(self.node.find_refusal() or f"{self._context.name} is catching up"))
         else:
             request(self.node)
+
+    def _run_confirmed_request(self, request: Callable[[Leader], T], callback: ResultCallback[T]) -> None:
+        """Confirm the term first, since a deposed leader could refuse what its successor has stored."""
+
+        def confirm_term(leader: Leader, done: ResultCallback[T]) -> None:
+            def run_request() -> None:
+                try:
+                    done(request(leader))
+                except LivestageError as error:
+                    done(error)
+
+            leader.writer.confirm_term(run_request)
+
+        self._run_request(confirm_term, callback)
 
     def _run_request(
         self, request: Callable[[Leader, ResultCallback[T]], None], callback: ResultCallback[T]

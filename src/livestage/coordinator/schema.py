@@ -11,7 +11,7 @@ from livestage.coordinator.lineage import Lineage
 from livestage.coordinator.members import Member
 from livestage.protocol.commands import CommandHistory
 from livestage.protocol.errors import InvalidInputError
-from livestage.protocol.records import BatchRecord, CommitRecord, ControlRecord, Revision
+from livestage.protocol.records import BatchRecord, CommitRecord, ControlRecord, Revision, Rollback
 
 T = TypeVar("T")
 
@@ -66,6 +66,15 @@ class Leadership(Struct, frozen=True):
     format_version: int = STORE_FORMAT_VERSION
 
 
+class StoredRollback(Struct, frozen=True):
+    attempt_id: int
+    target: Rollback
+    step: int
+    last_skipped_step: int
+    """The batches up to this step were queued when the rollback began."""
+    is_cancelled: bool = False
+
+
 class Settings(Struct, frozen=True):
     controls: tuple[ControlRecord, ...] = ()
     """In the order given. Those of committed steps are dropped at the next change."""
@@ -77,6 +86,12 @@ class Settings(Struct, frozen=True):
     revision: Revision | None = None
     revision_step: int = 0
     """The first step of `revision`, which all uncommitted steps have."""
+    rollback: StoredRollback | None = None
+    """The newest."""
+
+    @property
+    def last_skipped_step(self) -> int:
+        return 0 if self.rollback is None or self.rollback.is_cancelled else self.rollback.last_skipped_step
 
 
 class Progress(Struct, frozen=True):
@@ -85,6 +100,8 @@ class Progress(Struct, frozen=True):
     retention_floor: int = 0
     non_finite_step_count: int = 0
     last_non_finite_step: int | None = None
+    rollbacks: tuple[tuple[int, int], ...] = ()
+    """Each committed rollback's restored version, and its own step."""
 
 
 def encode_value(value: object) -> bytes:
@@ -168,6 +185,11 @@ class StoredState:
             },
             predecessor_job_ids=decode_value(values, PREDECESSORS_KEY, tuple[str, ...], ()),
         )
+
+    def get_pending_rollback(self) -> StoredRollback | None:
+        """Return the rollback that step `head + 1` makes."""
+        rollback = self.settings.rollback
+        return None if rollback is None or rollback.is_cancelled or rollback.step <= self.head else rollback
 
     @property
     def term(self) -> int:

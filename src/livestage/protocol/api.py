@@ -7,7 +7,7 @@ from msgspec import Meta, Struct
 
 from livestage.protocol.job import JobManifest
 from livestage.protocol.nodes import NodeName
-from livestage.protocol.records import CommitRecord, ControlKind
+from livestage.protocol.records import CommitRecord, ControlKind, StepSpec
 
 MAX_JSON_BODY_BYTES = 256 << 10
 MAX_WAIT_S = 30.0
@@ -130,6 +130,22 @@ class RevisionProgress(Struct, frozen=True):
     step: int | None = None
     """The revision's first step, once it is stored."""
     waiting_workers: tuple[str, ...] = ()
+
+
+class RollbackRequest(_Request, frozen=True):
+    version: Count
+    attempt_id: PositiveCount
+    """Random, and the same in every request of one rollback."""
+    previous_id: Count
+    """`ClusterStatus.last_rollback_id`, so the request takes effect once and in order."""
+
+
+class RollbackProgress(Struct, frozen=True):
+    step: int = 0
+    last_skipped_step: int = 0
+    """With `step`, set once the step that restores the version is committed."""
+    spec: StepSpec | None = None
+    """Of that step, while it waits for its step records."""
 
 
 class RecoverRequest(OrderedRequest, frozen=True):

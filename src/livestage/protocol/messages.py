@@ -404,6 +404,12 @@ class PinRelease(BulkMessage, frozen=True):
     pass
 
 
+class RecordOffer(BulkMessage, frozen=True):
+    """`livestage rollback` has the step records of the pending `step`."""
+
+    step: int
+
+
 class ObjectKind(enum.IntEnum):
     STATE = 0
     STEP_RECORD = 1

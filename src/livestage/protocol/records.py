@@ -10,6 +10,8 @@ from msgspec import Struct
 from livestage.protocol.digests import Buffer, compute_secure_digest
 from livestage.protocol.job import BoundaryBits, GradientBits, MatmulPrecision
 
+ROLLBACK_PRODUCER = "(rollback)"
+"""Of the batch without rows that the leader adds if a rollback finds none queued."""
 _REDUCTION_LAYOUT = struct.Struct("<dd")
 
 
@@ -46,6 +48,13 @@ class Revision(Struct, frozen=True, array_like=True):
     patch: str
 
 
+class Rollback(Struct, frozen=True, array_like=True):
+    """The earlier version that a step restores. Such a step is otherwise like a skipped one."""
+
+    version: int
+    state_digests: tuple[bytes, ...]
+
+
 class StepPlan(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     """How a batch is computed. Give a new field a default, so that stored records keep their bytes."""
 
@@ -58,6 +67,7 @@ class StepPlan(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tr
     matmul_precision: MatmulPrecision = "float32"
     boundary_bits: BoundaryBits = 32
     revision: Revision | None = None
+    rollback: Rollback | None = None
 
 
 class StepSpec(Struct, frozen=True, array_like=True):
@@ -96,6 +106,10 @@ class StepSpec(Struct, frozen=True, array_like=True):
     def is_sharded(self) -> bool:
         """False for a skipped step."""
         return self.shard_count > 1
+
+    @property
+    def rollback(self) -> Rollback | None:
+        return self.full_plan.rollback
 
     @property
     def is_skipped(self) -> bool:

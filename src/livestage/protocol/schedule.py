@@ -14,7 +14,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from livestage.protocol.job import JobConfig, JobManifest
-from livestage.protocol.records import BatchRecord, LossMode, Revision, StepPlan, StepSpec
+from livestage.protocol.records import BatchRecord, LossMode, Revision, Rollback, StepPlan, StepSpec
 
 _SLICE_BYTES = 1 << 20
 _MAX_SLICES_PER_SHARD = 32
@@ -89,16 +89,17 @@ def plan_step(
     learning_rate_scale: float = 1.0,
     is_skipped: bool = False,
     revision: Revision | None = None,
+    rollback: Rollback | None = None,
 ) -> StepSpec:
     """Return the spec of the uncommitted step that trains on `batch`. `manifest` is that of `revision`."""
     loss_mode = (
         LossMode.WHOLE_BATCH_IF_JOINABLE if manifest.microbatch_count is UNSET else LossMode.WHOLE_BATCH
     )
     plan = StepPlan(0, loss_mode)
-    if not is_skipped:
+    if batch.row_count and not is_skipped:
         state_bytes = max(stage.state_bytes for stage in manifest.stages)
         plan = create_plan(
             manifest.config, batch.row_count, get_max_microbatch_count(manifest), loss_mode, state_bytes
         )
-    plan = replace(plan, revision=revision)
+    plan = replace(plan, revision=revision, rollback=rollback)
     return StepSpec(batch.step, batch.batch_digest, batch.row_count, plan, learning_rate_scale)

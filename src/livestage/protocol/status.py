@@ -217,6 +217,10 @@ class ClusterFacts(CoordinatorFacts, frozen=True, kw_only=True):
     """The first step of `revision`."""
     is_earlier_revision_needed: bool = False
     """After a restart, some holder would repeat a step of an earlier revision."""
+    rollbacks: tuple[tuple[int, int], ...] = ()
+    """Each committed rollback's restored version, and its own step."""
+    pending_rollback_version: int | None = None
+    last_rollback_id: int = 0
 
 
 class ClusterStatus(ClusterFacts, frozen=True, kw_only=True):

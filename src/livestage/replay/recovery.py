@@ -12,7 +12,7 @@ from livestage.compute.manifest import create_initial_image, find_refusal
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.state import StateImage
 from livestage.protocol.status import ClusterStatus, HaltReason
-from livestage.replay.runner import replay_states
+from livestage.replay.runner import ReplayResult, replay_states
 from livestage.storage.log import BASE_SNAPSHOT_FILE
 
 MAX_SEED_BYTES_IN_MEMORY = 8 << 30
@@ -51,14 +51,7 @@ def recover_stages(
         return RecoveryResult(status.head, ())
     if status.head == 0:
         return seed_initial_state(client, from_snapshot, timeout_s=timeout_s, on_progress=on_progress)
-    with tempfile.TemporaryDirectory(prefix="livestage-recover-", dir=work_directory) as directory:
-        log_directory = Path(directory) / "log"
-        client.copy_log(log_directory, partial(on_progress, "Copying the log"))
-        if from_snapshot is None and (log_directory / BASE_SNAPSHOT_FILE).exists():
-            from_snapshot = log_directory / BASE_SNAPSHOT_FILE
-        result = replay_states(
-            log_directory, None, from_snapshot, on_progress=partial(on_progress, "Replaying")
-        )
+    result = rebuild_states(client, None, from_snapshot, work_directory, on_progress)
     status = client.get_status()
     stages = _find_lost_stages(status)
     if stages and status.head != result.step:
@@ -68,6 +61,24 @@ def recover_stages(
     images = {stage: result.images[stage] for stage in stages}
     offer_states(client, result.step, images, timeout_s, partial(on_progress, "Seeding stages"))
     return RecoveryResult(status.head, stages)
+
+
+def rebuild_states(
+    client: Client,
+    step: int | None,
+    from_snapshot: Path | None,
+    work_directory: Path | None,
+    on_progress: ProgressCallback,
+) -> ReplayResult:
+    """Replay the cluster's log up to `step`, or to the head."""
+    with tempfile.TemporaryDirectory(prefix="livestage-recover-", dir=work_directory) as directory:
+        log_directory = Path(directory) / "log"
+        client.copy_log(log_directory, partial(on_progress, "Copying the log"))
+        if from_snapshot is None and (log_directory / BASE_SNAPSHOT_FILE).exists():
+            from_snapshot = log_directory / BASE_SNAPSHOT_FILE
+        return replay_states(
+            log_directory, step, from_snapshot, on_progress=partial(on_progress, "Replaying")
+        )
 
 
 def seed_initial_state(

@@ -21,6 +21,7 @@ from livestage.protocol.state import StateDescriptor, StateImage
 from livestage.replay.executors import is_replayed_in_process
 from livestage.replay.mailbox import Channels
 from livestage.replay.origin import choose_origin
+from livestage.replay.rollbacks import find_restored_versions
 from livestage.replay.stages import ReplayPlan, StageFailure, StageFinished, run_stages
 from livestage.replay.verification import StageReport, verify_step
 from livestage.storage.log import LogDamageError, LogReader
@@ -101,6 +102,7 @@ def replay_states(
         raise InvalidInputError(f"core_count is {core_count}; expected at least 1")
     stages = log.manifest.stages
     process_count = choose_process_count(len(stages), core_count)
+    restored_versions = find_restored_versions(log, origin.step, last_step)
     revision = origin.get_revision(log, last_step)
     with (
         _explain_failure_by_fingerprint(lambda: apply_revision(log.manifest, revision)),
@@ -115,6 +117,7 @@ def replay_states(
             image_descriptors=[file.fileno() for file in files],
             thread_count=choose_thread_count(log.manifest, core_count // process_count),
             parent_pid=os.getpid(),
+            restored_versions=restored_versions,
         )
         collector = _ReportCollector([_start_process(stack, plan, index) for index in range(process_count)])
         for record, _ in log.iterate_entries(origin.step + 1, last_step):

@@ -26,6 +26,7 @@ from livestage.protocol.state import StateDescriptor
 from livestage.replay.executors import open_executor
 from livestage.replay.mailbox import Channels, Mailbox, Transfer
 from livestage.replay.origin import Origin
+from livestage.replay.rollbacks import SavedImages
 from livestage.replay.verification import StageReport
 from livestage.storage.log import LogReader
 
@@ -55,6 +56,7 @@ class ReplayPlan:
     """One file descriptor per stage."""
     thread_count: int
     parent_pid: int
+    restored_versions: frozenset[int]
 
 
 class _StageReplay:
@@ -69,6 +71,7 @@ class _StageReplay:
         self._log = log
         self._mailbox = mailbox
         self._reports = reports
+        self._saved = SavedImages(plan.restored_versions)
         self._processes = contextlib.ExitStack()
         self._is_last = stage == len(log.manifest.stages) - 1
         self._pieces: dict[int, list[Buffer]] = {}
@@ -102,6 +105,8 @@ class _StageReplay:
 
     def _begin_next_step(self) -> None:
         while self.step < self._plan.last_step:
+            if self.step in self._saved.versions:
+                self._saved.save_image(self.step, self._executor.capture())
             self.step += 1
             if self.stage == 0 or self._is_last:
                 self._record, batch = self._log.read_entry(self.step)
@@ -180,6 +185,9 @@ class _StageReplay:
 
     def _apply(self, total: Reduction) -> None:
         self._report.state_digest = self._executor.apply(total)
+        if (rollback := self._record.spec.rollback) is not None:
+            self._executor.load(image := self._saved.images[rollback.version])
+            self._report.state_digest = image.descriptor.compute_state_digest()
         self._reports.send(self._report)
 
 

@@ -12,6 +12,7 @@ from msgspec import Struct
 from livestage.protocol.digests import Buffer, combine_digests, compute_digest
 from livestage.protocol.errors import CorruptDataError
 from livestage.protocol.records import StageCommit, StepSpec
+from livestage.protocol.state import describe_state
 from livestage.protocol.streams import PayloadStream
 from livestage.storage.headers import HeaderFormat
 
@@ -33,7 +34,7 @@ class StepRecord:
     stage: int
     spec: StepSpec
     batch: Buffer
-    """Empty except on the first and the last stage."""
+    """Empty except on the first and the last stage. In a rollback's step, the stage's image."""
     forward: PayloadStream
     """The activations, then the total `Reduction`."""
     backward: PayloadStream
@@ -44,6 +45,10 @@ class StepRecord:
         count = self.spec.slice_count if is_sharded else self.spec.microbatch_count
         return (
             self.spec == commit.spec
+            and (
+                not self.spec.rollback
+                or describe_state(self.batch).compute_state_digest() == commit.result.state_digest
+            )
             and self.forward.compute_prefix_digest(count) == commit.result.forward_input
             and (is_sharded or self.backward.compute_prefix_digest(count + 1) == commit.result.backward_input)
             and (self.spec.is_skipped or self.forward.payloads[count:] == [commit.reduction.encode()])

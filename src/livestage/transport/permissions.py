@@ -20,6 +20,7 @@ PERMITTED_TYPES: dict[CertificateRole, frozenset[type[Message]]] = {
             messages.PinRequest,
             messages.PinResponse,
             messages.PinRelease,
+            messages.RecordOffer,
             messages.ReadRequest,
             messages.ReadResponse,
             trace.TraceRequest,

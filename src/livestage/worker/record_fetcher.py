@@ -72,6 +72,7 @@ class _Fetch:
     retry_time: float = field(default=-math.inf)
     request_count: int = 0
     mismatch_count: int = 0
+    offering_peers: tuple[str, ...] = ()
 
 
 class RecordFetcher:
@@ -107,12 +108,18 @@ class RecordFetcher:
         refused_s = 0.0 if fetch.download is None else fetch.download.read.refused_duration_s
         return refused_s >= TIMEOUTS.demotion_s or fetch.mismatch_count >= MAX_ATTEMPT_COUNT
 
+    def handle_offer(self, peer: str, step: int) -> None:
+        if step in self._fetches:
+            self._fetches[step].offering_peers = (peer,)
+
     def fetch_records(self, view: View, commits: list[StageCommit], can_download: bool) -> None:
         """Work toward the records of `commits`, and forget all others."""
         old, self._fetches = self._fetches, {}
         for commit in commits:
             step = commit.spec.step
-            self._fetches[step] = old.pop(step) if step in old else _Fetch(commit)
+            self._fetches[step] = (
+                old.pop(step) if step in old and old[step].commit.spec == commit.spec else _Fetch(commit)
+            )
         for fetch in old.values():
             self._stop_download(fetch)
         for step, fetch in self._fetches.items():
@@ -145,7 +152,7 @@ class RecordFetcher:
         if fetch.download is None:
             fetch.download = _Download(step)
             self._reader.add_read(fetch.download.read)
-        sources = view.get_copy_sources()
+        sources = [*view.get_copy_sources(), *fetch.offering_peers]
         fetch.download.read.sources = [name for name in fetch.download.read.sources if name in sources]
         if not fetch.download.read.sources and now >= fetch.retry_time:
             # A source that lacked the record may not have seen the commit yet.

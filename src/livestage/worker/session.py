@@ -92,6 +92,8 @@ class StageSession:
                     self._reader.handle_response(sender, message)
                 self._inputs.handle_batch_message(sender, message, self.stepper.next_step)
                 self._update_parts()
+            case messages.RecordOffer() if is_operator(sender):
+                self._inputs.record_fetcher.handle_offer(sender, message.step)
             case messages.CommitResponse():
                 self._commits.handle_response(message)
                 self._update_parts()
@@ -206,7 +208,10 @@ class StageSession:
     def _serve_range(self, peer: str, request: messages.ReadRequest) -> None:
         kind = request.kind if self._has_state_access(peer) else None
         if kind is messages.ObjectKind.STEP_RECORD:
-            self._keeper.records.serve_range(peer, request, self.stepper.version)
+            records, applied = self._keeper.records, self.stepper.applied
+            # A rollback's plan has the record's digest, so that record needs no commit.
+            has_rollback = bool(applied and applied.spec.rollback and records.store_record(applied.record))
+            records.serve_range(peer, request, self.stepper.version + has_rollback)
         elif kind is not messages.ObjectKind.STATE:
             self._context.outbox.send(peer, create_refusal(request))
         elif self._keeper.pins.handle_message(peer, request, self.view) == self.stepper.version:

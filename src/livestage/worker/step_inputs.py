@@ -10,7 +10,7 @@ committed. A member that gets neither those nor the step record computes all sha
 
 import enum
 
-from livestage.protocol.digests import Buffer, compute_secure_digest
+from livestage.protocol.digests import Buffer, compute_secure_digest, compute_stream_digest
 from livestage.protocol.environment import Lane
 from livestage.protocol.messages import (
     MAIN_STREAM,
@@ -22,7 +22,7 @@ from livestage.protocol.messages import (
     ReadResponse,
     View,
 )
-from livestage.protocol.records import StageCommit, StepSpec
+from livestage.protocol.records import Reduction, StageCommit, StageResult, StepSpec
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.transfer.batch_fetcher import BatchFetcher
 from livestage.transfer.reader import RangeReader
@@ -124,6 +124,13 @@ class StepInputs:
         _attach_commit(run, spec, view, commits)
         first_step = step + 1 if run is not None and run.has_all_inputs else step
         needed_commits = self._list_commits(view, commits, first_step)
+        if spec is not None and spec.rollback is not None:
+            self.source = InputSource.RECORDS
+            if run is None and step > view.head:
+                digest = spec.rollback.state_digests[self._context.stage]
+                empty = compute_stream_digest(())
+                result = StageResult(empty, empty, empty, empty, digest)
+                needed_commits = [StageCommit(spec, Reduction(), result)]
         self.record_fetcher.fetch_records(view, needed_commits, InputSource.RECORDS in self.source)
         record = self.record_fetcher.get_record(step)
         if run is not None and record is not None:

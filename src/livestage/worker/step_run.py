@@ -19,7 +19,7 @@ from livestage.worker.context import StageContext
 from livestage.worker.pass_run import PassRun
 from livestage.worker.shard_work import ShardWork
 from livestage.worker.step_outputs import StepOutputs, StreamPair, create_streams
-from livestage.worker.step_tasks import ApplyUpdate, BeginStep, FinishBackward, LoadSum, RunPass
+from livestage.worker.step_tasks import ApplyUpdate, BeginStep, FinishBackward, LoadSum, RestoreImage, RunPass
 
 
 class RunPhase(enum.IntEnum):
@@ -63,7 +63,7 @@ class StepRun:
             self._add_input(
                 MAIN_STREAM, Direction.BACKWARD, len(self._main.microbatches), Reduction().encode()
             )
-        context.outbox.start_task(BeginStep(self.spec, record.batch))
+        context.outbox.start_task(BeginStep(self.spec, b"" if self.spec.rollback else record.batch))
 
     @property
     def has_all_inputs(self) -> bool:
@@ -137,7 +137,8 @@ class StepRun:
         if self.shards is not None:
             self.total = self.total if self.commit is None else self.commit.reduction
             self.record.forward.insert(self.spec.slice_count, self.total.encode())
-        self._context.outbox.start_task(ApplyUpdate(self.total))
+        task = RestoreImage(self.total, self.record.batch) if self.spec.rollback else ApplyUpdate(self.total)
+        self._context.outbox.start_task(task)
 
     def verify_result(self, commit: StageCommit) -> bool:
         """Return whether the applied step equals `commit`. Its outputs then hold in every generation."""

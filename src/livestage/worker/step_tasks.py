@@ -7,7 +7,7 @@ from livestage.protocol.executors import ExecutorCall
 from livestage.protocol.messages import Direction
 from livestage.protocol.records import Reduction, StepSpec
 from livestage.protocol.shards import SumResult
-from livestage.protocol.state import StageExecutor, StateImage
+from livestage.protocol.state import StageExecutor, StateImage, describe_state
 from livestage.worker.actions import ComputeTask
 
 
@@ -106,4 +106,13 @@ class ApplyUpdate(StepTask):
 
     def run(self, executor: StageExecutor) -> StateImage:
         executor.apply(self.total)
+        return executor.capture()
+
+
+@dataclass(eq=False)
+class RestoreImage(ApplyUpdate):
+    data: Buffer
+
+    def run(self, executor: StageExecutor) -> StateImage:
+        executor.load(StateImage(describe_state(self.data), memoryview(self.data)))
         return executor.capture()

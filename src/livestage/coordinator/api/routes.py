@@ -33,7 +33,7 @@ from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.health import Severity
 from livestage.protocol.inheritance import Inheritance
 from livestage.protocol.nodes import CoordinatorConfig
-from livestage.protocol.records import CommitRecord, ControlKind, ControlRecord
+from livestage.protocol.records import CommitRecord, ControlKind, ControlRecord, Rollback
 from livestage.protocol.status import DrainStatus
 from livestage.protocol.summaries import summarize_commit
 from livestage.protocol.timeouts import TIMEOUTS
@@ -89,6 +89,7 @@ class ClusterRoutes:
             web.get("/v1/manifest", self._get_manifest),
             web.get("/v1/revision", self._get_current_manifest),
             web.post("/v1/revision", self._propose_revision),
+            web.post("/v1/rollback", self._request_rollback),
             web.get("/v1/status", self._get_status),
             web.get("/v1/producer", self._get_producer),
             web.get("/v1/commits", self._get_commits),
@@ -132,6 +133,20 @@ class ClusterRoutes:
     async def _propose_revision(self, request: web.Request) -> web.Response:
         body = await parse_json_body(request, api.RevisionRequest)
         return create_json_response(await await_callback(partial(self._coordinator.propose_revision, body)))
+
+    async def _request_rollback(self, request: web.Request) -> web.Response:
+        body, coordinator = await parse_json_body(request, api.RollbackRequest), self._coordinator
+        self._check_leadership()
+        if body.version == 0:
+            digests = tuple(stage.initial_digest for stage in coordinator.manifest.stages)
+        elif records := await self._read_commits(body.version, 1):
+            digests = tuple(result.state_digest for result in records[0].results)
+        else:
+            raise InvalidInputError(f"version = {body.version}: that step is not committed")
+        target = Rollback(body.version, digests)
+        return create_msgpack_response(
+            await await_callback(partial(coordinator.request_rollback, body, target))
+        )
 
     async def _get_status(self, request: web.Request) -> web.Response:
         await self._probes.prepare_status()

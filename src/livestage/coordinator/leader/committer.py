@@ -19,7 +19,7 @@ from livestage.coordinator.schema import StoredState
 from livestage.protocol.errors import check_invariant
 from livestage.protocol.messages import Vote
 from livestage.protocol.quorum import QUORUM_SIZE
-from livestage.protocol.records import CommitRecord, StepPlan
+from livestage.protocol.records import CommitRecord, Rollback, StepPlan
 from livestage.protocol.text import format_stages
 from livestage.protocol.timeouts import TIMEOUTS, compute_backoff
 from livestage.storage.log import compute_genesis_hash
@@ -207,6 +207,8 @@ class Committer:
         if (commit := self._find_commit(self.get_counted_votes())) is None:
             return None
         quorums, self._vote_sets[step, state.generation].confirmed_results = commit
+        if (rollback := state.get_pending_rollback()) and not self._is_restored(rollback.target, quorums):
+            return None
         job_id = self._context.manifest.job_id
         return CommitRecord(
             previous_hash=state.commits[state.head].compute_hash()
@@ -264,6 +266,15 @@ class Committer:
             check_invariant(
                 is_pending and generation <= self._state.generation, "votes are for pending steps"
             )
+
+    def _is_restored(self, target: Rollback, quorums: list[votes.Quorum]) -> bool:
+        """No holder can compute a rollback's step by itself, so every possible survivor must have it."""
+        return all(
+            quorum.result.state_digest == digest
+            and len(quorum.voters) == len(stage.holders)
+            and not any(w.member.has_unconfirmed_exit for w in stage.learners + stage.former_members)
+            for quorum, digest, stage in zip(quorums, target.state_digests, self._fleet.stages, strict=True)
+        )
 
     def _get_stage_votes(self, stage: int) -> dict[str, Vote]:
         counted = {}

@@ -49,18 +49,24 @@ def get_step_controls(state: StoredState, step: int) -> tuple[ControlRecord, ...
 
 def create_step_spec(state: StoredState, step: int, manifest: JobManifest) -> StepSpec:
     is_skipped = any(control.kind is ControlKind.SKIP_STEP for control in get_step_controls(state, step))
+    is_skipped |= step <= state.settings.last_skipped_step
+    rollback = state.get_pending_rollback()
     return plan_step(
         manifest,
         state.batches[step],
         get_learning_rate_scale(state, step),
         is_skipped,
         state.settings.revision,
+        rollback.target if rollback is not None and rollback.step == step else None,
     )
 
 
 def get_last_runnable_step(state: StoredState) -> int:
     last_step = min(state.tail, state.head + PIPELINE_DEPTH)
-    return last_step if state.settings.pause_step is None else min(last_step, state.settings.pause_step - 1)
+    if (pause_step := state.settings.pause_step) is None:
+        return last_step
+    # A rollback and its skipped steps train on nothing, so they also run during a pause.
+    return min(last_step, max(pause_step - 1, state.settings.last_skipped_step, state.head))
 
 
 class Controls:
@@ -119,6 +125,8 @@ class Controls:
             is_pause = kind is ControlKind.PAUSE
             if is_pause == (pause_step is not None):
                 return control.step
+            if pause_step is not None:  # A pending rollback can be cancelled, and its step then trains.
+                control = ControlRecord(kind, max(pause_step, self._state.head + 1))
             pause_step = control.step if is_pause else None
         self._add_control(draft, control, pause_step)
         return control.step

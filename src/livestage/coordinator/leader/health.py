@@ -108,6 +108,7 @@ class Health:
             or self._clock.runnable_step == state.head
             or (halt is not None and halt.reason is not HaltReason.VOTES_DISAGREE)
             or is_copying
+            or state.get_pending_rollback()
         ):
             self._waiting_key, self._waiting_time = key, now
         return halt

@@ -238,8 +238,10 @@ class Membership:
 
     def _compute_limits(self, now: float) -> promotion.VersionLimits:
         head, old_head = self._state.head, self._clock.get_head_at(now - TIMEOUTS.demotion_s, 0)
+        recent_version = min(head - 1, self._clock.get_head_at(now - TIMEOUTS.lag_s, head))
         return promotion.VersionLimits(
-            recent_version=min(head - 1, self._clock.get_head_at(now - TIMEOUTS.lag_s, head)),
+            # No holder may precede a rollback's step, which it could not compute by itself.
+            recent_version=max([recent_version, *(step for _, step in self._state.progress.rollbacks[-1:])]),
             # A learner is promoted one step behind the head, and the next commit must not demote it again.
             demotion_version=min(head - max(2, self._context.job.max_lag_steps), old_head),
             blocking_version=min(max(self._fleet.iterate_awaited_floors(), default=0), old_head),

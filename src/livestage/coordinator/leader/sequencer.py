@@ -103,6 +103,12 @@ class Sequencer:
             for name in self._get_live_coordinators():
                 self._send_copy(batch, name, payload)
 
+    def fill_empty_queue(self, producer: str, payload: memoryview) -> None:
+        """Submit a batch without rows, unless one is queued or waits."""
+        if self._last_step == self._state.head:
+            last = self._last_batches.get(producer)
+            self.submit_batch(producer, last.sequence + 1 if last else 1, payload, 0, lambda result: None)
+
     def inherit_producers(self, inheritance: Inheritance, callback: ResultCallback[None]) -> None:
         """Advance each producer to its batch of a predecessor job, unless it is that far already."""
         new_names = {batch.producer for batch in inheritance.last_batches} - self._last_batches.keys()

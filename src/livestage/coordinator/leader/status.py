@@ -72,6 +72,11 @@ def collect_facts(
         useful_compute_share=_compute_useful_share(stages, workers, context.job.data_parallel_size),
         stages=stages,
         revision=context.manifest.revision or 0,
+        rollbacks=state.progress.rollbacks,
+        pending_rollback_version=pending.target.version
+        if (pending := state.get_pending_rollback())
+        else None,
+        last_rollback_id=state.settings.rollback.attempt_id if state.settings.rollback else 0,
         revision_step=state.settings.revision_step,
         is_earlier_revision_needed=any(
             (worker.report.base_version if worker.report else 0) < state.settings.revision_step - 1

@@ -55,6 +55,9 @@ class StepClock:
             self._start_time = self._idle_end_time = now
         self.runnable_step += 1
 
+    def limit_runnable_steps(self, last_step: int) -> None:
+        self.runnable_step = min(self.runnable_step, last_step)
+
     def record_commit(self, now: float) -> None:
         self._samples.append((now - self._start_time, now - self.last_commit_time))
         self.step_time_s, period_s = map(statistics.median, zip(*self._samples, strict=True))

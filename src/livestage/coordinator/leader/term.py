@@ -23,6 +23,7 @@ from livestage.coordinator.leader.membership import Membership, MembershipChange
 from livestage.coordinator.leader.migrations import Migrations
 from livestage.coordinator.leader.reruns import Reruns
 from livestage.coordinator.leader.revisions import Revisions
+from livestage.coordinator.leader.rollbacks import Rollbacks
 from livestage.coordinator.leader.sequencer import Sequencer
 from livestage.coordinator.leader.slow_steps import is_step_slow
 from livestage.coordinator.leader.step_clock import StepClock
@@ -75,7 +76,8 @@ class Leader:
         self.committer = Committer(context, state, self.fleet, log)
         self.tickets = TicketIssuer(context, state)
         self.controls = Controls(context, state, self.committer.discard_votes)
-        self.revisions = Revisions(context, state, self.fleet, self._handle_revision)
+        self.revisions = Revisions(context, state, self.fleet, self._handle_new_plans)
+        self.rollbacks = Rollbacks(context, state, self.sequencer, self._handle_new_plans)
         self.migrations = Migrations(context, state, self.fleet)
         self.health = Health(context, state, peers, self.fleet, self.clock, self.committer)
         self.assignments = Assignments(context, state, self.fleet, self.clock, self.committer, self.health)
@@ -177,6 +179,8 @@ class Leader:
         halt = self.health.handle_tick(self._get_batch(self.state.head + 1) is not None)
         self._extra_holders.handle_tick(halt)
         self._reruns.handle_tick()
+        self.revisions.handle_tick()
+        self.rollbacks.handle_tick()
         self._report_missed_deadlines()
         self._add_runnable_steps()
         self._views.publish_members()
@@ -226,7 +230,13 @@ class Leader:
         proposers = [self._add_commit, self._add_membership_change][:: -1 if self._was_commit_last else 1]
         any(
             propose(draft)
-            for propose in (self._add_revision, self.controls.add_command, *proposers, self._add_floor)
+            for propose in (
+                self._add_revision,
+                self.rollbacks.add_change,
+                self.controls.add_command,
+                *proposers,
+                self._add_floor,
+            )
         )
         self._was_commit_last = schema.HEAD_KEY in draft.counters
         self.sequencer.add_accepted_batches(draft)
@@ -239,7 +249,7 @@ class Leader:
 
     def _add_revision(self, draft: Draft) -> bool:
         """A revision discards the running step, so it waits for the next commit if one is coming."""
-        if not self.revisions.is_due:
+        if not self.revisions.is_due or self.state.get_pending_rollback():
             return False
         is_running = self.health.get_job_state(self.health.find_halt()) is JobState.RUNNING
         is_commit_coming = is_running and self.state.head < self.clock.runnable_step
@@ -247,7 +257,8 @@ class Leader:
             return False
         return self.revisions.add_revision(draft)
 
-    def _handle_revision(self) -> None:
+    def _handle_new_plans(self) -> None:
+        self.clock.limit_runnable_steps(get_last_runnable_step(self.state))
         self.committer.discard_votes()
         self.assignments.discard_steps()
         self._views.publish_members()
@@ -262,6 +273,8 @@ class Leader:
             if not (math.isfinite(record.reduction.loss) and math.isfinite(record.reduction.squared_norm)):
                 count = progress.non_finite_step_count + 1
                 progress = replace(progress, non_finite_step_count=count, last_non_finite_step=record.step)
+            if (rollback := record.spec.rollback) is not None:
+                progress = replace(progress, rollbacks=(*progress.rollbacks, (rollback.version, record.step)))
             draft.counters[schema.HEAD_KEY] = record.step
             draft.puts[get_step_key(schema.COMMIT_PREFIX, record.step)] = encode_value(record)
             draft.deletes.append(get_step_key(schema.BATCH_PREFIX, record.step))

@@ -1,0 +1,78 @@
+"""`livestage rollback`."""
+
+import itertools
+import re
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from livestage.cli.options import ConfigOption, JsonOption, create_client
+from livestage.cli.output import print_json, show_phases
+from livestage.protocol.errors import InvalidInputError
+
+app = typer.Typer()
+
+
+def parse_steps(text: str, allowed: range) -> range:
+    match = re.fullmatch(r"([0-9]{1,18})(?:-([0-9]{1,18}))?", text)
+    steps = range(int(match[1]), int(match[2] or match[1]) + 1) if match else range(0)
+    if not (steps and steps[0] in allowed and steps[-1] in allowed):
+        raise InvalidInputError(
+            f"--retrain {text!r}: expected STEP or FIRST-LAST, from {allowed.start} to {allowed.stop - 1}"
+        )
+    return steps
+
+
+@app.command()
+def roll_back_job(
+    to_step: Annotated[int, typer.Option(min=0, help="The step from whose state training continues.")],
+    retrained: Annotated[
+        list[str] | None,
+        typer.Option("--retrain", metavar="FIRST-LAST", help="Train on these later steps' batches again."),
+    ] = None,
+    is_confirmed: Annotated[bool, typer.Option("--yes", help="Do not ask first.")] = False,
+    from_snapshot: Annotated[
+        Path | None, typer.Option(help="Replay from this full-state export, of that step or an earlier one.")
+    ] = None,
+    work_directory: Annotated[
+        Path | None,
+        typer.Option(exists=True, file_okay=False, help="Where to put the temporary copy of the log."),
+    ] = None,
+    config: ConfigOption = None,
+    is_json: JsonOption = False,
+) -> None:
+    """Continue the job from an earlier step's state. Run it on a host that has the model's packages."""
+    with create_client(config) as client:
+        status = client.get_status()
+        if to_step > status.head:
+            raise InvalidInputError(f"--to-step {to_step}: the last committed step is {status.head}")
+        if (log := client.get_log_info()).first_step > 1 and to_step < (log.base_step or 0):
+            raise InvalidInputError(f"--to-step {to_step}: the log was trimmed up to step {log.base_step}")
+        ranges = [parse_steps(text, range(to_step + 1, status.head + 1)) for text in retrained or ()]
+        if not is_confirmed:
+            question = (
+                f"Discard what job {status.job_name!r} has learned in steps {to_step + 1} to {status.head}, "
+                "and skip the batches that are queued when the rollback starts?"
+            )
+            typer.confirm(question, abort=True, err=True)
+        from livestage.client.rollback import restore_images, retrain_steps
+        from livestage.replay.recovery import rebuild_states
+
+        with show_phases() as report_progress:
+            result = rebuild_states(client, to_step, from_snapshot, work_directory, report_progress)
+            steps = restore_images(
+                client,
+                to_step,
+                result.images,
+                on_progress=lambda sent, total: report_progress("Sending MB", sent >> 20, total >> 20),
+            )
+        batch_count = retrain_steps(client, sorted(set(itertools.chain(*ranges))), f"retrain-{steps.start}")
+    if is_json:
+        print_json(
+            {"step": steps.start, "last_skipped_step": steps[-1], "retrained_batch_count": batch_count}
+        )
+    else:
+        print(f"Step {steps.start} has the state of step {to_step}. Training continues at step {steps.stop}.")
+        if ranges:
+            print(f"{batch_count} batches were submitted again.")

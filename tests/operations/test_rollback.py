@@ -1,0 +1,49 @@
+"""`livestage rollback` on a real cluster."""
+
+import pytest
+import safetensors.torch
+import torch
+
+from livestage.protocol.status import JobState
+from livestage.testbed.cluster import LocalCluster
+from tests.commands import read_json, run_command
+from tests.operations.helpers import commit_batches, create_batch, create_job
+
+pytestmark = pytest.mark.cluster
+
+
+def test_rollback_restores_a_state_skips_queued_batches_retrains_and_replays(tmp_path):
+    def export_state():
+        client.export_snapshot(tmp_path / "state.safetensors", full_state=True)
+        return safetensors.torch.load((tmp_path / "state.safetensors").read_bytes())
+
+    def assert_state(expected):
+        torch.testing.assert_close(export_state(), expected, rtol=0, atol=0)
+
+    with LocalCluster(tmp_path / "cluster", create_job(stage_count=2, holders_per_stage=3), 6) as cluster:
+        client, states = cluster.client, {}
+        for step in (2, 4, 6):
+            commit_batches(client, 2)
+            states[step] = export_state()
+        for sequence in (7, 8):
+            client.submit_batch(create_batch(sequence, is_poisoned=True), "test", sequence)
+        cluster.wait_for_status(lambda status: status.state is JobState.HALTED)
+        assert "is 6" in run_command("rollback", "--to-step", 7, cluster=cluster, exit_code=1).stderr
+        run_command("rollback", "--to-step", 2, cluster=cluster, exit_code=1, input="n\n")
+
+        result = read_json("rollback", "--to-step", 2, "--retrain", "3-4", "--yes", cluster=cluster)
+        assert result == {"step": 7, "last_skipped_step": 8, "retrained_batch_count": 2}
+        client.wait_for_commit(10, 30)
+        assert_state(states[4])
+
+        client.pause_training()
+        assert read_json("rollback", "--to-step", 6, "--yes", cluster=cluster)["step"] == 11
+        cluster.kill_nodes(cluster.worker_names)
+        for name in cluster.worker_names:
+            cluster.start_node(name)
+        assert_state(states[6])
+        client.resume_training()
+        commit_batches(client, 1)
+        client.copy_log(tmp_path / "log")
+        run_command("replay", tmp_path / "log", "--output", tmp_path / "replayed.safetensors", "--full-state")
+        assert_state(safetensors.torch.load_file(tmp_path / "replayed.safetensors"))
