@@ -52,3 +52,9 @@ Two votes are not enough for this step: a third holder could not compute it, and
 all holders have voted and no exit is unconfirmed, and no learner before it is promoted.
 
 The simulator found that a resume during a pending rollback was logged one step late if that rollback was then cancelled.
+
+## Spikes
+
+The limits could live in each stage's state, since all stages see the same total. But status must report spikes without the guard too, so the leader
+needs the averages anyway. It keeps them with the commit's progress, and puts the limits in the plan. A plan must not change once a view has
+listed it, so step n's limit uses the steps up to n - 2. The guard is off by default: a real surge in traffic is what a forecaster should learn.

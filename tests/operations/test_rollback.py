@@ -1,8 +1,10 @@
-"""`livestage rollback` on a real cluster."""
+"""`livestage rollback` and `spike_factor` on a real cluster."""
 
+import numpy
 import pytest
 import safetensors.torch
 import torch
+from msgspec.structs import replace
 
 from livestage.protocol.status import JobState
 from livestage.testbed.cluster import LocalCluster
@@ -47,3 +49,23 @@ def test_rollback_restores_a_state_skips_queued_batches_retrains_and_replays(tmp
         client.copy_log(tmp_path / "log")
         run_command("replay", tmp_path / "log", "--output", tmp_path / "replayed.safetensors", "--full-state")
         assert_state(safetensors.torch.load_file(tmp_path / "replayed.safetensors"))
+
+
+@pytest.mark.parametrize("spike_factor", [None, 10.0])
+def test_spikes_are_reported_and_the_guard_skips_them_until_they_last(tmp_path, spike_factor):
+    spike = {"inputs": numpy.ones((4, 8), "float32"), "targets": numpy.full((4, 1), 30, "float32")}
+    job = replace(create_job(stage_count=2), spike_factor=spike_factor)
+    with LocalCluster(tmp_path / "cluster", job, 4) as cluster:
+        client = cluster.client
+        commit_batches(client, 12)
+        assert client.get_status().spike_count == 0
+        for sequence in range(1, 41):
+            client.submit_batch(spike, "spikes", sequence)
+        client.wait_for_commit(52, 60)
+        commits = client.get_commits(12)
+        assert [commit.is_update_applied for commit in commits[1:4]] == [spike_factor is None] * 3
+        assert (commits[3].state_digests == commits[0].state_digests) == (spike_factor is not None)
+        assert commits[-1].is_update_applied
+        assert "Spikes" in run_command("status", cluster=cluster).stdout
+        client.copy_log(tmp_path / "log")
+    run_command("replay", tmp_path / "log", "--output", tmp_path / "replayed.safetensors")

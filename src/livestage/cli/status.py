@@ -101,6 +101,11 @@ def _describe_rows(status: ClusterStatus) -> Iterator[tuple[str, str]]:
             "Non-finite",
             f"{status.non_finite_step_count} updates skipped, last at step {status.last_non_finite_step}",
         )
+    if status.spike_count:
+        yield (
+            "Spikes",
+            f"{status.spike_count} in loss or gradient norm, last at step {status.last_spike_step}",
+        )
     holder_counts = " ".join(str(len(stage.holders)) for stage in status.stages)
     holders_per_stage = status.configured_holders
     target = f"the target is {holders_per_stage}"

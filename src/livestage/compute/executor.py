@@ -362,7 +362,7 @@ class TorchStageExecutor:
 
     def _apply_update(self, total: Reduction) -> None:
         passes, state = self.passes, self.built.state
-        if passes.spec.is_skipped or not (math.isfinite(total.loss) and math.isfinite(total.squared_norm)):
+        if not passes.spec.has_update(total):
             state.restore_version()
         else:
             limit = self._config.max_gradient_norm

@@ -9,6 +9,7 @@ from msgspec import Struct
 
 from livestage.coordinator.lineage import Lineage
 from livestage.coordinator.members import Member
+from livestage.coordinator.spikes import SpikeBaseline
 from livestage.protocol.commands import CommandHistory
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.records import BatchRecord, CommitRecord, ControlRecord, Revision, Rollback
@@ -102,6 +103,10 @@ class Progress(Struct, frozen=True):
     last_non_finite_step: int | None = None
     rollbacks: tuple[tuple[int, int], ...] = ()
     """Each committed rollback's restored version, and its own step."""
+    spike_count: int = 0
+    last_spike_step: int | None = None
+    spike_baselines: tuple[SpikeBaseline, SpikeBaseline] = (SpikeBaseline(), SpikeBaseline())
+    """For the next two steps. The first lacks the head, since views listed that step before the commit."""
 
 
 def encode_value(value: object) -> bytes:

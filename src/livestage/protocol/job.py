@@ -46,6 +46,12 @@ class JobConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     holders_per_stage: Annotated[int, Meta(ge=2, le=MAX_HOLDER_COUNT)] = 5
     max_lag_steps: Annotated[int, Meta(ge=1, le=64)] = 4
     max_gradient_norm: Annotated[float, Meta(gt=0)] | None = None
+    spike_factor: Annotated[float, Meta(ge=2, le=1e6)] | None = None
+    """Skips the update of a step whose loss or gradient norm exceeds this multiple of the recent average.
+
+    Off, because a real surge is a spike too. Set it if the feed can have bad batches.
+    See journal/revisions.md.
+    """
     initial_snapshot: str | None = None
     """Path of a safetensors file that replaces the seeded initial state."""
     split_points: tuple[str, ...] | UnsetType = UNSET

@@ -1,6 +1,7 @@
 """The records that define training history. Step n turns version n-1 into version n."""
 
 import enum
+import math
 import struct
 from typing import Self
 
@@ -13,6 +14,7 @@ from livestage.protocol.job import BoundaryBits, GradientBits, MatmulPrecision
 ROLLBACK_PRODUCER = "(rollback)"
 """Of the batch without rows that the leader adds if a rollback finds none queued."""
 _REDUCTION_LAYOUT = struct.Struct("<dd")
+REDUCTION_SIZE = _REDUCTION_LAYOUT.size
 
 
 class BatchRecord(Struct, frozen=True, array_like=True):
@@ -39,6 +41,35 @@ class LossMode(enum.Enum):
 
     If the microbatches' outputs cannot be joined, their losses are weighted by their rows, as before.
     """
+
+
+class Reduction(Struct, frozen=True, array_like=True):
+    """Loss and squared gradient norm, summed from the last stage toward stage 0.
+
+    Values can be NaN, so compare `encode()` results and not the structs.
+    """
+
+    loss: float = 0.0
+    squared_norm: float = 0.0
+
+    @property
+    def is_finite(self) -> bool:
+        return math.isfinite(self.loss) and math.isfinite(self.squared_norm)
+
+    def exceeds(self, limit: "Reduction | None") -> bool:
+        return limit is not None and (self.loss > limit.loss or self.squared_norm > limit.squared_norm)
+
+    def add(self, other: "Reduction") -> "Reduction":
+        return Reduction(self.loss + other.loss, self.squared_norm + other.squared_norm)
+
+    def encode(self) -> bytes:
+        # The sign and payload of a NaN depend on the instruction that produced it.
+        values = (self.loss, self.squared_norm)
+        return _REDUCTION_LAYOUT.pack(*(value if value == value else float("nan") for value in values))
+
+    @classmethod
+    def decode(cls, payload: Buffer) -> Self:
+        return cls(*_REDUCTION_LAYOUT.unpack(payload))
 
 
 class Revision(Struct, frozen=True, array_like=True):
@@ -68,6 +99,7 @@ class StepPlan(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tr
     boundary_bits: BoundaryBits = 32
     revision: Revision | None = None
     rollback: Rollback | None = None
+    spike_limit: Reduction | None = None
 
 
 class StepSpec(Struct, frozen=True, array_like=True):
@@ -115,30 +147,8 @@ class StepSpec(Struct, frozen=True, array_like=True):
     def is_skipped(self) -> bool:
         return self.microbatch_count == 0
 
-
-class Reduction(Struct, frozen=True, array_like=True):
-    """Loss and squared gradient norm, summed from the last stage toward stage 0.
-
-    Values can be NaN, so compare `encode()` results and not the structs.
-    """
-
-    loss: float = 0.0
-    squared_norm: float = 0.0
-
-    def add(self, other: "Reduction") -> "Reduction":
-        return Reduction(self.loss + other.loss, self.squared_norm + other.squared_norm)
-
-    def encode(self) -> bytes:
-        # The sign and payload of a NaN depend on the instruction that produced it.
-        values = (self.loss, self.squared_norm)
-        return _REDUCTION_LAYOUT.pack(*(value if value == value else float("nan") for value in values))
-
-    @classmethod
-    def decode(cls, payload: Buffer) -> Self:
-        return cls(*_REDUCTION_LAYOUT.unpack(payload))
-
-
-REDUCTION_SIZE = _REDUCTION_LAYOUT.size
+    def has_update(self, total: Reduction) -> bool:
+        return not self.is_skipped and total.is_finite and not total.exceeds(self.full_plan.spike_limit)
 
 
 class StageResult(Struct, frozen=True, array_like=True):
@@ -204,7 +214,7 @@ class CommitRecord(Struct, frozen=True, array_like=True):
     batch: BatchRecord
     spec: StepSpec
     reduction: Reduction
-    """The total over all stages. If a value is not finite, no stage applied the update."""
+    """The total over all stages. `spec.has_update` says whether they applied it."""
     results: tuple[StageResult, ...]
     voters: tuple[tuple[str, ...], ...]
     controls: tuple[ControlRecord, ...]

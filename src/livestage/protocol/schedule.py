@@ -11,10 +11,9 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from msgspec import UNSET
-from msgspec.structs import replace
 
 from livestage.protocol.job import JobConfig, JobManifest
-from livestage.protocol.records import BatchRecord, LossMode, Revision, Rollback, StepPlan, StepSpec
+from livestage.protocol.records import BatchRecord, LossMode, StepPlan, StepSpec
 
 _SLICE_BYTES = 1 << 20
 _MAX_SLICES_PER_SHARD = 32
@@ -84,14 +83,9 @@ def create_plan(
 
 
 def plan_step(
-    manifest: JobManifest,
-    batch: BatchRecord,
-    learning_rate_scale: float = 1.0,
-    is_skipped: bool = False,
-    revision: Revision | None = None,
-    rollback: Rollback | None = None,
+    manifest: JobManifest, batch: BatchRecord, learning_rate_scale: float = 1.0, is_skipped: bool = False
 ) -> StepSpec:
-    """Return the spec of the uncommitted step that trains on `batch`. `manifest` is that of `revision`."""
+    """Return the spec of the uncommitted step that trains on `batch`."""
     loss_mode = (
         LossMode.WHOLE_BATCH_IF_JOINABLE if manifest.microbatch_count is UNSET else LossMode.WHOLE_BATCH
     )
@@ -101,5 +95,4 @@ def plan_step(
         plan = create_plan(
             manifest.config, batch.row_count, get_max_microbatch_count(manifest), loss_mode, state_bytes
         )
-    plan = replace(plan, revision=revision, rollback=rollback)
     return StepSpec(batch.step, batch.batch_digest, batch.row_count, plan, learning_rate_scale)

@@ -221,6 +221,8 @@ class ClusterFacts(CoordinatorFacts, frozen=True, kw_only=True):
     """Each committed rollback's restored version, and its own step."""
     pending_rollback_version: int | None = None
     last_rollback_id: int = 0
+    spike_count: int = 0
+    last_spike_step: int | None = None
 
 
 class ClusterStatus(ClusterFacts, frozen=True, kw_only=True):

@@ -20,7 +20,7 @@ def summarize_commit(record: CommitRecord) -> CommitSummary:
         batch_digest=record.batch.batch_digest.hex(),
         record_hash=record.compute_hash().hex(),
         loss=loss,
-        is_update_applied=loss is not None and math.isfinite(record.reduction.squared_norm),
+        is_update_applied=record.spec.has_update(record.reduction),
         committed_unix_s=record.committed_unix_s,
         voters=record.voters,
         state_digests=tuple(result.state_digest.hex() for result in record.results),

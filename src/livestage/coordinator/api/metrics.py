@@ -93,6 +93,9 @@ def _collect_job_metrics(status: ClusterStatus) -> Iterator[Metric]:
         "Steps with a non-finite loss or gradient.",
         status.non_finite_step_count,
     )
+    yield CounterMetricFamily(
+        "livestage_spike_steps", "Steps whose loss or gradient norm spiked.", status.spike_count
+    )
 
 
 def _collect_fleet_metrics(status: ClusterStatus) -> Iterator[Metric]:

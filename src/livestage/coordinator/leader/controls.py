@@ -7,6 +7,8 @@ changes a step that may have started, and it increments the generation.
 
 from collections.abc import Callable, Sequence
 
+from msgspec.structs import replace
+
 from livestage.coordinator import schema
 from livestage.coordinator.context import Context
 from livestage.coordinator.errors import BackpressureError, ConflictError, ResultCallback
@@ -51,14 +53,15 @@ def create_step_spec(state: StoredState, step: int, manifest: JobManifest) -> St
     is_skipped = any(control.kind is ControlKind.SKIP_STEP for control in get_step_controls(state, step))
     is_skipped |= step <= state.settings.last_skipped_step
     rollback = state.get_pending_rollback()
-    return plan_step(
-        manifest,
-        state.batches[step],
-        get_learning_rate_scale(state, step),
-        is_skipped,
-        state.settings.revision,
-        rollback.target if rollback is not None and rollback.step == step else None,
+    spec = plan_step(manifest, state.batches[step], get_learning_rate_scale(state, step), is_skipped)
+    baseline = state.progress.spike_baselines[step - state.head - 1]
+    plan = replace(
+        spec.full_plan,
+        revision=state.settings.revision,
+        rollback=rollback.target if rollback is not None and rollback.step == step else None,
+        spike_limit=baseline.get_limit(manifest.config.spike_factor),
     )
+    return replace(spec, plan=plan)
 
 
 def get_last_runnable_step(state: StoredState) -> int:

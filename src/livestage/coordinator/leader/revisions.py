@@ -6,9 +6,6 @@ A proposal exists only in this leader's memory, for as long as its client repeat
 transaction stores the revision and increments the generation, so no step mixes two revisions.
 """
 
-from collections.abc import Callable
-
-from livestage.coordinator import schema
 from livestage.coordinator.context import Context
 from livestage.coordinator.errors import ConflictError
 from livestage.coordinator.leader.commands import add_settings
@@ -25,15 +22,12 @@ from livestage.protocol.timeouts import TIMEOUTS
 
 
 class Revisions:
-    def __init__(
-        self, context: Context, state: StoredState, fleet: Fleet, on_applied: Callable[[], None]
-    ) -> None:
+    def __init__(self, context: Context, state: StoredState, fleet: Fleet) -> None:
         self.proposal: Proposal | None = None
         self.is_due = False
         self._context = context
         self._state = state
         self._fleet = fleet
-        self._on_applied = on_applied
         self._proposed_manifest = context.manifest
         self._request_time = 0.0
 
@@ -75,7 +69,6 @@ class Revisions:
             self.is_due = False
             return False
         add_settings(draft, state, revision=proposal.revision, revision_step=state.head + 1)
-        draft.counters[schema.GENERATION_KEY] = state.generation + 1
         draft.on_applied.append(self._handle_applied)
         return True
 
@@ -89,7 +82,6 @@ class Revisions:
             f"An operator applied revision {context.manifest.revision} from step {settings.revision_step}: "
             + changes,
         )
-        self._on_applied()
 
     def _rejects_queued_batches(self) -> bool:
         return self._state.tail > self._state.head and not accepts_schema(

@@ -5,11 +5,8 @@
 A rollback whose client falls silent is cancelled, and the step then trains on its batch after all.
 """
 
-from collections.abc import Callable
-
 from msgspec.structs import replace
 
-from livestage.coordinator import schema
 from livestage.coordinator.context import Context
 from livestage.coordinator.errors import ConflictError
 from livestage.coordinator.leader.commands import add_settings
@@ -25,13 +22,10 @@ EMPTY_BATCH = (2).to_bytes(8, "little") + b"{}"
 
 
 class Rollbacks:
-    def __init__(
-        self, context: Context, state: StoredState, sequencer: Sequencer, on_applied: Callable[[], None]
-    ) -> None:
+    def __init__(self, context: Context, state: StoredState, sequencer: Sequencer) -> None:
         self._context = context
         self._state = state
         self._sequencer = sequencer
-        self._on_applied = on_applied
         self._requested: tuple[RollbackRequest, Rollback] | None = None
         self._request_time = context.get_time()
 
@@ -72,9 +66,7 @@ class Rollbacks:
         def handle_applied() -> None:
             self._requested = None
             self._context.report_incident("control", message)
-            self._on_applied()
 
         add_settings(draft, state, rollback=stored)
-        draft.counters[schema.GENERATION_KEY] = state.generation + 1
         draft.on_applied.append(handle_applied)
         return True

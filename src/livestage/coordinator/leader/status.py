@@ -72,6 +72,8 @@ def collect_facts(
         useful_compute_share=_compute_useful_share(stages, workers, context.job.data_parallel_size),
         stages=stages,
         revision=context.manifest.revision or 0,
+        spike_count=state.progress.spike_count,
+        last_spike_step=state.progress.last_spike_step,
         rollbacks=state.progress.rollbacks,
         pending_rollback_version=pending.target.version
         if (pending := state.get_pending_rollback())

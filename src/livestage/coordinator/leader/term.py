@@ -21,6 +21,7 @@ from livestage.coordinator.leader.fleet import Fleet
 from livestage.coordinator.leader.health import Health
 from livestage.coordinator.leader.membership import Membership, MembershipChange
 from livestage.coordinator.leader.migrations import Migrations
+from livestage.coordinator.leader.progress import add_commit
 from livestage.coordinator.leader.reruns import Reruns
 from livestage.coordinator.leader.revisions import Revisions
 from livestage.coordinator.leader.rollbacks import Rollbacks
@@ -76,8 +77,8 @@ class Leader:
         self.committer = Committer(context, state, self.fleet, log)
         self.tickets = TicketIssuer(context, state)
         self.controls = Controls(context, state, self.committer.discard_votes)
-        self.revisions = Revisions(context, state, self.fleet, self._handle_new_plans)
-        self.rollbacks = Rollbacks(context, state, self.sequencer, self._handle_new_plans)
+        self.revisions = Revisions(context, state, self.fleet)
+        self.rollbacks = Rollbacks(context, state, self.sequencer)
         self.migrations = Migrations(context, state, self.fleet)
         self.health = Health(context, state, peers, self.fleet, self.clock, self.committer)
         self.assignments = Assignments(context, state, self.fleet, self.clock, self.committer, self.health)
@@ -230,13 +231,7 @@ class Leader:
         proposers = [self._add_commit, self._add_membership_change][:: -1 if self._was_commit_last else 1]
         any(
             propose(draft)
-            for propose in (
-                self._add_revision,
-                self.rollbacks.add_change,
-                self.controls.add_command,
-                *proposers,
-                self._add_floor,
-            )
+            for propose in (self._add_new_plans, self.controls.add_command, *proposers, self._add_floor)
         )
         self._was_commit_last = schema.HEAD_KEY in draft.counters
         self.sequencer.add_accepted_batches(draft)
@@ -246,6 +241,14 @@ class Leader:
             self.sequencer.add_archived_records(draft)
         if draft.counters:
             self._write_time = self.context.get_time()
+
+    def _add_new_plans(self, draft: Draft) -> bool:
+        if not (self._add_revision(draft) or self.rollbacks.add_change(draft)):
+            return False
+        self._add_progress(draft, replace(self.state.progress, spike_baselines=Progress().spike_baselines))
+        draft.counters[schema.GENERATION_KEY] = self.state.generation + 1
+        draft.on_applied.append(self._handle_new_plans)
+        return True
 
     def _add_revision(self, draft: Draft) -> bool:
         """A revision discards the running step, so it waits for the next commit if one is coming."""
@@ -270,11 +273,7 @@ class Leader:
             return False
         if (record := self.committer.propose_commit()) is not None:
             progress = replace(state.progress, retention_floor=self._compute_retention_floor())
-            if not (math.isfinite(record.reduction.loss) and math.isfinite(record.reduction.squared_norm)):
-                count = progress.non_finite_step_count + 1
-                progress = replace(progress, non_finite_step_count=count, last_non_finite_step=record.step)
-            if (rollback := record.spec.rollback) is not None:
-                progress = replace(progress, rollbacks=(*progress.rollbacks, (rollback.version, record.step)))
+            progress = add_commit(progress, record, self.context.job.spike_factor)
             draft.counters[schema.HEAD_KEY] = record.step
             draft.puts[get_step_key(schema.COMMIT_PREFIX, record.step)] = encode_value(record)
             draft.deletes.append(get_step_key(schema.BATCH_PREFIX, record.step))

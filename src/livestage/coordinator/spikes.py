@@ -1,0 +1,35 @@
+"""The usual loss and gradient norm, against which a step counts as a spike."""
+
+import math
+
+from msgspec import Struct
+
+from livestage.protocol.records import Reduction
+
+REPORTED_SPIKE_FACTOR = 10.0
+"""For a job without `spike_factor`."""
+MIN_SAMPLE_COUNT = 10
+MAX_SAMPLE_COUNT = 20
+
+
+class SpikeBaseline(Struct, frozen=True, array_like=True):
+    """Moving averages of the absolute loss and of the gradient norm."""
+
+    sample_count: int = 0
+    loss: float = 0.0
+    norm: float = 0.0
+
+    def get_limit(self, factor: float | None) -> Reduction | None:
+        if factor is None or self.sample_count < MIN_SAMPLE_COUNT or not (self.loss and self.norm):
+            return None
+        norm = factor * self.norm
+        return Reduction(factor * self.loss, norm * norm)
+
+    def add_sample(self, total: Reduction, factor: float) -> "SpikeBaseline":
+        """A spike counts only up to the limit, so it hides no further one, and a lasting rise is accepted."""
+        limit = self.get_limit(factor) or Reduction(math.inf, math.inf)
+        loss, norm = min(abs(total.loss), limit.loss), math.sqrt(min(total.squared_norm, limit.squared_norm))
+        count = min(self.sample_count + 1, MAX_SAMPLE_COUNT)
+        return SpikeBaseline(
+            count, self.loss + (loss - self.loss) / count, self.norm + (norm - self.norm) / count
+        )
