@@ -254,9 +254,14 @@ class Leader:
         """A revision discards the running step, so it waits for the next commit if one is coming."""
         if not self.revisions.is_due or self.state.get_pending_rollback():
             return False
-        is_running = self.health.get_job_state(self.health.find_halt()) is JobState.RUNNING
-        is_commit_coming = is_running and self.state.head < self.clock.runnable_step
-        if is_commit_coming and not self._was_commit_last and self.health.get_stuck_time() is None:
+        job_state = self.health.get_job_state(self.health.find_halt())
+        is_progressing = job_state is JobState.RUNNING and self.health.get_stuck_time() is None
+        # A lower target of holders could cancel the copy for which the step waits.
+        is_copying = job_state is not JobState.HALTED and any(
+            w.is_live and w.version < self.state.head for stage in self.fleet.stages for w in stage.learners
+        )
+        is_step_running = self.state.head < self.clock.runnable_step and not self._was_commit_last
+        if is_step_running and (is_progressing or is_copying):
             return False
         return self.revisions.add_revision(draft)
 
