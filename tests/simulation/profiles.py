@@ -327,7 +327,8 @@ def run_seed(
         simulation.cluster.network.traced_types = traced_messages
         try:
             check_floor_periodically(simulation)
-            if seed >= FIRST_REVISED_SEED:
+            # Fewer shards retire holders, whose disks can end a stage loss, and cancel migrations.
+            if seed >= FIRST_REVISED_SEED and profile not in ("stage_loss", "failed_migration"):
                 simulation.updater = Updater(simulation.cluster)
             PROFILES[profile][1](simulation)
         except Violation as error:
