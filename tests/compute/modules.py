@@ -10,7 +10,7 @@ from torch import nn
 from torch.utils.checkpoint import checkpoint
 
 from livestage.compute.model import ModuleModel
-from tests.compute.components import LENGTH, WIDTH, Dense
+from tests.compute.components import LENGTH, WIDTH, Counter, Dense
 from tests.compute.composed import Composed
 
 Pair = collections.namedtuple("Pair", ["hidden", "gate"])
@@ -180,6 +180,77 @@ class Tied(Residual):
     def __init__(self):
         super().__init__()
         self.head.weight = self.blocks[0].linear.weight
+
+
+class TiedThreeTimes(Tied):
+    """A middle stage uses one parameter, and owns another."""
+
+    def __init__(self):
+        super().__init__()
+        self.blocks[2].linear.weight = self.head.weight
+        self.head.bias = self.blocks[1].linear.bias
+
+
+class FunctionalHead(Residual):
+    def forward(self, values):
+        return super().forward(values) @ self.blocks[0].linear.weight + self.positions
+
+
+class RepeatedBlock(Residual):
+    def forward(self, values):
+        return self.blocks[0](super().forward(values))
+
+
+class FrozenTied(Tied):
+    def __init__(self):
+        super().__init__()
+        self.head.weight.requires_grad_(False)
+
+
+class HookedTied(Tied):
+    def __init__(self):
+        super().__init__()
+        self.head.weight.register_hook(lambda gradient: gradient / (gradient.norm() + 0.01))
+
+
+class WrittenTied(Tied):
+    def __init__(self):
+        super().__init__()
+        self.head.register_forward_pre_hook(self.clamp_weight)
+
+    @staticmethod
+    def clamp_weight(layer, arguments):
+        layer.weight.data.clamp_(-0.1, 0.1)
+
+
+class RegularizedTied(Residual):
+    class Block(Dense):
+        def forward(self, values):
+            return super().forward(values) / sum(parameter.norm() for parameter in self.parameters())
+
+    def __init__(self):
+        super().__init__(self.Block)
+        self.blocks[3].linear.weight = self.blocks[0].linear.weight
+
+
+class TiedOnlyHead(Tied):
+    def __init__(self):
+        super().__init__()
+        self.head.bias = None
+
+
+class SharedBuffer(Residual):
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("scale", torch.ones(WIDTH))
+
+    def forward(self, values):
+        return super().forward(values * self.scale) * self.scale
+
+
+class CountingBlocks(Residual):
+    def __init__(self):
+        super().__init__(Counter)
 
 
 class AppendingLayers(Residual):

@@ -68,3 +68,21 @@ class LanguageModel(ModuleModel):
 class WeightedLanguageModel(LanguageModel):
     def compute_loss_weight(self, batch):
         return batch["mask"][:, 1:].sum()
+
+
+class TiedLanguageModel(WeightedLanguageModel):
+    snapshot_names: ClassVar = {}
+
+    def build_module(self):
+        if self.architecture == "t5":
+            sizes = {"d_model": 16, "d_kv": 8, "d_ff": 32, "num_layers": 2, "num_heads": 2}
+            config = transformers.T5Config(vocab_size=VOCABULARY_SIZE, dropout_rate=0.0, **sizes)
+            return transformers.T5ForConditionalGeneration(config)
+        config = create_config(self.architecture, tie_word_embeddings=True)
+        return transformers.AutoModelForCausalLM.from_config(config)
+
+    build_unsplit = build_module
+
+    def get_inputs(self, batch):
+        decoder_inputs = {"decoder_input_ids": batch["tokens"]} if self.architecture == "t5" else {}
+        return super().get_inputs(batch) | decoder_inputs

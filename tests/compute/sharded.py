@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from torch import nn
 
 from livestage.compute.model import ModuleModel
-from tests.compute import composed, hazards, models, process_state
+from tests.compute import composed, hazards, models, modules, process_state
 from tests.compute.components import WIDTH, Dense
 
 
@@ -16,6 +16,30 @@ class RowWeighted:
 
 class Composed(RowWeighted, composed.Composed):
     pass
+
+
+class Unmodified(RowWeighted, modules.Unmodified):
+    def __init__(self, module_class, optimizer="adamw", scheduler="none"):
+        super().__init__(module_class)
+        self.loss, self.optimizer, self.scheduler = "squared", optimizer, scheduler
+
+
+class TiedSequential(Composed):
+    def build_unsplit(self):
+        layers = super().build_unsplit()
+        layers[-1].linear.weight = layers[0].linear.weight
+        return layers.append(layers[1])
+
+
+class WideTiedSequential(Composed):
+    """Its tied layers are wide enough for int8 products."""
+
+    def build_unsplit(self):
+        layers = nn.Sequential(
+            nn.Linear(WIDTH, 64), *(nn.Linear(64, 64) for _ in range(4)), nn.Linear(64, WIDTH)
+        )
+        layers[4].weight = layers[1].weight
+        return layers
 
 
 class ProcessModel(RowWeighted, process_state.ProcessModel):

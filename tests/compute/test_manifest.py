@@ -68,8 +68,8 @@ for directory in sys.argv[1:]:
     assert first == second != edited
 
 
-@pytest.mark.parametrize("split", ["helper", "factories", "slice"])
-def test_weights_tied_across_stages_are_refused(split):
+@pytest.mark.parametrize("split", ["factories", "slice"])
+def test_ties_that_the_split_cannot_see_are_refused(split):
     with pytest.raises(
         InvalidInputError, match=r"'0.weight' and '1.weight' are one tensor tied across stages"
     ):
@@ -154,8 +154,6 @@ def test_successor_job_continues_with_the_optimizer_state(tmp_path, optimizer):
         pipeline.run_step(create_batch(3))
     assert successor.digests == original.digests
 
-    with pytest.raises(InvalidInputError, match="optimizer state for 3 stages, but stage_count is 2"):
-        build_manifest(replace(job, stage_count=2))
     with pytest.raises(InvalidInputError, match="but the model has Adagrad"):
         build_manifest(replace(job, options={"optimizer": "adagrad"}))
     with pytest.raises(InvalidInputError, match=r"0\.weight"):

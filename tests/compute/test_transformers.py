@@ -79,6 +79,23 @@ def test_job_starts_from_a_tied_bfloat16_checkpoint(tmp_path, pretrained):
     assert_equals_unsplit(pipeline, [pretrained.create_token_batch(seed) for seed in range(2)], tmp_path)
 
 
+@pytest.mark.parametrize(("architecture", "shard_count"), [("llama", 1), ("gpt2", 2), ("bert", 1), ("t5", 2)])
+def test_tied_embeddings_equal_the_unsplit_model(tmp_path, pretrained, architecture, shard_count):
+    original = pretrained.TiedLanguageModel(architecture).build_module()
+    original.save_pretrained(tmp_path)
+    job = replace(
+        LANGUAGE_JOB,
+        model="tests.compute.pretrained:TiedLanguageModel",
+        data_parallel_size=shard_count,
+        max_gradient_norm=0.5,
+        initial_snapshot=str(tmp_path / "model.safetensors"),
+        options={"architecture": architecture},
+    )
+    pipeline = start_pipeline(job)
+    torch.testing.assert_close(pipeline.load_weights(tmp_path), dict(original.state_dict()), rtol=0, atol=0)
+    assert_equals_unsplit(pipeline, [pretrained.create_token_batch(seed) for seed in range(3)], tmp_path)
+
+
 def test_core_does_not_import_transformers():
     modules = "livestage.compute.check.job_check, livestage.replay"
     code = f"import sys, {modules}; sys.exit('transformers' in sys.modules)"

@@ -109,7 +109,8 @@ class SettingsSearch:
             stage.samples[config.matmul_precision],
         )
         shard_rows, largest = count * microbatch_rows, samples[-1]
-        size_factor = shard_rows / largest.row_count * config.boundary_bits / 32
+        bits_factor = config.boundary_bits / 32
+        size_factor = shard_rows / largest.row_count * bits_factor
         # Beyond the largest sample, a pass takes time in proportion to its rows.
         sampled_rows = min(microbatch_rows, largest.row_count)
         pass_factor = shard_rows / sampled_rows
@@ -119,8 +120,12 @@ class SettingsSearch:
         )
         costs = StageCosts(
             state_bytes=stage.state_bytes,
-            activation_bytes=round(largest.activation_bytes * size_factor),
-            gradient_bytes=round(largest.gradient_bytes * size_factor),
+            activation_bytes=round(
+                largest.activation_bytes * size_factor + largest.tied_weight_bytes * bits_factor
+            ),
+            gradient_bytes=round(
+                largest.gradient_bytes * size_factor + largest.tied_gradient_bytes * bits_factor
+            ),
             forward_s=pass_factor
             * _interpolate([(item.row_count, item.forward_s) for item in samples], sampled_rows),
             backward_s=pass_factor

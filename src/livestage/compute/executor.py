@@ -23,6 +23,7 @@ from livestage.compute.numerics import activate_profile, get_core_count
 from livestage.compute.partition.stage import ModuleStage
 from livestage.compute.state.attributes import StoredAttributes
 from livestage.compute.state.images import ImagePool
+from livestage.compute.state.resplit import create_resplit_image
 from livestage.compute.state.stage_state import StageState
 from livestage.compute.state.successor import create_successor_image
 from livestage.compute.step.dense_block import is_built_in_forecaster
@@ -164,17 +165,21 @@ class TorchStageExecutor:
             state.initialize(None)
         else:
             with SnapshotReader(Path(self._config.initial_snapshot)) as reader:
-                if not reader.is_full_state:
-                    state.initialize(reader)
-                elif reader.stage_count == self._config.stage_count:
-                    self.load(create_successor_image(state, reader.read_image(self._stage)))
+                if reader.is_full_state:
+                    self.load(self._read_successor_image(reader))
                 else:
-                    raise InvalidInputError(
-                        f"initial_snapshot has optimizer state for {reader.stage_count} stages, but "
-                        f"stage_count is {self._config.stage_count}; resplit a weights-only export"
-                    )
+                    state.initialize(reader)
         self._has_version = True
         return state.image.descriptor.compute_state_digest()
+
+    def _read_successor_image(self, reader: SnapshotReader) -> StateImage:
+        state, stage = self.built.state, self._stage
+        names = [name for entry in state.module_state.entries for name in (entry.name, *entry.aliases)]
+        if reader.stage_count == self._config.stage_count and reader.list_module_tensors(stage) == names:
+            return create_successor_image(state, reader.read_image(stage))
+        layers = self._config.stage_layers or ()
+        other_layers = {name for other in layers for name in other if name not in layers[stage]}
+        return create_resplit_image(state, reader, other_layers)
 
     def load(self, image: StateImage) -> None:
         if not self._is_built:

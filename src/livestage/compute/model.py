@@ -1,6 +1,7 @@
 """The interface between a user's PyTorch model and the pipeline."""
 
 import abc
+import bisect
 import contextlib
 import importlib
 import inspect
@@ -16,6 +17,7 @@ from livestage.compute.guards.global_flags import lock_profile
 from livestage.compute.guards.host_inputs import LoadingInputs
 from livestage.compute.guards.interception import rebind_imported_functions
 from livestage.compute.partition.stage import build_module_stage
+from livestage.compute.partition.tied_parameters import ParameterUse, tie_parameters
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig
 
@@ -153,13 +155,21 @@ def split_sequential(
     modules = OrderedDict(
         (name, layer if isinstance(layer, nn.Module) else layer()) for name, layer in selected
     )
-    _check_no_tied_weights(named_layers, modules)
+    _check_no_shared_buffers(named_layers, modules)
     module = StageSequential(modules)
     module.unpacks_tuples = not isinstance(layers, nn.Sequential)
+    uses = (
+        ParameterUse(bisect.bisect_right(boundaries, index), name, owner, parameter)
+        for index, (prefix, layer) in enumerate(named_layers)
+        if isinstance(layer, nn.Module)
+        for path, owner in layer.named_modules(prefix=prefix, remove_duplicate=False)
+        for name, parameter in owner.named_parameters(path, remove_duplicate=False)
+    )
+    tie_parameters(module, stage, uses)
     return module
 
 
-def _check_no_tied_weights(named_layers: list[tuple[str, Any]], modules: Mapping[str, nn.Module]) -> None:
+def _check_no_shared_buffers(named_layers: list[tuple[str, Any]], modules: Mapping[str, nn.Module]) -> None:
     own_names = {
         id(tensor): name
         for prefix, module in modules.items()
@@ -168,14 +178,14 @@ def _check_no_tied_weights(named_layers: list[tuple[str, Any]], modules: Mapping
     for prefix, layer in named_layers:
         if prefix not in modules and isinstance(layer, nn.Module):
             for name, tensor in layer.state_dict(prefix=f"{prefix}.", keep_vars=True).items():
-                if id(tensor) in own_names:
+                if id(tensor) in own_names and not isinstance(tensor, nn.Parameter):
                     raise create_tied_weights_error(own_names[id(tensor)], name)
 
 
 def create_tied_weights_error(first_name: str, second_name: str) -> InvalidInputError:
     return InvalidInputError(
-        f"{first_name!r} and {second_name!r} are one tensor tied across stages; "
-        "untie them or put both in the same stage"
+        f"{first_name!r} and {second_name!r} are one tensor tied across stages; put both in one stage. "
+        "Stages can share only a parameter, of a ModuleModel or of split_sequential's nn.Sequential"
     )
 
 

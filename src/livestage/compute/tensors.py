@@ -54,6 +54,8 @@ class PayloadLayout(TypedDict, total=False):
     """The next stage receives these views of the tensors."""
     batch: dict[str, bool]
     """The last of the received tensors are these of the batch. A true value marks an edited one."""
+    tied: dict[str, memoryview]
+    """The weights or gradients of parameters that several stages use, each as a payload of its own."""
 
 
 _PAYLOAD_ENCODER = msgspec.msgpack.Encoder()
@@ -110,9 +112,12 @@ def encode_payload(
     return _PAYLOAD_ENCODER.encode([*items, layout] if layout else items)
 
 
-def encode_gradients(tensors: Sequence[torch.Tensor | None], bits: BoundaryBits) -> bytes:
+def encode_gradients(
+    tensors: Sequence[torch.Tensor | None], bits: BoundaryBits, layout: PayloadLayout | None = None
+) -> bytes:
     """Like `encode_payload`, but `bits` applies to every float32 tensor."""
-    return _PAYLOAD_ENCODER.encode([None if item is None else _encode_tensor(item, bits) for item in tensors])
+    items = [None if tensor is None else _encode_tensor(tensor, bits) for tensor in tensors]
+    return _PAYLOAD_ENCODER.encode([*items, layout] if layout else items)
 
 
 def _round_to_bfloat16(values: torch.Tensor) -> torch.Tensor:

@@ -165,6 +165,10 @@ class SnapshotReader:
     def tensor_names(self) -> list[str]:
         return list(self._tensors)
 
+    def list_weight_names(self) -> list[str]:
+        """Return the keys of the stored `state_dict`."""
+        return [name for name in self._tensors if not (self.is_full_state and name.startswith("livestage/"))]
+
     def get_state_digests(self) -> list[bytes]:
         """Return the state digest that the metadata records for each stage. `read_image` checks it."""
         return [bytes.fromhex(stage.state_digest) for stage in self._stages]
@@ -200,8 +204,8 @@ class SnapshotReader:
         if self._file.readinto(target) != len(target):
             raise CorruptDataError(f"snapshot {str(self.path)!r} ends inside tensor {name!r}")
 
-    def read_image(self, stage: int) -> StateImage:
-        """Rebuild one stage's image from a full-state snapshot, and check its digest."""
+    def get_trailer(self, stage: int) -> StateTrailer:
+        """Return the trailer of one stage's image in a full-state snapshot."""
         if stage >= self.stage_count:
             raise InvalidInputError(
                 f"snapshot {str(self.path)!r} has optimizer state for {self.stage_count} stages, so none for "
@@ -213,6 +217,11 @@ class SnapshotReader:
         layout = StateLayout(metadata.tensors)
         if sum(entry.size for entry in layout.entries) > os.fstat(self._file.fileno()).st_size:
             raise CorruptDataError(f"snapshot {str(self.path)!r}: stage {stage} is larger than the file")
+        return StateTrailer(layout, metadata.values)
+
+    def read_image(self, stage: int) -> StateImage:
+        """Rebuild one stage's image from a full-state snapshot, and check its digest."""
+        layout, metadata = self.get_trailer(stage).layout, self._stages[stage]
         trailer = layout.encode_trailer(metadata.values)
         data = allocate_buffer(layout.trailer_offset + len(trailer))
         for entry, byte_range in layout.ranges.items():

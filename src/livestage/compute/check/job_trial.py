@@ -31,6 +31,7 @@ from livestage.protocol.job import JobConfig, StageManifest
 from livestage.protocol.records import Reduction
 from livestage.protocol.state import describe_state
 from livestage.storage.snapshots import SnapshotReader
+from livestage.transport.frames import MAX_PAYLOAD_BYTES
 
 _MAX_REPORTED_NAMES = 8
 
@@ -141,6 +142,7 @@ class JobTrial:
     def _run_step(self, executor: TorchStageExecutor) -> None:
         run = run_stage_passes(executor, self._example.apply_config(self._config), self._payloads)
         self._payloads = run.outputs
+        _check_tied_weights_size(executor.built.gradients.tied.output_names, len(run.outputs[0]))
         state, guard = executor.built.state, executor.passes.guard
         executor.passes.check_passes()
         # A write that changes nothing yet, such as a norm limit, may do so in a later step.
@@ -161,15 +163,23 @@ class JobTrial:
         with SnapshotReader(path) as reader:
             self.snapshot_digests = tuple(reader.get_state_digests())
             unused = sorted(
-                set(reader.tensor_names)
+                set(reader.list_weight_names())
                 - self._registry.stages_by_name.keys()
                 - set(self.model.snapshot_names.values())
             )
-        if unused and not self.snapshot_digests:
+        if unused:
             raise InvalidInputError(
                 f"initial_snapshot {str(path)!r} has {len(unused)} tensors that the model lacks: "
                 f"{unused[:_MAX_REPORTED_NAMES]}"
             )
+
+
+def _check_tied_weights_size(names: list[str], payload_size: int) -> None:
+    if names and payload_size > MAX_PAYLOAD_BYTES:
+        raise InvalidInputError(
+            f"the first microbatch and the tied parameters {names[:_MAX_REPORTED_NAMES]} take {payload_size} "
+            f"bytes, but a stage sends at most {MAX_PAYLOAD_BYTES} at once; lower boundary_bits or untie them"
+        )
 
 
 def _check_objects_storable(state: StageState) -> None:

@@ -59,6 +59,9 @@ class MicrobatchSample(Struct, frozen=True, kw_only=True):
     backward_s: float
     weight_gradient_s: float
     """For `SAMPLE_MICROBATCH_COUNT` such microbatches."""
+    tied_weight_bytes: int = 0
+    tied_gradient_bytes: int = 0
+    """These two are sent once for each shard."""
 
 
 SAMPLE_MICROBATCH_COUNT = 2

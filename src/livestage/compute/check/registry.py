@@ -10,6 +10,7 @@ from torch import nn
 from torch.utils.weak import WeakIdKeyDictionary
 
 from livestage.compute.model import create_tied_weights_error
+from livestage.compute.partition.tied_parameters import hide_received_parameters
 from livestage.protocol.errors import InvalidInputError
 
 
@@ -37,7 +38,8 @@ class TensorRegistry:
             yield
 
     def add_stage(self, stage: int, module: nn.Module) -> None:
-        tensors: dict[str, torch.Tensor] = module.state_dict(keep_vars=True)
+        with hide_received_parameters(module):
+            tensors: dict[str, torch.Tensor] = module.state_dict(keep_vars=True)
         modules = set(module.modules())
         for name, tensor in tensors.items():
             if tensor in self._names:

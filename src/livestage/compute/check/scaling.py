@@ -23,6 +23,7 @@ from livestage.compute.check.splitting import find_microbatch_effect
 from livestage.compute.check.trial import ExampleStep, free_stage, report_model_errors, run_stage_passes
 from livestage.compute.executor import TorchStageExecutor, construct_model
 from livestage.compute.step.gradient_codec import GradientCodec
+from livestage.compute.tensors import decode_arguments
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import GradientBits, JobConfig, MatmulPrecision
@@ -134,15 +135,23 @@ def _measure_sample(
         executor.finish_backward()
         weight_gradient_durations_s.append(time.perf_counter() - start_time)
     count = example.spec.microbatch_count
+    activation, gradient = runs[0].outputs[0], runs[0].gradients[-1]
+    tied_weight_bytes, tied_gradient_bytes = map(_count_tied_bytes, (activation, gradient))
     sample = MicrobatchSample(
         row_count=example.spec.row_count // count,
-        activation_bytes=len(runs[0].outputs[0]),
-        gradient_bytes=len(runs[0].gradients[0]),
+        activation_bytes=len(activation) - tied_weight_bytes,
+        gradient_bytes=len(gradient) - tied_gradient_bytes,
+        tied_weight_bytes=tied_weight_bytes,
+        tied_gradient_bytes=tied_gradient_bytes,
         forward_s=min(min(run.forward_durations_s) for run in runs),
         backward_s=min(min(run.backward_durations_s) for run in runs),
         weight_gradient_s=min(weight_gradient_durations_s) * SAMPLE_MICROBATCH_COUNT / count,
     )
     return sample, runs[0].outputs
+
+
+def _count_tied_bytes(payload: Buffer) -> int:
+    return sum(map(len, decode_arguments(payload)[1].get("tied", {}).values())) if payload else 0
 
 
 def _measure_codec(bits: GradientBits) -> CodecProfile:

@@ -20,8 +20,16 @@ class SideChannels:
 
     def add_stage(self, stage: BuiltStage) -> None:
         """Record what the passes of the step in progress have read and written."""
-        model_nodes, modules = set(stage.state.model_nodes), set(stage.module.modules())
+        model_nodes = set(stage.state.model_nodes)
+        modules = set(stage.module.modules()) - stage.gradients.tied.shared_modules
+        stored = stage.state.stored_attributes
+        # A snapshot with another split gives each stage the attributes that any stage has written.
+        restored_paths = stored.get_carried_values().keys() - stage.state.attributes.compute_input_digests(
+            stored
+        )
         for change in stage.state.attributes.graph.find_changes():
+            if change.path in restored_paths:
+                continue
             if change.node in model_nodes:
                 self._writers.setdefault(change.path, stage.index)
             if isinstance(change.node.target, nn.Module):

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from livestage.compute.executor import TorchStageExecutor
 from livestage.compute.model import Batch, PipelineModel
 from livestage.compute.step.losses import UnsplittableError
-from livestage.compute.tensors import decode_payload, encode_gradients
+from livestage.compute.tensors import PayloadLayout, decode_arguments, decode_payload, encode_gradients
 from livestage.protocol.batches import decode_batch, encode_batch
 from livestage.protocol.digests import Buffer, compute_secure_digest
 from livestage.protocol.errors import InvalidInputError, LivestageError
@@ -115,7 +115,7 @@ def run_stage_passes(
                 received = (
                     output_gradients[index]
                     if output_gradients
-                    else _create_gradient(run.outputs[index], spec)
+                    else _create_gradient(run.outputs, index, spec, shard)
                 )
                 start_time = time.perf_counter()
                 run.gradients[index] = executor.backward(index, received)
@@ -164,14 +164,18 @@ def free_stage(executor: TorchStageExecutor) -> None:
         release_freed_memory()
 
 
-def _create_gradient(output: Buffer, spec: StepSpec) -> Buffer:
-    if not output:
+def _create_gradient(outputs: Sequence[Buffer], index: int, spec: StepSpec, shard: int) -> Buffer:
+    def convert_payload(payload: Buffer, layout: PayloadLayout | None = None) -> memoryview:
+        tensors = decode_payload(payload)
+        gradients = [item.detach() if item is not None and item.requires_grad else None for item in tensors]
+        return memoryview(encode_gradients(gradients, spec.full_plan.boundary_bits, layout))
+
+    if not outputs[index]:
         return b""
-    tensors = decode_payload(output)
-    return encode_gradients(
-        [item.detach() if item is not None and item.requires_grad else None for item in tensors],
-        spec.full_plan.boundary_bits,
-    )
+    microbatches = get_shard_microbatches(spec, shard)
+    layout = decode_arguments(outputs[microbatches[0]])[1] if index == microbatches[-1] else PayloadLayout()
+    tied = {name: convert_payload(payload) for name, payload in layout.get("tied", {}).items()}
+    return convert_payload(outputs[index], PayloadLayout(tied=tied) if tied else None)
 
 
 @contextlib.contextmanager

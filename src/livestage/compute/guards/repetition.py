@@ -47,8 +47,10 @@ def _perturb_tensor(tensor: torch.Tensor) -> torch.Tensor:
     return tensor * (1 + _PERTURBATION) + _PERTURBATION**2 if tensor.is_floating_point() else tensor
 
 
-def _perturb_payload(payload: bytes) -> bytes:
+def _perturb_payload(payload: Buffer) -> bytes:
     tensors, layout = decode_arguments(payload)
+    if "tied" in layout:
+        layout["tied"] = {name: memoryview(_perturb_payload(item)) for name, item in layout["tied"].items()}
     return encode_payload([None if tensor is None else _perturb_tensor(tensor) for tensor in tensors], layout)
 
 

@@ -79,7 +79,7 @@ def build_partial_module(
     """
     with contextlib.suppress(Exception):  # The last build raises any error that is not due to meta tensors.
         root, indices = _build_with_meta_parameters(build_module, seed, lambda index: True)
-        omitted = {index for name, index in indices.items() if not is_needed(name)}
+        omitted = set(indices.values()) - {index for name, index in indices.items() if is_needed(name)}
         if omitted != set(indices.values()):
             root = _build_with_meta_parameters(build_module, seed, omitted.__contains__)[0]
         if not any(map(is_needed, _list_meta_tensors(root))):

@@ -72,18 +72,38 @@ def _create_inputs(model: ModuleModel) -> tuple[Any, ...]:
 
 
 def _plan_layers(trace: ModuleTrace, config: JobConfig) -> tuple[tuple[str, ...], ...]:
-    stages = _read_snapshot_stages(config)
     if config.split_points is not UNSET:
         stages = _assign_used_tensors(
             trace, _locate_split_points(trace, config.split_points, config.stage_count)
         )
-    elif not stages:
-        stages = _assign_used_tensors(trace, _choose_boundaries(trace, config.stage_count))
+    else:
+        stages = _repeat_snapshot_split(trace, config) or _assign_used_tensors(
+            trace, _choose_boundaries(trace, config.stage_count)
+        )
     return _group_layers(trace, stages, config.stage_count)
 
 
+def _repeat_snapshot_split(trace: ModuleTrace, config: JobConfig) -> dict[str, set[int]]:
+    """Return each tensor's stages, or nothing unless each stage stores a used tensor in the snapshot.
+
+    A snapshot has a tied parameter only in its owner's stage, so the call order gives the other stages.
+    """
+    stages, calls = _read_snapshot_stages(config), list(trace.call_positions.values())
+    starts: dict[int, int] = {}
+    for name, (position, _) in _find_spans(trace).items():
+        for stage in stages.get(name, ()):
+            starts.setdefault(stage, max((start for start in calls if start <= position), default=0))
+    if list(starts) != list(range(config.stage_count)):
+        return {}
+    used_stages: dict[str, set[int]] = {}
+    for position, use in enumerate(trace.uses):
+        stage = bisect.bisect_right(list(starts.values())[1:], position)
+        for name in use.attribute_names if trace.is_parameter(use.name) else ():
+            used_stages.setdefault(name, set()).add(stage)
+    return stages | used_stages
+
+
 def _read_snapshot_stages(config: JobConfig) -> dict[str, set[int]]:
-    """A full-state snapshot fixes the split, which a new measurement might not repeat."""
     stages: dict[str, set[int]] = {}
     if config.initial_snapshot is not None:
         with SnapshotReader(Path(config.initial_snapshot)) as reader:
@@ -118,7 +138,7 @@ def _locate_split_points(trace: ModuleTrace, names: Sequence[str], stage_count: 
 
 
 def _find_spans(trace: ModuleTrace) -> dict[str, tuple[int, int]]:
-    """Return the first and last position of each used tensor that only one stage can have."""
+    """Return the first and last position of each used tensor that only one stage can store."""
     constants = trace.list_constant_buffers()
     spans: dict[str, tuple[int, int]] = {}
     for position, use in enumerate(trace.uses):
@@ -132,9 +152,12 @@ def _describe_tensor(trace: ModuleTrace, name: str) -> str:
 
 
 def _list_candidates(trace: ModuleTrace, stage_count: int) -> list[int]:
-    """Return the positions at which a stage can start. Those inside a repeated block are a last resort."""
-    spans = _find_spans(trace)
-    excluded = {0, len(trace.uses)}.union(*(range(first + 1, last + 1) for first, last in spans.values()))
+    """Return the positions at which a stage can start.
+
+    Those inside a repeated block, and then those between two uses of a parameter, are added only if needed.
+    """
+    all_spans = _find_spans(trace)
+    buffer_spans = {name: span for name, span in all_spans.items() if not trace.is_parameter(name)}
     inner_modules = {
         module
         for container in trace.root.modules()
@@ -143,12 +166,14 @@ def _list_candidates(trace: ModuleTrace, stage_count: int) -> list[int]:
         for module in block.modules()
         if module is not block
     }
-    for modules in (trace.call_positions.keys() - inner_modules, trace.call_positions.keys()):
-        candidates = sorted({trace.call_positions[module] for module in modules} - excluded)
-        if len(candidates) >= stage_count - 1:
-            return candidates
+    for spans in (all_spans, buffer_spans):
+        excluded = {0, len(trace.uses)}.union(*(range(first + 1, last + 1) for first, last in spans.values()))
+        for modules in (trace.call_positions.keys() - inner_modules, trace.call_positions.keys()):
+            candidates = sorted({trace.call_positions[module] for module in modules} - excluded)
+            if len(candidates) >= stage_count - 1:
+                return candidates
     message = f"stage_count is {stage_count}, but the module can have at most {len(candidates) + 1} stages"
-    if reused := {name: last - first for name, (first, last) in spans.items() if last > first}:
+    if reused := {name: last - first for name, (first, last) in buffer_spans.items() if last > first}:
         name = max(reused, key=reused.__getitem__)
         message += f"; all uses of {_describe_tensor(trace, name)} must be in one stage"
     raise InvalidInputError(message)
@@ -184,17 +209,25 @@ def balance_stages(totals: np.ndarray, stage_count: int) -> list[int]:
 
 
 def _assign_used_tensors(trace: ModuleTrace, boundaries: list[int]) -> dict[str, set[int]]:
-    stages: dict[str, set[int]] = {}
+    """A name that `forward` does not use joins the first stage that uses its tensor."""
+    tensor_stages: dict[str, set[int]] = {}
+    attribute_stages: dict[str, set[int]] = {}
     for position, use in enumerate(trace.uses):
-        stages.setdefault(use.name, set()).add(bisect.bisect_right(boundaries, position))
+        stage = bisect.bisect_right(boundaries, position)
+        tensor_stages.setdefault(use.name, set()).add(stage)
+        for name in use.attribute_names:
+            attribute_stages.setdefault(name, set()).add(stage)
     for name in _find_spans(trace):
-        if len(stages[name]) > 1:
+        if len(tensor_stages[name]) > 1 and not trace.is_parameter(name):
             raise InvalidInputError(
-                f"stages {sorted(stages[name])} would all use {_describe_tensor(trace, name)}; untie it, or "
-                "choose split_points that keep its uses in one stage"
+                f"stages {sorted(tensor_stages[name])} would all use buffer {_describe_tensor(trace, name)}; "
+                "choose split_points that keep its uses in one stage, or register a constant with "
+                "persistent=False"
             )
     return {
-        name: stages[first_name] for name, first_name in trace.first_names.items() if first_name in stages
+        name: attribute_stages.get(name, {min(tensor_stages[first_name])})
+        for name, first_name in trace.first_names.items()
+        if first_name in tensor_stages
     }
 
 

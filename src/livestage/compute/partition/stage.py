@@ -9,6 +9,7 @@ from torch import nn
 from livestage.compute.partition.absent import AbsentTensor, AbsentValueError
 from livestage.compute.partition.building import build_partial_module, iterate_tensors, replace_tensor
 from livestage.compute.partition.forward_run import ForwardRun, run_layer
+from livestage.compute.partition.tied_parameters import ParameterUse, tie_parameters
 from livestage.protocol.errors import InvalidInputError
 
 
@@ -20,7 +21,7 @@ def list_prefixes(name: str) -> list[str]:
 
 def _index_layers(stage_layers: Sequence[Sequence[str]], own_stage: int) -> dict[str, int]:
     stages = {name: stage for stage, names in enumerate(stage_layers) for name in names}
-    return stages | dict.fromkeys(stage_layers[own_stage], own_stage)  # Stages can share a constant buffer.
+    return stages | dict.fromkeys(stage_layers[own_stage], own_stage)  # Several stages can list a name.
 
 
 def _find_stage(stages_by_layer: Mapping[str, int], name: str) -> int | None:
@@ -46,6 +47,14 @@ class ModuleStage(nn.Module):
         modules, tensors = dict(root.named_modules(remove_duplicate=False)), dict(iterate_tensors(root))
         if unknown := stages.keys() - modules.keys() - tensors.keys():
             raise InvalidInputError(f"stage_layers has {min(unknown)!r}, which the module lacks")
+        layer_sets = list(map(set, stage_layers))
+        uses = [
+            ParameterUse(index, name, modules[name.rpartition(".")[0]], tensor)
+            for name, tensor in tensors.items()
+            if isinstance(tensor, nn.Parameter) and (prefixes := list_prefixes(name))
+            for index, layers in enumerate(layer_sets)
+            if not layers.isdisjoint(prefixes)
+        ]
         for name, tensor in tensors.items():
             if (owner := _find_stage(stages, name)) is None:
                 raise InvalidInputError(f"stage_layers puts {name!r} in no stage")
@@ -66,6 +75,7 @@ class ModuleStage(nn.Module):
         for name, owner in stages.items():
             self._add_member(root, name, owner == stage)
         vars(self)["_root"] = root
+        tie_parameters(self, stage, uses)
 
     def get_root(self) -> nn.Module:
         root: nn.Module = vars(self)["_root"]

@@ -32,6 +32,8 @@ def _create_weights(tensor: torch.Tensor, name: str) -> torch.Tensor:
 class TensorUse(NamedTuple):
     name: str
     """The first name of a tied tensor."""
+    attribute_names: list[str]
+    """The names of the attribute that was used. It has several if its module has."""
     elapsed_s: float
     """The compute time before this use."""
 
@@ -63,18 +65,24 @@ class ModuleTrace:
         unsaved_names = self.tensors.keys() - root.state_dict().keys()
         self._versions = {name: self.tensors[name]._version for name in unsaved_names}
         self._placeholders: dict[str, _TracedTensor] = {}
-        traced: dict[int, _TracedTensor] = {}
+        first_names: dict[int, str] = {}
+        attributes: dict[object, list[str]] = {}
         for name, tensor in self.tensors.items():
-            if id(tensor) not in traced:
-                traced[id(tensor)] = _TracedTensor.create(
-                    tensor.shape, tensor.dtype, tensor.requires_grad, name
-                )
-                traced[id(tensor)].read_values = functools.partial(self._record_use, name)
-            self.first_names[name] = traced[id(tensor)].description
-            self._placeholders[name] = traced[id(tensor)]
+            self.first_names[name] = first_names.setdefault(id(tensor), name)
+            path, _, attribute = name.rpartition(".")
+            key = (id(root.get_submodule(path)), attribute) if self.is_parameter(name) else id(tensor)
+            attributes.setdefault(key, []).append(name)
+        for names in attributes.values():
+            tensor = self.tensors[names[0]]
+            traced = _TracedTensor.create(tensor.shape, tensor.dtype, tensor.requires_grad, names[0])
+            traced.read_values = functools.partial(self._record_use, self.first_names[names[0]], names)
+            self._placeholders |= dict.fromkeys(names, traced)
         for module in root.modules():
             module.register_forward_pre_hook(self._record_call, prepend=True)
         self._insert_placeholders()
+
+    def is_parameter(self, name: str) -> bool:
+        return isinstance(self.tensors[name], nn.Parameter)
 
     def _insert_placeholders(self) -> None:
         for name, placeholder in self._placeholders.items():
@@ -83,8 +91,8 @@ class ModuleTrace:
     def _record_call(self, module: nn.Module, arguments: object) -> None:
         self.call_positions.setdefault(module, len(self.uses))
 
-    def _record_use(self, name: str) -> torch.Tensor:
-        self.uses.append(TensorUse(name, time.perf_counter() - self._start_time))
+    def _record_use(self, name: str, attribute_names: list[str]) -> torch.Tensor:
+        self.uses.append(TensorUse(name, attribute_names, time.perf_counter() - self._start_time))
         tensor = self.tensors[name]
         if tensor.is_meta:
             tensor = _create_weights(tensor, name)

@@ -32,6 +32,11 @@ class QuantizedWeights:
         for parameter, entry in self.entries.items():
             entry.quantize_stale_rows(parameter)
 
+    def bind_received_parameter(self, parameter: nn.Parameter) -> None:
+        """`parameter` has new values from another stage, which stay constant during the passes."""
+        self._image_addresses[parameter] = parameter.data_ptr()
+        self._written.add(parameter)
+
     def reserve_entry(self, parameter: nn.Parameter) -> QuantizedWeight:
         """Return the entry of `parameter`, which may be stale. Every later update and load fills it."""
         if parameter not in self.entries:

@@ -11,6 +11,7 @@ from torch import nn
 
 from livestage.compute.guards.global_variables import GlobalVariables
 from livestage.compute.model import PipelineModel
+from livestage.compute.partition.tied_parameters import find_tied_parameters, hide_received_parameters
 from livestage.compute.state.adam import (
     BlockwiseAdam,
     Gradients,
@@ -57,20 +58,23 @@ class StageState:
         revision_number: int,
     ) -> None:
         self._revision_number = revision_number
-        self.module_state = ModuleState(module)
+        with hide_received_parameters(module):
+            self.module_state = ModuleState(module)
+            self.optimizer = StageOptimizer(model, module, self.module_state.parameter_names)
         self._entries = {parameter: entry for entry, parameter in self.module_state.parameters.items()}
         self._pool = image_pool or ImagePool()
         self.quantized_weights = QuantizedWeights()
         self._snapshot_names = model.snapshot_names
         self._fills_pool = fills_pool
-        self.optimizer = StageOptimizer(model, module, self.module_state.parameter_names)
         self._reconfiguration = Reconfiguration(self.optimizer)
         self.global_variables = GlobalVariables(model, module)
+        received_parameters = set(find_tied_parameters(module).received.values())
         graph = ObjectGraph(
             {MODEL_ROOT: model, "stage": module, "optimizer": self.optimizer.optimizer},
             self.global_variables.packages,
             excluded=[
                 *module.buffers(),
+                *received_parameters,
                 *self.optimizer.list_stored_objects(),
                 *self.global_variables.list_mutable_objects(),
             ],
@@ -91,7 +95,7 @@ class StageState:
         self.foreign_parameters = {
             path: value
             for path, value in graph.objects.items()
-            if type(value) is nn.Parameter and value not in self._entries
+            if type(value) is nn.Parameter and value not in self._entries and value not in received_parameters
         }
         self._stored_attributes = StoredAttributes()
         self._has_untracked_attributes = False

@@ -16,11 +16,13 @@ from torch.overrides import TorchFunctionMode, redispatch_function
 
 from livestage.compute.numerics import compute_squared_norm
 from livestage.compute.numerics.int8 import WeightGradient
+from livestage.compute.partition.tied_parameters import TiedPayloads, find_tied_parameters
 from livestage.compute.state.quantized_weights import QuantizedWeights
 from livestage.compute.step.dense_block import FusedBlock, fuse_dense_blocks
 from livestage.compute.step.flat_gradient import FlatGradient
 from livestage.compute.step.gradient_codec import BLOCK_ELEMENT_COUNT
 from livestage.compute.step.linear import DeferredLinear, LinearMode
+from livestage.protocol.job import BoundaryBits
 
 
 class StageGradients:
@@ -28,7 +30,8 @@ class StageGradients:
 
     def __init__(self, module: nn.Module) -> None:
         self.mode = LinearMode()
-        self._parameters = list(module.parameters())
+        self.tied = find_tied_parameters(module)
+        self._parameters = [item for item in module.parameters() if not self.tied.is_received(item)]
         self.trainable_parameters: list[nn.Parameter] = []
         """As the build left them. A pass can change `requires_grad`."""
         self.packed_gradients: dict[nn.Parameter, WeightGradient] = {}
@@ -94,11 +97,26 @@ class StageGradients:
 
     def clear(self) -> None:
         self.packed_gradients.clear()
+        self.tied.release_weights()
         for parameter in self._parameters:
             parameter.grad = None
         for layer in self._layers:
             layer.inputs.clear()
             layer.output_gradients.clear()
+
+    def load_tied_weights(self, payloads: TiedPayloads) -> None:
+        self.tied.load_weights(payloads)
+        if self.mode.quantized_weights is not None:
+            for parameter in self.tied.received.values():
+                self.mode.quantized_weights.bind_received_parameter(parameter)
+
+    def sum_tied_gradients(self, payloads: TiedPayloads, bits: BoundaryBits) -> TiedPayloads:
+        """Add the next stage's `payloads` to this stage's gradients. Return those for the previous stage."""
+        self.tied.add_gradients(payloads)
+        for layer in self._layers if self.tied.received else ():
+            if self.tied.is_received(layer.weight) or self.tied.is_received(layer.bias):
+                layer.compute_gradients({})
+        return self.tied.encode_gradients(payloads, bits)
 
     def compute_deferred(self, storage: Mapping[nn.Parameter, torch.Tensor]) -> None:
         """Complete every `grad`. A deferred one is written to its tensor in `storage`, if there is one."""

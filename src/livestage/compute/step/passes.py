@@ -41,13 +41,12 @@ from livestage.compute.step.shard_limits import check_loss_weight_known
 from livestage.compute.tensors import (
     PayloadLayout,
     decode_arguments,
-    decode_payload,
     encode_gradients,
     encode_payload,
 )
 from livestage.protocol.digests import Buffer, compute_digest
 from livestage.protocol.errors import CorruptDataError, InvariantError
-from livestage.protocol.job import BoundaryBits, JobConfig
+from livestage.protocol.job import JobConfig
 from livestage.protocol.records import LossMode, StepSpec
 from livestage.protocol.schedule import StagePass, get_microbatch_rows, get_pass, get_shard_microbatches
 
@@ -198,6 +197,8 @@ class StepPasses:
         stage = self._stage
         inputs, layout = ([], PayloadLayout()) if stage.is_first else decode_arguments(activation)
         microbatch = self._microbatches[index] = _Microbatch(inputs, [], self._copy_rows(index))
+        if self._pass_count == 0:
+            stage.gradients.load_tied_weights(layout.get("tied", {}))
         blocks = stage.gradients.direct_blocks
         if blocks and (hidden := inputs[0]) is not None and blocks[0].supports_input(hidden):
             payload = self._run_direct_forward(microbatch, hidden)
@@ -215,7 +216,7 @@ class StepPasses:
 
     def _run_forward(self, index: int, layout: PayloadLayout) -> Buffer:
         stage, microbatch = self._stage, self._microbatches[index]
-        payload = b""
+        payload, output_layout = b"", None
         with self.run_model_code(Phase.FORWARD, index):
             arguments = _receive_arguments(microbatch, layout, may_be_written=not self._is_built_in)
             if stage.is_last:
@@ -234,7 +235,12 @@ class StepPasses:
                 edited_names = [name for name, is_edited in layout.get("batch", {}).items() if is_edited]
                 edits = BatchEdits(microbatch.rows, edited_names)
                 outputs = _list_tensors(self._run_module(index, arguments))
-                payload = _encode_outputs(microbatch, outputs, edits, self.spec.full_plan.boundary_bits)
+                output_layout = _select_roots(microbatch, outputs, edits)
+        if output_layout is not None:
+            bits = self.spec.full_plan.boundary_bits
+            if self._pass_count == 0 and stage.gradients.tied.output_names:
+                output_layout["tied"] = stage.gradients.tied.encode_weights(layout.get("tied", {}), bits)
+            payload = encode_payload(microbatch.roots, output_layout, bits)
         if self._is_backward_immediate:
             self._run_backward(index, microbatch.loss_gradients or [])
         return payload
@@ -343,10 +349,11 @@ class StepPasses:
         self._begin_pass(StagePass(False, index))
         microbatch = self._microbatches[index]
         input_gradients = None
+        gradients, layout = ([], PayloadLayout()) if self._stage.is_last else decode_arguments(gradient)
         if microbatch.saved_tensors:
-            input_gradients = self._run_direct_backward(microbatch, decode_payload(gradient))
+            input_gradients = self._run_direct_backward(microbatch, gradients)
         elif not self._stage.is_last:
-            self._run_backward(index, decode_payload(gradient))
+            self._run_backward(index, gradients)
         elif not self._is_backward_immediate:
             if self._loss_weights is None and index == 0:
                 with self.run_model_code(Phase.LOSS):
@@ -354,10 +361,13 @@ class StepPasses:
             self._run_backward(index, microbatch.loss_gradients or [])
         del self._microbatches[index]
         self._pass_count += 1
+        bits, tied = self.spec.full_plan.boundary_bits, {}
+        if not self._microbatches:
+            tied = self._stage.gradients.sum_tied_gradients(layout.get("tied", {}), bits)
         if self._stage.is_first:
             return b""
         input_gradients = input_gradients or _list_gradients(microbatch.inputs)
-        return encode_gradients(input_gradients, self.spec.full_plan.boundary_bits)
+        return encode_gradients(input_gradients, bits, PayloadLayout(tied=tied) if tied else None)
 
     def _run_direct_backward(self, microbatch: _Microbatch, gradients: Tensors) -> Tensors:
         if not (pairs := _pair_gradients(microbatch.roots, gradients)):
@@ -414,15 +424,13 @@ def _receive_arguments(microbatch: _Microbatch, layout: PayloadLayout, may_be_wr
     return tensors[:argument_count]
 
 
-def _encode_outputs(
-    microbatch: _Microbatch, outputs: Tensors, edits: BatchEdits, bits: BoundaryBits
-) -> bytes:
+def _select_roots(microbatch: _Microbatch, outputs: Tensors, edits: BatchEdits) -> PayloadLayout:
     names = edits.select_tensors(outputs)
     microbatch.roots, views = merge_aliases([*outputs, *(microbatch.rows[name] for name in names)])
     layout = PayloadLayout() if views is None else PayloadLayout(views=views)
     if names:
         layout["batch"] = names
-    return encode_payload(microbatch.roots, layout, bits)
+    return layout
 
 
 def _list_tensors(value: object) -> Tensors:

@@ -1,0 +1,62 @@
+"""Models with state that belongs to no single layer."""
+
+import torch
+from torch import nn
+
+from tests.compute.composed import Composed
+
+
+class CountingModel(Composed):
+    source_modules = (__name__, *Composed.source_modules)
+    step_count = 0
+
+    def compute_loss(self, output, batch):
+        self.step_count += 1
+        return super().compute_loss(output, batch) / self.step_count
+
+
+class ScaledSGD(torch.optim.SGD):
+    def step(self):
+        for group in self.param_groups:
+            assert len(group["param_names"]) == len(group["params"])
+            for parameter in group["params"]:
+                parameter.grad *= group["scale"]
+        super().step()
+
+
+class GroupedModel(Composed):
+    """The number and the order of its parameter groups depend on the split. The last layer has no state."""
+
+    def build_unsplit(self):
+        return super().build_unsplit()[:-1].append(nn.Identity())
+
+    def create_optimizer(self, module):
+        groups = [
+            {"params": list(layer.named_parameters(name)), "scale": 1 + int(name)}
+            for name, layer in module.named_children()
+            if list(layer.parameters())
+        ]
+        return ScaledSGD(groups, lr=0.01, momentum=0.9)
+
+
+class IndexedOptimizer(torch.optim.Optimizer):
+    def __init__(self, parameters):
+        super().__init__(parameters, {})
+        self.averages = [torch.zeros_like(parameter) for parameter in self.param_groups[0]["params"]]
+
+    @torch.no_grad()
+    def step(self):
+        for parameter, average in zip(self.param_groups[0]["params"], self.averages, strict=True):
+            parameter -= average.lerp_(parameter.grad, 0.1)
+
+
+class IndexedOptimizerModel(Composed):
+    def create_optimizer(self, module):
+        return IndexedOptimizer(module.parameters())
+
+
+class StageBufferModel(Composed):
+    def build_stage(self, stage, stage_count):
+        module = super().build_stage(stage, stage_count)
+        module.register_buffer("stage_index", torch.tensor(stage), persistent=False)
+        return module
