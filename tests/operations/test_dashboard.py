@@ -18,6 +18,7 @@ from selenium.webdriver.support.ui import WebDriverWait
 
 from livestage.coordinator import dashboard
 from livestage.coordinator.api.curve import Curve
+from livestage.protocol.validation import ValidationResult
 from livestage.testbed.cluster import LocalCluster
 from tests.commands import COMMAND
 from tests.coordinator.test_curve import SyntheticLog
@@ -99,6 +100,20 @@ def test_page_follows_a_migration_a_halt_and_the_loss_of_the_leader(tmp_path):
             name for stage in status.stages for name in stage.holders
         ]
         assert get_texts(browser, "#loss-chart .axis-x span") == ["step 1", "step 5"]
+
+        assert get_texts(browser, "#metrics, #validation-results") == []
+        for step, loss in [(0, 80.0), (2, None), (5, 40.0)]:
+            metrics = {"mae": 1.0, "accuracy": step / 10}
+            client.store_validation(
+                ValidationResult(name="june", step=step, loss=loss, metrics=metrics, row_count=1, unix_time=0)
+            )
+        wait_for_text(
+            browser, "#validation-results", "june at step 5: loss 40.00, mae 1.000, accuracy 0.5000"
+        )
+        assert get_texts(browser, "#loss-chart .dot") == ["june, step 0: 80.00", "june, step 5: 40.00"]
+        assert get_texts(browser, "#loss-chart .axis-y span:last-child") == ["80"]
+        browser.find_element("css selector", "option[data-key=accuracy]").click()
+        wait_for_text(browser, "#metric-chart .dot", "june, step 2: 0.2000")
 
         (spare,) = get_texts(browser, "#unassigned .spare")
         client.drain_worker(status.stages[1].holders[0])

@@ -6,7 +6,7 @@ import pytest
 
 from livestage.coordinator.events import Observation, derive_events
 from livestage.coordinator.health import assess_cluster
-from livestage.coordinator.stores import event_history, open_store
+from livestage.coordinator.stores import open_store, paged_history
 from livestage.coordinator.stores.event_history import EventHistory
 from livestage.protocol.health import Severity
 from livestage.protocol.history import Event
@@ -64,7 +64,7 @@ def test_outage_of_all_coordinators_is_recorded_once(next_term, gap_s, expected)
 
 
 def test_history_is_bounded_and_an_append_with_a_lost_reply_is_stored_once(tmp_path, monkeypatch):
-    monkeypatch.setattr(event_history, "MAX_PAGE_COUNT", 3)
+    monkeypatch.setattr(paged_history, "MAX_PAGE_COUNT", 3)
 
     async def append_and_read():
         store = open_store(StoreConfig(kind="sqlite", path=str(tmp_path / "store.db")), "job")
@@ -80,10 +80,10 @@ def test_history_is_bounded_and_an_append_with_a_lost_reply_is_stored_once(tmp_p
         for first in range(1, 301, 30):
             head = await history.read_head()
             events = [Event(0.0, "test", Severity.OK, str(number)) for number in range(first, first + 30)]
-            assert await history.append_events(head, events, Observation())
-            assert not await history.append_events(head, events, Observation())
+            assert await history.append_items(head, events, Observation())
+            assert not await history.append_items(head, events, Observation())
         results = [
-            await history.read_events(*query) for query in ((0, 999, 999), (0, 260, 20), (297, 999, 20))
+            await history.read_items(*query) for query in ((0, 999, 999), (0, 260, 20), (297, 999, 20))
         ]
         await store.close()
         return [[(event.number, event.message) for event in events] for events in results]

@@ -1,8 +1,5 @@
 """`livestage export`."""
 
-import signal
-import sys
-import time
 from pathlib import Path
 from typing import Annotated
 
@@ -10,10 +7,9 @@ import typer
 
 from livestage.cli.options import ConfigOption, JsonOption, create_client
 from livestage.cli.output import create_progress_bar, print_json
-from livestage.protocol.errors import InvalidInputError, LivestageError
+from livestage.cli.repetition import run_periodically
 
 DEFAULT_KEEP_COUNT = 3
-RETRY_DELAY_S = 60.0
 
 app = typer.Typer()
 
@@ -45,7 +41,7 @@ def export_snapshot(
     """Write a snapshot of one committed step, while training continues."""
     from rich.progress import DownloadColumn, TransferSpeedColumn
 
-    from livestage.client import AccessDeniedError, export
+    from livestage.client import export
 
     def export_once() -> None:
         with create_progress_bar(DownloadColumn(), TransferSpeedColumn()) as progress:
@@ -72,18 +68,5 @@ def export_snapshot(
         else:
             print(f"Exported step {step} to {path} ({path.stat().st_size / 1e6:.1f} MB)", flush=True)
 
-    # Unwind on SIGTERM, which deletes the temporary file and releases the pins.
-    signal.signal(signal.SIGTERM, lambda signal_number, _: sys.exit(128 + signal_number))
     with create_client(config) as client:
-        while True:
-            start_time, delay_s = time.monotonic(), every_s
-            try:
-                export_once()
-            except LivestageError as error:
-                if every_s is None or isinstance(error, InvalidInputError | AccessDeniedError):
-                    raise
-                print(f"error: {error}", file=sys.stderr)
-                delay_s = min(every_s, RETRY_DELAY_S)
-            if delay_s is None:
-                return
-            time.sleep(max(0.0, start_time + delay_s - time.monotonic()))
+        run_periodically(export_once, every_s)

@@ -37,6 +37,8 @@ COMMAND_GROUPS: dict[str, dict[str, str]] = {
         "events": "List what happened: drains, crashes, halts, elections and stalls.",
         "trace": "Show where the time of a step goes, across all servers.",
         "dashboard": "Open the live dashboard on a loopback port.",
+        "validate": "Measure the loss and metrics on held-out data, on the fleet.",
+        "tensorboard": "Write the loss curves as TensorBoard event files.",
         "pause": "Stop training after the steps in progress.",
         "resume": "Continue after a pause.",
         "learning-rate": "Scale the learning rate from the next step on.",

@@ -21,9 +21,11 @@ from livestage.protocol.job import JobManifest
 from livestage.protocol.nodes import ClientConfig
 from livestage.protocol.records import CommitRecord, ControlKind
 from livestage.protocol.status import ClusterStatus, CommitSummary, DrainStatus
+from livestage.protocol.validation import ValidationResult
 from livestage.protocol.witness import HistorySummary
 
 T = TypeVar("T")
+Numbered = TypeVar("Numbered", Event, ValidationResult)
 
 DEFAULT_TIMEOUT_S = 30.0
 DEFAULT_DRAIN_DEADLINE_S = 60.0
@@ -123,10 +125,15 @@ class ApiClient:
 
     def iterate_events(self) -> Iterator[Event]:
         """Yield the event history, the newest first."""
-        before = api.MAX_INTEGER
-        while events := self._call("GET", "/v1/events", list[Event], {"before": before}):
-            yield from reversed(events)
-            before = events[0].number
+        return self._iterate_history("/v1/events", list[Event])
+
+    def iterate_validations(self) -> Iterator[ValidationResult]:
+        """Yield the stored validation results, the newest first."""
+        return self._iterate_history("/v1/validations", list[ValidationResult])
+
+    def store_validation(self, result: ValidationResult) -> ValidationResult:
+        """Return `result` with its number."""
+        return self._post("/v1/validations", ValidationResult, result)
 
     def get_curve(self, first_step: int = 1) -> list[CurvePoint]:
         """Return at most 256 points that summarize the log from `first_step` to the head."""
@@ -254,6 +261,12 @@ class ApiClient:
         return self._call(
             "GET", "/v1/log/entries", api.EntriesResponse, query, coordinator=coordinator
         ).entries
+
+    def _iterate_history(self, path: str, page_type: type[list[Numbered]]) -> Iterator[Numbered]:
+        before = api.MAX_INTEGER
+        while items := self._call("GET", path, page_type, {"before": before}):
+            yield from reversed(items)
+            before = items[0].number
 
     def _send_control(self, request: api.ControlRequest) -> int:
         return self._send_command("/v1/controls", api.ControlResponse, request).step

@@ -4,11 +4,13 @@ Each transfer is imported by its method, so that a short command does not load t
 """
 
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
 from typing import Any
 
 from livestage.client.api_client import ApiClient
+from livestage.protocol.digests import Buffer
+from livestage.protocol.validation import ValidationResult
 
 
 class Client(ApiClient):
@@ -22,6 +24,17 @@ class Client(ApiClient):
         from livestage.client.export import export_snapshot
 
         return export_snapshot(self, Path(output), **options)
+
+    def validate_model(
+        self, batches: Iterable[Buffer | Mapping[str, Any]], name: str = "validation", **options: Any
+    ) -> ValidationResult:
+        """Run `batches` through one committed step in evaluation mode, and add the result to curve `name`.
+
+        `options` are those of `livestage.client.validation.validate_model`.
+        """
+        from livestage.client.validation import validate_model
+
+        return validate_model(self, batches, name, **options)
 
     def copy_log(
         self, output_directory: str | os.PathLike[str], on_progress: Callable[[int, int], None] | None = None

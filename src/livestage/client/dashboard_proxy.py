@@ -20,7 +20,7 @@ from livestage.coordinator.dashboard import read_assets
 from livestage.protocol.api import DASHBOARD_HEADERS, ErrorCode, ErrorResponse
 from livestage.protocol.errors import InvalidInputError, LivestageError
 
-FORWARDED_PATHS = ("/v1/status", "/v1/events", "/v1/curve", "/v1/commits", "/v1/log")
+FORWARDED_PATHS = ("/v1/status", "/v1/events", "/v1/curve", "/v1/validations", "/v1/commits", "/v1/log")
 LOOPBACK_NAMES = ("127.0.0.1", "localhost")
 FORWARD_TIMEOUT_S = 3.0
 IDLE_TIMEOUT_S = 30.0

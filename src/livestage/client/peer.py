@@ -3,9 +3,9 @@
 import asyncio
 import os
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
 from concurrent.futures import Future
-from typing import Self, TypeVar
+from typing import Any, Self, TypeVar
 
 from livestage.protocol.nodes import TlsConfig
 from livestage.protocol.status import ClusterStatus
@@ -50,7 +50,10 @@ class Peer:
                 raise self._failure
             return function()
 
-        return asyncio.run_coroutine_threadsafe(run_function(), self._loop).result()
+        return self.run_coroutine(run_function())
+
+    def run_coroutine(self, coroutine: Coroutine[Any, Any, T]) -> T:
+        return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()
 
     def update_addresses(self, status: ClusterStatus) -> None:
         def set_addresses() -> None:

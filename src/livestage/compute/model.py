@@ -28,6 +28,8 @@ Batch = dict[str, npt.NDArray[Any]]
 """Named arrays whose first dimension is the rows."""
 Tensors = torch.Tensor | tuple[torch.Tensor, ...]
 """What crosses a stage boundary. A tuple is unpacked into the next stage's positional arguments."""
+Scalar = float | torch.Tensor
+Metrics = Mapping[str, Scalar | tuple[Scalar, Scalar]]
 LayerFactory = Callable[[], nn.Module]
 Layers = nn.Sequential | Sequence[LayerFactory] | Mapping[str, LayerFactory]
 
@@ -74,6 +76,13 @@ class PipelineModel(abc.ABC):
         mean, such as its number of unmasked tokens. The step's loss is the weighted mean.
         """
         return len(next(iter(batch.values())))
+
+    def compute_metrics(self, output: Any, batch: Mapping[str, torch.Tensor]) -> Metrics:
+        """Return what a validation reports besides the loss. The arguments are those of `compute_loss`.
+
+        A scalar is a mean, and is weighted like the loss. A `(sum, count)` tuple has its own denominator.
+        """
+        return {}
 
     def create_optimizer(self, module: nn.Module) -> torch.optim.Optimizer:
         """Return the optimizer of one stage. Not called for a stage without trainable parameters."""

@@ -118,6 +118,18 @@ class ProcessExecutor:
         return process
 
 
+class ValidationProcessExecutor(ProcessExecutor):
+    """Runs a `compute.validation.ValidationExecutor`. A process that has exited is not replaced."""
+
+    def prepare(self) -> None:
+        self._get_process().call_method("prepare_validation")
+
+    def load(self, image: StateImage) -> None:
+        process = self._get_process()
+        process.load_image(image)
+        process.release_image()
+
+
 class ExecutorProcess:
     """One start of the process, and the images that it shares with the worker."""
 

@@ -3,7 +3,7 @@
 import threading
 from collections.abc import Callable
 
-from livestage.executor.handle import ExecutorProcess, ProcessExecutor
+from livestage.executor.handle import ExecutorProcess, ProcessExecutor, ValidationProcessExecutor
 from livestage.executor.template import ExecutorTemplate
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvalidInputError, LivestageError
@@ -79,6 +79,9 @@ class TemplateInstallations:
                     str(error).rpartition(f"{InvalidInputError.__name__}: ")[2].strip()
                 ) from error
             process.release_image()
+
+    def create_validation_executor(self, revision: Revision | None, stage: int) -> ValidationProcessExecutor:
+        return ValidationProcessExecutor(lambda: ExecutorProcess(self._get_template(revision), stage))
 
     def start_process(self, revision: Revision | None, stage: int) -> ExecutorProcess:
         with self._lock:

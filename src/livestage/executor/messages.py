@@ -11,6 +11,7 @@ from livestage.protocol.state import StateDescriptor
 
 Method = Literal[
     "prepare",
+    "prepare_validation",
     "initialize",
     "load",
     "begin_step",

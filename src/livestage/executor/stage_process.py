@@ -16,7 +16,9 @@ from pathlib import Path
 import msgspec
 
 from livestage.compute.executor import TorchStageExecutor
+from livestage.compute.numerics import activate_profile
 from livestage.compute.state.images import ImagePool, export_memory, find_shared_memory
+from livestage.compute.validation import ValidationExecutor
 from livestage.executor.channel import Channel, ChannelClosedError, Envelope
 from livestage.executor.lifetime import STACK_DUMP_SIGNAL, ignore_drain_signals
 from livestage.executor.messages import PRESERVED_ERRORS, Failure, ImageReference, Reply, Request
@@ -121,6 +123,11 @@ class _StageServer:
             case "load" if request.image is not None:
                 self._load_image(request.image, envelope.descriptors)
             case "prepare":
+                self._executor.prepare()
+            case "prepare_validation":
+                os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+                activate_profile(core_count=1)
+                self._executor = ValidationExecutor(self._manifest, self._stage)
                 self._executor.prepare()
             case "abort_step":
                 self._executor.abort_step()

@@ -102,6 +102,12 @@ class Batcher(abc.ABC):
         """Read all of `source`, then yield endless batches from the first `train_fraction` of the data."""
 
     @abc.abstractmethod
+    def build_validation_batches(
+        self, source: Source, train_fraction: float, max_count: int | None
+    ) -> list[bytes]:
+        """Return batches whose targets follow the first `train_fraction` of `source`."""
+
+    @abc.abstractmethod
     def _store_rows(self, rows: Rows) -> None: ...
 
     @abc.abstractmethod
@@ -151,6 +157,24 @@ class RowBatcher(Batcher):
                 f"{self.rows_per_batch}"
             )
         return itertools.cycle(builders[:count])
+
+    def build_validation_batches(
+        self, source: Source, train_fraction: float, max_count: int | None
+    ) -> list[bytes]:
+        """The last batch can have fewer rows."""
+        parts = list(read_all_rows(source, self.options, self.select_columns, self.notices))
+        skipped_count = int(train_fraction * sum(map(len, parts)))
+        batches: list[bytes] = []
+        for part in parts:
+            rows, skipped_count = part[skipped_count:], max(0, skipped_count - len(part))
+            while rows and len(batches) != max_count:
+                row_count, is_complete = self.add_rows(rows)
+                rows = rows[row_count:]
+                if is_complete:
+                    batches.append(self.build_batch())
+        if not self.row_count:
+            raise InvalidInputError(f"{source.path} has no data rows")
+        return [*batches, self.build_batch()] if self.waiting_row_count else batches
 
     def _unify_columns(self, columns: list[Column], kinds: dict[str, ColumnKind]) -> list[Column]:
         """One batch can span files, so all files must agree with the first, which fills `kinds`."""

@@ -20,9 +20,11 @@ from livestage.forecasting.series_columns import Role
 from livestage.forecasting.series_columns_v1 import list_v1_layouts
 from livestage.forecasting.series_store import StoredObservations
 from livestage.forecasting.windows import sample_batch, select_training_series
+from livestage.protocol.api import MAX_INTEGER
 from livestage.protocol.batches import encode_batch
 from livestage.protocol.job import JobConfig
 
+DEFAULT_VALIDATION_BATCH_COUNT = 16
 MAX_RETAINED_OBSERVATIONS = 16_384
 """Per series of a streaming feed. Windows are drawn from these."""
 
@@ -79,12 +81,24 @@ class WindowBatcher(Batcher):
         return self._draw_batch(self._get_series, len(self._dataset.store.trainable_keys), self.row_count)
 
     def iterate_fixed_batches(self, source: Source, train_fraction: float) -> Iterator[BatchBuilder]:
+        selected = self._load_series(source, train_fraction)
+        for sequence in itertools.count(1):
+            yield partial(self._draw_batch, selected.__getitem__, len(selected), sequence)
+
+    def build_validation_batches(
+        self, source: Source, train_fraction: float, max_count: int | None
+    ) -> list[bytes]:
+        series = self._load_series(source, 1.0)
+        # A feed's draws count up from 1, and must not select the same windows.
+        draws = range(MAX_INTEGER - (max_count or DEFAULT_VALIDATION_BATCH_COUNT), MAX_INTEGER)
+        return [self._draw_batch(series.__getitem__, len(series), draw, train_fraction) for draw in draws]
+
+    def _load_series(self, source: Source, train_fraction: float) -> list[Series]:
         all_series = SeriesDataset(self.options, self.notices).load_series(source)
         selected = select_training_series(all_series, self._model_options, train_fraction)
         omitted_names = {series.name for series in all_series} - {series.name for series in selected}
         self.notices.report_names("series that are too short to train on", sorted(omitted_names))
-        for sequence in itertools.count(1):
-            yield partial(self._draw_batch, selected.__getitem__, len(selected), sequence)
+        return selected
 
     def _store_rows(self, rows: Rows) -> None:
         self._dataset.add_rows(rows)
@@ -101,8 +115,12 @@ class WindowBatcher(Batcher):
         series = self._dataset.get_series(self._dataset.store.trainable_keys[index])
         return series.apply_log_scale() if self._model_options.log_scale else series
 
-    def _draw_batch(self, get_series: Callable[[int], Series], series_count: int, draw: int) -> bytes:
-        return encode_batch(sample_batch(get_series, series_count, self._model_options, self._seed, draw))
+    def _draw_batch(
+        self, get_series: Callable[[int], Series], series_count: int, draw: int, skipped_fraction: float = 0.0
+    ) -> bytes:
+        return encode_batch(
+            sample_batch(get_series, series_count, self._model_options, self._seed, draw, skipped_fraction)
+        )
 
 
 def create_batcher(

@@ -66,9 +66,17 @@ def select_training_series(
 
 
 def sample_batch(
-    get_series: Callable[[int], Series], series_count: int, options: ForecasterOptions, seed: int, draw: int
+    get_series: Callable[[int], Series],
+    series_count: int,
+    options: ForecasterOptions,
+    seed: int,
+    draw: int,
+    skipped_fraction: float = 0.0,
 ) -> dict[str, NDArray[Any]]:
-    """Return batch number `draw`, with equal weight for each series. It depends on no earlier draw."""
+    """Return batch number `draw`, with equal weight for each series. It depends on no earlier draw.
+
+    No target is in the first `skipped_fraction` of its series.
+    """
     generator = np.random.default_rng([seed, draw])
     offsets = np.arange(-options.context_length, options.horizon)
     windows = np.empty((options.batch_rows, len(offsets)))
@@ -76,7 +84,9 @@ def sample_batch(
     for row, series_index in enumerate(generator.integers(series_count, size=options.batch_rows)):
         series = get_series(int(series_index))
         count = len(series.slots)
-        first_target = series.slots[generator.integers(min(options.context_length, count // 2), count)]
+        split_index = int(series.slots.searchsorted(series.get_split_slot(skipped_fraction)))
+        first_index = max(min(options.context_length, count // 2), min(split_index, count - 1))
+        first_target = series.slots[generator.integers(first_index, count)]
         windows[row], is_observed[row] = series.get_values(first_target + offsets)
     return build_window_batch(windows, is_observed, options)
 

@@ -26,6 +26,7 @@ class Lane(enum.Enum):
     DISK_READ = "disk_read"
     INSTALLATION = "installation"
     """Loading the code of a revision."""
+    VALIDATION = "validation"
 
 
 def is_operator(peer: str) -> bool:

@@ -42,7 +42,7 @@ class SupervisedExecutor(StageExecutor, Protocol):
 
 
 class Installations(Protocol):
-    """The code of a job's revisions on one worker. Only `select_revisions` does not block."""
+    """The code of a job's revisions on one worker. `find_refusal` and the standby methods block."""
 
     def select_revisions(
         self, current: Revision | None, proposal: Proposal | None, retains_earlier: bool
@@ -57,6 +57,9 @@ class Installations(Protocol):
 
     def load_standby(self, image: StateImage) -> None:
         """Raise `ModelError` if the newest standby cannot continue from `image`."""
+
+    def create_validation_executor(self, revision: Revision | None, stage: int) -> SupervisedExecutor:
+        """Return one with only forward passes, in evaluation mode. `prepare` starts its only process."""
 
 
 class ExecutorCall(NamedTuple):

@@ -16,7 +16,7 @@ from typing import Annotated, Any, NamedTuple
 import msgspec
 from msgspec import Meta, Struct
 
-from livestage.protocol import messages, replication, trace
+from livestage.protocol import messages, replication, trace, validation
 from livestage.protocol.config_files import format_value, split_validation_error
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvalidInputError
@@ -78,7 +78,8 @@ def list_message_types() -> list[type[Message]]:
     return [
         message_type
         for message_type in types
-        if message_type.__module__ in (messages.__name__, replication.__name__, trace.__name__)
+        if message_type.__module__
+        in (messages.__name__, replication.__name__, trace.__name__, validation.__name__)
         and message_type not in (Message, BulkMessage)
     ]
 

@@ -12,12 +12,14 @@ from livestage.protocol.nodes import WorkerConfig
 from livestage.protocol.records import Revision
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.protocol.trace import TraceEvent, TraceRequest, TraceResponse
+from livestage.protocol.validation import ValidationRequest
 from livestage.storage.witness_file import read_witness
 from livestage.storage.worker_disk import open_worker_disk
 from livestage.worker import actions
 from livestage.worker.actions import Action, ComputeTask, DiskTask, Event, StopExecutor, Task, TaskFinished
 from livestage.worker.machine import WorkerMachine
 from livestage.worker.trace_recorder import TraceRecorder
+from livestage.worker.validation_server import ValidationServer
 
 
 class Worker:
@@ -51,6 +53,7 @@ class Worker:
         self._executor: SupervisedExecutor | None = None
         self._queue_task = queue_task
         self._trace = TraceRecorder()
+        self._validation = ValidationServer(environment, self.machine, installations)
 
     @property
     def is_released(self) -> bool:
@@ -73,7 +76,10 @@ class Worker:
 
     def handle_message(self, sender: str, message: Message) -> None:
         now = self._environment.get_time()
-        if type(message) is not TraceRequest:
+        if type(message) is ValidationRequest:
+            if is_operator(sender):
+                self._validation.handle_request(sender, message)
+        elif type(message) is not TraceRequest:
             self._trace.record_receive(sender, message, now)
             self.handle_event(actions.MessageReceived(sender, message))
         elif is_operator(sender):
@@ -88,6 +94,7 @@ class Worker:
     def _handle_tick(self) -> None:
         self._environment.call_later(TIMEOUTS.tick_s, self._handle_tick)
         self.handle_event(actions.Ticked())
+        self._validation.handle_tick()
 
     def _perform_actions(self, requested: list[Action]) -> None:
         environment = self._environment

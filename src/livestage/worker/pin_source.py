@@ -96,6 +96,9 @@ class PinSource:
     def get_pinned_versions(self) -> list[int]:
         return self._server.get_pinned_versions()
 
+    def find_pinned_image(self, version: int) -> StateImage | None:
+        return self._server.get_pinned_images().get(version)
+
     def set_settled_state(self, version: int, image: StateImage | None, replay_cost: ReplayCost) -> None:
         if image is None:
             self._server.clear_current()

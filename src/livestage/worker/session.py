@@ -159,6 +159,9 @@ class StageSession:
         is_complete = copy is not None and copy.phase in (CopyPhase.COMPLETE, CopyPhase.PUBLISHING)
         return copy.version if copy is not None and is_complete else self._keeper.checkpointer.base_version
 
+    def find_pinned_image(self, version: int) -> StateImage | None:
+        return self._keeper.pins.find_pinned_image(version)
+
     def get_progress(self) -> CopyProgress | None:
         if self.view.is_holder:
             return None

@@ -10,7 +10,8 @@ from livestage.coordinator import events
 from livestage.coordinator.api.probes import Probes
 from livestage.coordinator.errors import NotLeaderError, UnavailableError
 from livestage.coordinator.machine import Coordinator
-from livestage.coordinator.stores.event_history import MAX_APPENDED_EVENTS, EventHistory
+from livestage.coordinator.stores.event_history import EventHistory
+from livestage.coordinator.stores.paged_history import MAX_APPENDED_ITEMS
 from livestage.protocol.health import Severity
 from livestage.protocol.history import Event
 from livestage.protocol.records import CommitRecord
@@ -59,9 +60,9 @@ class EventRecorder:
             self._observation, pending_count = head.observation, len(self._pending)
             observation, derived = self._derive_events(status)
             batch = sorted(self._pending + derived, key=lambda event: event.unix_time)
-            is_stored = await self._history.append_events(head, batch[:MAX_APPENDED_EVENTS], observation)
+            is_stored = await self._history.append_items(head, batch[:MAX_APPENDED_ITEMS], observation)
         self._observation = observation
-        self._pending[:pending_count] = batch[MAX_APPENDED_EVENTS:]
+        self._pending[:pending_count] = batch[MAX_APPENDED_ITEMS:]
 
     def _derive_events(self, status: ClusterStatus | None) -> tuple[events.Observation, list[Event]]:
         if status is None:

@@ -1,5 +1,6 @@
 """Prometheus metrics. The leader reports the cluster, and a follower only the conditions that it knows."""
 
+import math
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 
@@ -12,6 +13,7 @@ from livestage.protocol.job import JobConfig
 from livestage.protocol.messages import Role
 from livestage.protocol.nodes import CoordinatorConfig
 from livestage.protocol.status import ClusterStatus, HaltReason, JobState, StoreMemberState
+from livestage.protocol.validation import ValidationResult
 
 _WORKER_COUNTERS = {
     "step_count": ("steps", "Steps computed."),
@@ -25,9 +27,13 @@ _WORKER_COUNTERS = {
 
 
 def format_metrics(
-    status: ClusterStatus | None, conditions: Sequence[Condition], config: CoordinatorConfig, job: JobConfig
+    status: ClusterStatus | None,
+    conditions: Sequence[Condition],
+    config: CoordinatorConfig,
+    job: JobConfig,
+    validations: Sequence[ValidationResult] = (),
 ) -> bytes:
-    return generate_latest(_StatusCollector(status, conditions, config, job))
+    return generate_latest(_StatusCollector(status, conditions, config, job, validations))
 
 
 def _create_gauge(name: str, description: str, value: float | None) -> Metric:
@@ -48,11 +54,13 @@ class _StatusCollector(Collector):
         conditions: Sequence[Condition],
         config: CoordinatorConfig,
         job: JobConfig,
+        validations: Sequence[ValidationResult],
     ) -> None:
         self._status = status
         self._conditions = conditions
         self._config = config
         self._job = job
+        self._validations = validations
 
     def collect(self) -> Iterator[Metric]:
         yield _create_gauge("is_leader", "1 on the leader.", self._status is not None)
@@ -70,6 +78,23 @@ class _StatusCollector(Collector):
         if self._status is not None:
             yield from _collect_job_metrics(self._status)
             yield from _collect_fleet_metrics(self._status)
+            yield from _collect_validation_metrics(self._validations)
+
+
+def _collect_validation_metrics(results: Sequence[ValidationResult]) -> Iterator[Metric]:
+    steps = {result.name: result.step for result in results}
+    yield _create_labelled_gauge("validation_step", "The step of the latest validation.", "name", steps)
+    losses = {result.name: math.nan if result.loss is None else result.loss for result in results}
+    yield _create_labelled_gauge("validation_loss", "Loss of the latest validation.", "name", losses)
+    family = GaugeMetricFamily(
+        "livestage_validation_metric",
+        "The model's metrics in the latest validation.",
+        labels=["name", "metric"],
+    )
+    for result in results:
+        for metric, value in result.metrics.items():
+            family.add_metric([result.name, metric], math.nan if value is None else value)
+    yield family
 
 
 def _collect_job_metrics(status: ClusterStatus) -> Iterator[Metric]:

@@ -1,6 +1,7 @@
 """Handlers for batches, commits, status and operator commands."""
 
 import asyncio
+import contextlib
 from functools import partial
 from typing import Annotated
 
@@ -26,6 +27,7 @@ from livestage.coordinator.machine import Coordinator
 from livestage.coordinator.peers import WORKER_TIMEOUT_S
 from livestage.coordinator.stop_safety import assess_stop
 from livestage.coordinator.stores.etcd_members import MAX_PROBE_DURATION_S
+from livestage.coordinator.stores.event_history import ValidationHistory
 from livestage.protocol import api
 from livestage.protocol.batches import MAX_BATCH_BYTES, validate_batch
 from livestage.protocol.commands import CommandOrder
@@ -37,6 +39,7 @@ from livestage.protocol.records import CommitRecord, ControlKind, ControlRecord,
 from livestage.protocol.status import DrainStatus
 from livestage.protocol.summaries import summarize_commit
 from livestage.protocol.timeouts import TIMEOUTS
+from livestage.protocol.validation import ValidationResult
 
 MAX_UPLOAD_BYTES = 4 * MAX_BATCH_BYTES
 """The total size of the batches that are being received or stored."""
@@ -74,12 +77,18 @@ class _RecordQuery(Struct, forbid_unknown_fields=True):
 
 class ClusterRoutes:
     def __init__(
-        self, coordinator: Coordinator, config: CoordinatorConfig, notifier: ChangeNotifier, probes: Probes
+        self,
+        coordinator: Coordinator,
+        config: CoordinatorConfig,
+        notifier: ChangeNotifier,
+        probes: Probes,
+        validations: ValidationHistory,
     ) -> None:
         self._coordinator = coordinator
         self._config = config
         self._notifier = notifier
         self._probes = probes
+        self._validations = validations
         self._sampler = StatusSampler(coordinator.get_status)
         self._upload_bytes = 0
 
@@ -176,8 +185,13 @@ class ClusterRoutes:
         except (NotLeaderError, UnavailableError):
             status = None
         conditions = self._coordinator.list_own_conditions() if status is None else status.conditions
+        validations: list[ValidationResult] = []
+        if status is not None:
+            with contextlib.suppress(TimeoutError):  # The other metrics must report a store that is down.
+                async with asyncio.timeout(TIMEOUTS.retry_s):
+                    validations = (await self._validations.read_head()).observation
         body = await asyncio.to_thread(
-            format_metrics, status, conditions, self._config, self._coordinator.manifest.config
+            format_metrics, status, conditions, self._config, self._coordinator.manifest.config, validations
         )
         return web.Response(body=body, headers={"Content-Type": "text/plain; version=0.0.4; charset=utf-8"})
 

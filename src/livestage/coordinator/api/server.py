@@ -20,7 +20,7 @@ from livestage.coordinator.dashboard import read_assets
 from livestage.coordinator.errors import UnavailableError
 from livestage.coordinator.machine import Coordinator
 from livestage.coordinator.stores import AsyncioStore, open_store
-from livestage.coordinator.stores.event_history import EventHistory
+from livestage.coordinator.stores.event_history import EventHistory, ValidationHistory
 from livestage.protocol.api import DASHBOARD_HEADERS, ErrorCode
 from livestage.protocol.config_files import format_value
 from livestage.protocol.errors import InvariantError, LivestageError
@@ -139,15 +139,16 @@ async def serve_api(
     event_store = open_store(config.store, coordinator.manifest.job_id)
     probes = Probes(coordinator, config, (store, event_store))
     history = EventHistory(event_store, config.name)
+    validations = ValidationHistory(event_store, config.name)
     recorder = EventRecorder(coordinator, config.name, history, probes)
     context = create_server_context(config.tls)
     application = web.Application(
         middlewares=[_RequestGuard(coordinator, config, context, is_revoked).handle_request]
     )
-    application.add_routes(ClusterRoutes(coordinator, config, notifier, probes).list_routes())
+    application.add_routes(ClusterRoutes(coordinator, config, notifier, probes, validations).list_routes())
     application.add_routes(StartRoutes(coordinator).list_routes())
     application.add_routes(LogRoutes(coordinator, config).list_routes())
-    application.add_routes(HistoryRoutes(coordinator, history).list_routes())
+    application.add_routes(HistoryRoutes(coordinator, history, validations).list_routes())
     application.add_routes(web.get(path, _get_asset) for path in _ASSETS)
     runner = web.AppRunner(application, shutdown_timeout=SHUTDOWN_TIMEOUT_S)
     loop = asyncio.get_running_loop()

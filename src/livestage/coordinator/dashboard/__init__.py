@@ -1,4 +1,4 @@
-"""The live dashboard: static files that poll `/v1/status`, `/v1/events` and `/v1/curve`."""
+"""The live dashboard: static files that poll the API."""
 
 from importlib import resources
 

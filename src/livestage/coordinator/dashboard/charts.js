@@ -1,9 +1,11 @@
-// The loss and the time between commits, from the points of /v1/curve.
+// The loss and the time between commits, from the points of /v1/curve, and the results of /v1/validations.
 
-import { createElement, setContent } from "./dom.js";
+import { createElement, getElement, setContent } from "./dom.js";
 import { formatDateTime, formatInteger, formatNumber, formatSeconds } from "./format.js";
 
 const TREND_WINDOW_SHARE = 0.04;
+const MAX_MARKER_COUNT = 256;
+const SERIES_COLORS = ["amber", "purple", "green", "red"];
 
 const formatSteps = (first, last) =>
   (first === last ? `Step ${formatInteger(first)}` : `Steps ${formatInteger(first)} to ${formatInteger(last)}`);
@@ -18,21 +20,29 @@ function listTicks(low, high, count) {
   return Array.from({ length }, (_, index) => (first + index) * spacing);
 }
 
-// Each point has x, a title, and y between low and high. The y-axis covers them all.
-function drawChart(id, points, { labelsX, formatY, tickCount }) {
-  if (points.length < 2) return setContent(id, createElement("p", {}, "Not enough steps yet."));
-  const values = points.flatMap((point) => [point.low, point.high]);
+// Each point has x, a title, and y between low and high. Each of `series` has a style and markers,
+// which are points without low and high. The axes cover them all.
+function drawChart(id, points, { labelsX, formatY, tickCount, series = [] }) {
+  const all = [...points, ...series.flatMap(({ markers }) => markers)];
+  const [minX, maxX] = [Math.min, Math.max].map((select) => select(...all.map(({ x }) => x)));
+  if (!(minX < maxX)) return setContent(id, createElement("p", {}, "Not enough steps yet."));
+  const values = all.flatMap(({ y, low = y, high = y }) => [low, high]);
   const ticks = listTicks(Math.min(...values), Math.max(...values), tickCount);
-  const scaleX = (x) => (x - points[0].x) / (points.at(-1).x - points[0].x);
+  const scaleX = (x) => (x - minX) / (maxX - minX);
   const scaleY = (y) => 1 - (y - ticks[0]) / (ticks.at(-1) - ticks[0]);
-  const listCoordinates = (field) => points.map((point) => `${scaleX(point.x)},${scaleY(point[field])}`);
-  const width = 1 / (points.length - 1);
+  const listCoordinates = (field, items = points) => items.map((point) => `${scaleX(point.x)},${scaleY(point[field])}`);
+  const width = 1 / Math.max(1, points.length - 1);
   const svg = createElement("svg", { viewBox: "0 0 1 1", preserveAspectRatio: "none" },
     ...ticks.map(scaleY).map((y) => createElement("polyline", { class: "grid", points: `0,${y} 1,${y}` })),
     createElement("polygon", { class: "band", points: [...listCoordinates("low"), ...listCoordinates("high").reverse()] }),
     createElement("polyline", { class: "line", points: listCoordinates("y").join(" ") }),
     ...points.map((point) => createElement("rect", { class: "readout", x: scaleX(point.x) - width / 2, width, height: 1 },
-      createElement("title", {}, point.title))));
+      createElement("title", {}, point.title))),
+    ...series.flatMap(({ style, markers }) => [
+      createElement("polyline", { class: "series", style, points: listCoordinates("y", markers) }),
+      // The round cap of a line without length stays a circle when the chart is stretched.
+      ...markers.map((marker) => createElement("polyline", { class: "dot", style, points: listCoordinates("y", [marker, marker]) },
+        createElement("title", {}, marker.title)))]));
   const createAxis = (name, labels) =>
     createElement("div", { class: name }, ...labels.map((text) => createElement("span", {}, text)));
   setContent(id, createAxis("axis-y", ticks.map(formatY)), svg, createAxis("axis-x", labelsX));
@@ -47,7 +57,44 @@ function computeTrend(values) {
   });
 }
 
-function drawLoss(curve, isLogarithmic) {
+const getSeriesStyle = (index) => `--accent: var(--${SERIES_COLORS[index % SERIES_COLORS.length]})`;
+const formatValue = (value) => value?.toPrecision(4) ?? "not finite";
+const formatTick = (value) => Number(value.toPrecision(6)).toString();
+
+// `dataSets` has each name's validation results. A long series is thinned, and keeps its last result.
+function createSeries(dataSets, getValue, transform) {
+  return dataSets.map((results, index) => {
+    const finite = results.filter((result) => Number.isFinite(transform(getValue(result) ?? NaN)));
+    const stride = Math.ceil(finite.length / MAX_MARKER_COUNT);
+    const markers = finite.filter((_, offset) => (finite.length - 1 - offset) % stride === 0).map((result) => ({
+      x: result.step,
+      y: transform(getValue(result)),
+      title: `${result.name}, step ${formatInteger(result.step)}: ${formatValue(getValue(result))}`,
+    }));
+    return { style: getSeriesStyle(index), markers };
+  });
+}
+
+function listStepLabels(series, trainingSteps = []) {
+  const steps = [...trainingSteps, ...series.flatMap(({ markers }) => markers.map(({ x }) => x))];
+  return [Math.min(...steps), Math.max(...steps)].map((step) => `step ${formatInteger(step)}`);
+}
+
+function drawMetrics(dataSets, latestResults) {
+  setContent("validation-results", ...latestResults.map(({ name, step, loss, metrics }, index) =>
+    createElement("li", { style: getSeriesStyle(index) },
+      createElement("span", { class: "marker" }),
+      `Validation on ${name} at step ${formatInteger(step)}: `
+        + Object.entries({ loss, ...metrics }).map(([key, value]) => `${key} ${formatValue(value)}`).join(", "))));
+  const names = [...new Set(latestResults.flatMap(({ metrics }) => Object.keys(metrics)))];
+  setContent("metric-name", ...names.map((name) => createElement("option", { "data-key": name }, name)));
+  getElement("metrics").hidden = !names.length;
+  const selectedName = getElement("metric-name").value;
+  const series = createSeries(dataSets, ({ metrics }) => metrics[selectedName], Number);
+  if (names.length) drawChart("metric-chart", [], { labelsX: listStepLabels(series), formatY: formatTick, tickCount: 3, series });
+}
+
+function drawLoss(curve, isLogarithmic, dataSets) {
   const [transform, invert] = isLogarithmic ? [Math.log10, (value) => 10 ** value] : [Number, Number];
   const samples = curve.filter((point) => point.mean_loss !== null && (!isLogarithmic || point.min_loss > 0));
   const means = samples.map((point) => transform(point.mean_loss));
@@ -58,9 +105,11 @@ function drawLoss(curve, isLogarithmic) {
     return { x: step, y, low: transform(min_loss), high: transform(max_loss), title };
   });
   const steps = samples.length ? [samples[0].step, samples.at(-1).step + samples.at(-1).step_count - 1] : [];
+  const series = createSeries(dataSets, ({ loss }) => loss, transform);
   drawChart("loss-chart", points, {
-    labelsX: steps.map((step) => `step ${formatInteger(step)}`),
-    formatY: (value) => (isLogarithmic ? formatNumber(invert(value)) : Number(value.toPrecision(6)).toString()),
+    series,
+    labelsX: listStepLabels(series, steps),
+    formatY: (value) => (isLogarithmic ? formatNumber(invert(value)) : formatTick(value)),
     tickCount: 6,
   });
 }
@@ -88,7 +137,10 @@ function computeReadShare(curve) {
   return curve.reduce((sum, point) => sum + point.step_count, 0) / stepCount;
 }
 
-export function renderCharts(curve, isLogarithmic) {
-  drawLoss(curve, isLogarithmic);
+export function renderCharts(curve, isLogarithmic, validations = [], firstStep = 0) {
+  const groups = [...Map.groupBy(validations.toSorted((a, b) => a.step - b.step), ({ name }) => name).values()];
+  const dataSets = groups.map((results) => results.filter(({ step }) => step >= firstStep));
+  drawLoss(curve, isLogarithmic, dataSets);
+  drawMetrics(dataSets, groups.map((results) => results.at(-1)));
   drawIntervals(curve);
 }

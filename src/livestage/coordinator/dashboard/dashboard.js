@@ -14,6 +14,7 @@ const curveOptions = getElement("curve-options").elements;
 let status = null;
 let statusReceiveTime = null;
 let events = [];
+let validations = [];
 let hasOlderEvents = false;
 
 async function fetchJson(path) {
@@ -84,7 +85,7 @@ async function refreshStatus() {
   try {
     const received = await fetchJson("v1/status");
     // A new leader may have a rebuilt store, whose events are numbered anew.
-    if (received.job_id !== status?.job_id || received.term !== status.term) events = [];
+    if (received.job_id !== status?.job_id || received.term !== status.term) [events, validations] = [[], []];
     [status, statusReceiveTime] = [received, Date.now()];
     renderHealth();
     renderFigures();
@@ -122,10 +123,19 @@ async function loadOlderEvents() {
   renderHistory();
 }
 
+async function refreshValidations() {
+  const known = validations;
+  const path = `v1/validations?after=${known.at(-1)?.number ?? 0}&limit=${EVENTS_PER_REQUEST}`;
+  const pages = [await fetchJson(path)];
+  while (pages[0].length === EVENTS_PER_REQUEST) pages.unshift(await fetchJson(`${path}&before=${pages[0][0].number}`));
+  if (validations === known) validations = known.concat(...pages);
+}
+
 async function refreshCurve() {
   const range = curveOptions.range.value;
-  const curve = await fetchJson(`v1/curve?first_step=${Math.max(1, (status?.head ?? 0) - Number(range) + 1)}`);
-  if (range === curveOptions.range.value) renderCharts(curve, curveOptions.logarithmic.checked);
+  const firstStep = (status?.head ?? 0) - Number(range) + 1;
+  const curve = await fetchJson(`v1/curve?first_step=${Math.max(1, firstStep)}`);
+  if (range === curveOptions.range.value) renderCharts(curve, curveOptions.logarithmic.checked, validations, firstStep);
 }
 
 // Each part polls by itself, so that a slow read of the log never delays the status.
@@ -134,8 +144,10 @@ async function startPolling(refresh) {
   setTimeout(startPolling, POLL_INTERVAL_MS, refresh);
 }
 
-getElement("curve-options").addEventListener("change", () => refreshCurve().catch(console.warn));
+for (const id of ["curve-options", "metric-name"]) {
+  getElement(id).addEventListener("change", () => refreshCurve().catch(console.warn));
+}
 getElement("older-events").addEventListener("click", () => loadOlderEvents().catch(console.warn));
 getElement("event-filter").addEventListener("input", renderHistory);
 await startPolling(refreshStatus);
-[refreshEvents, refreshCurve].forEach(startPolling);
+[refreshEvents, refreshValidations, refreshCurve].forEach(startPolling);

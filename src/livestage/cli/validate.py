@@ -1,0 +1,85 @@
+"""`livestage validate`."""
+
+import re
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+
+from livestage.cli.csv_options import DEFAULT_CSV_OPTIONS, add_csv_options
+from livestage.cli.options import ConfigOption, JsonOption, create_client
+from livestage.cli.output import escape_text, print_json
+from livestage.cli.repetition import run_periodically
+from livestage.feed.csv_reader.options import CsvOptions
+from livestage.feed.notices import Notices, print_notice
+from livestage.protocol.errors import InvalidInputError
+
+app = typer.Typer()
+
+
+def get_default_name(source: Path) -> str:
+    return re.sub(r"[^A-Za-z0-9._-]", "_", source.name).lstrip("._-")[:64] or "validation"
+
+
+@app.command()
+@add_csv_options
+def validate_model(
+    source: Annotated[Path, typer.Argument(help="A CSV file, a directory of them, or - for standard input.")],
+    config: ConfigOption = None,
+    every_s: Annotated[
+        float | None,
+        typer.Option("--every", min=1, metavar="SECONDS", help="Keep validating, on the same batches."),
+    ] = None,
+    train_fraction: Annotated[
+        float, typer.Option(help="Leave out this leading share, on which `feed --train-fraction` trains.")
+    ] = 0.0,
+    batch_count: Annotated[
+        int | None,
+        typer.Option("--batches", min=1, help="At most this many. Default: all rows; forecaster: 16."),
+    ] = None,
+    name: Annotated[str | None, typer.Option(help="The curve's name. Default: the source's.")] = None,
+    rows_per_batch: Annotated[
+        int | None,
+        typer.Option(min=1, help="Own model: CSV rows per batch. Default: as in the example batch."),
+    ] = None,
+    seed: Annotated[int, typer.Option(min=0, help="Forecaster: the seed that draws the windows.")] = 0,
+    timeout_s: Annotated[
+        float, typer.Option("--timeout", min=1, help="Seconds for one call of the model on a holder.")
+    ] = 300.0,
+    csv_options: CsvOptions = DEFAULT_CSV_OPTIONS,
+    text_column: Annotated[
+        list[str] | None, typer.Option(help="Own model: a column to pass as text. Repeatable.")
+    ] = None,
+    is_json: JsonOption = False,
+) -> None:
+    """Measure the loss and the model's metrics on held-out data, on the fleet, while training continues."""
+    from livestage.feed.sources import open_source
+    from livestage.forecasting.batcher import create_batcher
+
+    if not 0 <= train_fraction < 1:
+        raise InvalidInputError(f"--train-fraction is {train_fraction}, expected a value in [0, 1)")
+    csv_options = msgspec.structs.replace(csv_options, text_columns=tuple(text_column or ()))
+    opened_source = open_source(source)
+
+    def validate_once() -> None:
+        result = client.validate_model(
+            batches,
+            get_default_name(source) if name is None else name,
+            timeout_s=timeout_s,
+            on_retry=lambda cause: print_notice(f"repeating the validation: {escape_text(cause)}"),
+        )
+        if is_json:
+            print_json(result)
+            return
+        values = {"loss": result.loss, **result.metrics}
+        text = ", ".join(
+            f"{key} {'not finite' if value is None else f'{value:.6g}'}" for key, value in values.items()
+        )
+        print(f"Step {result.step}, {result.row_count} rows of {result.name}: {text}", flush=True)
+
+    with create_client(config) as client:
+        job = client.get_current_manifest().config
+        batcher = create_batcher(job, csv_options, rows_per_batch, seed, Notices())
+        batches = batcher.build_validation_batches(opened_source, train_fraction, batch_count)
+        run_periodically(validate_once, every_s)

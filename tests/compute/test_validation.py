@@ -1,0 +1,139 @@
+"""The stages' validation passes against plain PyTorch in evaluation mode."""
+
+import msgspec
+import numpy as np
+import pytest
+import torch
+from msgspec.structs import replace
+
+from livestage.client.validation import plan_batch
+from livestage.compute.manifest import build_manifest
+from livestage.compute.model import load_model
+from livestage.compute.validation import ValidationExecutor
+from livestage.protocol.batches import encode_batch
+from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.state import StateImage
+from livestage.storage.shared_memory import SharedMemory
+from tests.compute import components
+from tests.compute.composed import IGNORED_LABEL, Composed, create_batch, create_job
+from tests.compute.pipeline import LocalPipeline
+from tests.compute.test_partition import MODULE_CLASSES, create_named_job
+from tests.compute.test_transformers import LANGUAGE_JOB
+
+BATCHES = [create_batch(seed, row_count) for seed, row_count in enumerate([12, 3, 9])]
+LAYERS_WITHOUT_REFERENCE = {
+    *("FixedPoint", "InPlaceHook", "InjectingHook", "InnerBackward"),  # They raise under `no_grad`.
+    *("Counter", "ClosureCounter", "RunningStatistics"),  # Their attributes are not among the weights.
+    *("LayerDrop", "OwnGenerators", "StatelessBatchNorm"),  # Random or mixing rows, in evaluation mode too.
+}
+LAYERS = {
+    *components.LAYERS,
+    *components.LAYER_PAIRS,
+    *components.BATCH_DEPENDENT_LAYERS,
+    *components.RANDOM_LAYERS,
+} - LAYERS_WITHOUT_REFERENCE
+
+
+class Measured(Composed):
+    """Its loss is the mean over the labels, of which the first microbatch has none."""
+
+    def compute_loss_weight(self, batch):
+        return (batch["labels"] != IGNORED_LABEL).sum()
+
+    def compute_metrics(self, output, batch):
+        is_correct = (output.argmax(2) == batch["labels"])[batch["labels"] != IGNORED_LABEL]
+        return {"accuracy": is_correct.float().mean(), "output": (output.sum(), output.numel())}
+
+
+def train_and_validate(job, batches, directory):
+    """Return the validation's values, the model, and the unsplit module with the exported weights."""
+    manifest = build_manifest(job)
+    pipeline = LocalPipeline(replace(manifest.config, microbatch_count=manifest.microbatch_count))
+    pipeline.run_step(batches[0])
+    executors = [ValidationExecutor(manifest, stage) for stage in range(job.stage_count)]
+    for executor, trained in zip(executors, pipeline.executors, strict=True):
+        memory = SharedMemory.copy_buffer(trained.capture().data).create_view()
+        executor.prepare()
+        executor.load(StateImage(trained.capture().descriptor, memory))
+        memory[:] = b"\xff" * len(memory)  # Training reuses the image.
+    fractions = {}
+    for batch_index, batch in enumerate(map(encode_batch, batches)):
+        spec = plan_batch(manifest, batch_index, batch)
+        payloads = [b""] * spec.microbatch_count
+        for executor in executors:
+            executor.begin_step(spec, batch)
+            payloads = [executor.forward(index, payload) for index, payload in enumerate(payloads)]
+        for sums in map(msgspec.msgpack.decode, payloads):
+            for name, fraction in sums.items():
+                fractions[name] = fractions.get(name, 0) + torch.tensor(fraction)
+    model = load_model(manifest.config)
+    unsplit = model.build_unsplit()
+    unsplit.load_state_dict(pipeline.load_weights(directory))
+    return {name: float(total / count) for name, (total, count) in fractions.items()}, model, unsplit.eval()
+
+
+@torch.no_grad()
+def run_unsplit(model, unsplit, batch):
+    tensors = {name: torch.tensor(array) for name, array in batch.items()}
+    inputs = model.get_inputs(tensors)
+    return unsplit(**inputs) if isinstance(inputs, dict) else unsplit(inputs), tensors
+
+
+def assert_loss_equals_unsplit(job, batches, directory):
+    values, model, unsplit = train_and_validate(job, batches, directory)
+    losses = torch.stack([model.compute_loss(*run_unsplit(model, unsplit, batch)) for batch in batches])
+    row_counts = torch.tensor([len(next(iter(batch.values()))) for batch in batches])
+    assert values == {"loss": pytest.approx(float((losses * row_counts).sum() / row_counts.sum()), rel=1e-5)}
+
+
+@pytest.mark.parametrize("layer", sorted(LAYERS))
+def test_layer_equals_the_unsplit_model(tmp_path, layer):
+    stage_count = 4 if layer in components.LAYER_PAIRS else 3
+    assert_loss_equals_unsplit(create_job(stage_count=stage_count, layers=[layer]), BATCHES, tmp_path)
+
+
+@pytest.mark.parametrize(
+    "job",
+    [
+        *(create_job(loss=loss) for loss in components.LOSSES),
+        create_job(stage_count=1),
+        *map(create_named_job, MODULE_CLASSES),
+        create_named_job("CopiedLayers", ("layers.1.linear2", "layers.3")),
+    ],
+    ids=lambda job: "-".join(job.options.values()),
+)
+def test_loss_or_split_module_equals_the_unsplit_model(tmp_path, job):
+    assert_loss_equals_unsplit(job, BATCHES, tmp_path)
+
+
+def test_language_model_equals_the_unsplit_model(tmp_path):
+    from tests.compute.pretrained import create_token_batch
+
+    assert_loss_equals_unsplit(LANGUAGE_JOB, [create_token_batch(0), create_token_batch(1, 3, 12)], tmp_path)
+
+
+def test_weighted_loss_and_metrics_equal_those_of_one_large_batch(tmp_path):
+    values, model, unsplit = train_and_validate(create_job(Measured, loss="masked"), BATCHES, tmp_path)
+    joined = {name: np.concatenate([batch[name] for batch in BATCHES]) for name in BATCHES[0]}
+    output, batch = run_unsplit(model, unsplit, joined)
+    expected = model.compute_metrics(output, batch) | {
+        "output": output.mean(),
+        "loss": model.compute_loss(output, batch),
+    }
+    assert values == pytest.approx({name: float(value) for name, value in expected.items()}, abs=1e-6)
+
+
+@pytest.mark.parametrize(
+    ("metrics", "message"),
+    [
+        (None, "expected a dict"),
+        ({"loss": 1.0}, "other than 'loss'"),
+        ({"top 1": 1.0}, "the name 'top 1'"),
+        ({"error": torch.ones(2)}, "error = tensor.*expected a scalar"),
+        ({"error": (1, 2, 3)}, "expected a scalar or a"),
+    ],
+)
+def test_malformed_metrics_are_refused(tmp_path, monkeypatch, metrics, message):
+    monkeypatch.setattr(Measured, "compute_metrics", lambda *_: metrics)
+    with pytest.raises(InvalidInputError, match=message):
+        train_and_validate(create_job(Measured, loss="masked"), BATCHES, tmp_path)
