@@ -94,6 +94,20 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A coordinator's log is refilling, damaged or not writable. Stop no other coordinator."
+      - alert: LivestageCoordinatorDiskFilling
+        expr: |
+          max by (job) (job:livestage_condition:max{kind="coordinator_disk_filling"})
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The log will fill a coordinator's disk within a week. Add space, or trim the log."
+      - alert: LivestageSnapshotFailed
+        expr: |
+          max by (job) (job:livestage_condition:max{kind="snapshot_failed"})
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A coordinator cannot take snapshots, so a recovery may take longer. Run livestage status."
       - alert: LivestageCertificatesExpiring
         expr: |
           max by (job) (job:livestage_condition:max{kind="certificates_expiring"})

@@ -60,7 +60,7 @@ class FakeClient:
         return SimpleNamespace(job_id="job", stages=self.members)
 
     def get_status(self, timeout_s=None):
-        stages = [SimpleNamespace(holders=names) for names in self.members]
+        stages = [SimpleNamespace(holders=names, learners=()) for names in self.members]
         return SimpleNamespace(
             head=self.head, summary="idle", stages=stages, workers=self.workers, throttle_s=0.0
         )

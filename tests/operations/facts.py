@@ -11,6 +11,7 @@ from livestage.protocol.status import (
     HaltReason,
     JobState,
     StageStatus,
+    StorageStatus,
     StoreMemberState,
     StoreMemberStatus,
     WorkerStatus,
@@ -111,6 +112,7 @@ LOST_STAGE = create_facts(
     state=JobState.HALTED,
     halt=Halt(reason=HaltReason.STAGE_LOST, stages=(0,), last_committed_step=100, last_holders=(), detail=""),
 )
+FILLING = StorageStatus(free_bytes=3 << 30, daily_log_bytes=1 << 30, time_to_full_s=3 * 86400.0)
 AT_RISK = DrainStatus(worker="w0", is_released=False, expected_release_s=9.0, risk="no server can take over")
 
 # The facts, their first condition's kind and severity, and a text that it must have.
@@ -148,6 +150,18 @@ CASES = [
         "full",
     ),
     (create_facts(coordinators={"c2": {"damaged_step_count": 2}}), "log_damaged", "warning", "c2"),
+    (
+        create_facts(coordinators={"c2": {"storage": FILLING}}),
+        "coordinator_disk_filling",
+        "warning",
+        "c2 in 3 days",
+    ),
+    (
+        create_facts(coordinators={"c2": {"storage": StorageStatus(snapshot_problem="no space")}}),
+        "snapshot_failed",
+        "warning",
+        "no space",
+    ),
     (create_facts(unavailable_step=7), "log_unavailable", "critical", "step 7"),
     (
         create_facts(certificate_expiry_time=UNIX_TIME + 89 * 86400),

@@ -193,7 +193,7 @@ def test_control_characters_from_a_node_are_escaped():
     assert escape_text("zoné\x1b[2J\nnext") == "zoné\\x1b[2J\nnext"
 
 
-@pytest.mark.parametrize("name", ["coordinator", "worker", "feed", "export"])
+@pytest.mark.parametrize("name", ["coordinator", "worker", "feed"])
 def test_systemd_unit_passes_valid_arguments(name):
     _, command, *arguments = shlex.split(read_service(name)["ExecStart"])
     assert command == name

@@ -13,7 +13,7 @@ REPOSITORY = Path(__file__).parents[2]
 SOURCE = REPOSITORY / "src" / "livestage"
 IMPURE_MODULES = {"asyncio", "socket", "time", "torch", "threading", "datetime", "secrets", "uuid"}
 PROTOCOL_PACKAGES = ("protocol", "transfer", "worker", "coordinator")
-PROCESS_SHELLS = ("process", "api", "dashboard", "stores")
+PROCESS_SHELLS = ("process", "api", "dashboard", "stores", "snapshots")
 """Modules of the protocol packages that connect them to the real environment."""
 
 

@@ -12,6 +12,7 @@ from livestage.storage import log_format
 from livestage.storage.files import LocalFileSystem
 from livestage.storage.log import LogDamageError, LogEntry, LogReader, LogWriter, compute_genesis_hash
 from livestage.storage.log_format import correct_header
+from livestage.storage.log_growth import WINDOW_S, estimate_growth
 
 MANIFEST = JobManifest(
     job_id="job",
@@ -192,3 +193,22 @@ def test_one_flipped_bit_in_a_header_is_corrected():
         assert correct_header((value ^ (1 << bit)).to_bytes(len(header), "little")) == header
     for data in (header, header[:-1], b"", (value ^ 3).to_bytes(len(header), "little")):
         assert correct_header(data) is None
+
+
+@pytest.mark.parametrize("first_step", range(1, 11))
+def test_temporary_log_starts_at_any_step(tmp_path: Path, first_step: int) -> None:
+    writer, entries = open_writer(tmp_path), create_entries(10)
+    writer.skip_prefix(first_step)
+    writer.append_entries(entries)
+    assert read_entries(tmp_path) == entries[first_step - 1 :]
+
+
+def test_growth_counts_the_segments_of_the_last_day(tmp_path: Path) -> None:
+    """Step n was committed at time 100 + n."""
+    writer = open_writer(tmp_path)
+    assert estimate_growth(writer.segments, 1, 0, 0) == (0, 0)
+    writer.append_entries(create_entries(10))
+    sizes = [path.stat().st_size for path in sorted(tmp_path.glob("*.segment"))]
+    assert estimate_growth(writer.segments, 1, 10, 301) == (sum(sizes) / 200, sum(sizes))
+    assert estimate_growth(writer.segments, 1, 10, 105 + WINDOW_S).daily_bytes == sum(sizes[1:])
+    assert estimate_growth(writer.segments, 1, 10, 109 + 4 * WINDOW_S).daily_bytes == round(sizes[2] / 4)

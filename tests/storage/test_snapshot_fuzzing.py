@@ -15,6 +15,15 @@ seeded = settings(derandomize=True, database=None, deadline=None, max_examples=1
 replacement_bytes = st.sampled_from(b'0129-ez"\\[],') | st.integers(0, 255)
 
 
+def count_intact_stages(path, check_stage):
+    count = 0
+    with contextlib.suppress(CorruptDataError, InvalidInputError), SnapshotReader(path) as reader:
+        for stage in range(reader.stage_count):
+            check_stage(reader, stage)
+            count += 1
+    return count
+
+
 def draw_mutation(data, original, offsets):
     mutated = bytearray(original)
     for _ in range(data.draw(st.integers(1, 2))):
@@ -36,6 +45,9 @@ def test_mutated_snapshot_is_refused_or_gives_the_original_images(tmp_path_facto
         for stage, digest in enumerate(digests):
             assert reader.read_image(stage).data == IMAGES[stage].data
             assert digest == IMAGES[stage].descriptor.compute_state_digest()
+    assert count_intact_stages(path, SnapshotReader.check_image) == count_intact_stages(
+        path, SnapshotReader.read_image
+    )
 
 
 @seeded

@@ -101,3 +101,21 @@ def test_header_that_safetensors_cannot_read_is_not_written(tmp_path, monkeypatc
     with pytest.raises(InvalidInputError, match="at most 100"):
         write_snapshot(tmp_path / "out", 42, IMAGES)
     assert list(tmp_path.iterdir()) == []
+
+
+@pytest.mark.parametrize("sizes", [(16_384, 16_384), (1, 16_383, 0, 100_001), (9_000_001, 5)])
+def test_check_covers_tensors_that_span_chunks(tmp_path, sizes):
+    layout = StateLayout(
+        TensorEntry(TensorKind.WEIGHT, str(i), "U8", (size,)) for i, size in enumerate(sizes)
+    )
+    data = bytearray(layout.trailer_offset) + layout.encode_trailer("{}")
+    for entry, byte_range in layout.ranges.items():
+        data[byte_range] = np.random.default_rng(0).bytes(entry.size)
+    write_snapshot(path := tmp_path / "out", 1, [StateImage(describe_state(data), memoryview(data))], True)
+    with SnapshotReader(path) as reader:
+        reader.check_image(0)
+    damaged = bytearray(path.read_bytes())
+    damaged[-20_000] ^= 1
+    path.write_bytes(damaged)
+    with SnapshotReader(path) as reader, pytest.raises(CorruptDataError, match="state digest"):
+        reader.check_image(0)

@@ -17,7 +17,7 @@ def recover_cluster(
     config: ConfigOption = None,
     from_snapshot: Annotated[
         Path | None,
-        typer.Option(help="A full-state export from which to replay. Default: the start of the log."),
+        typer.Option(help="A full-state export from which to replay. Default: the newest snapshot."),
     ] = None,
     work_directory: Annotated[
         Path | None,

@@ -47,8 +47,8 @@ def roll_back_job(
         status = client.get_status()
         if to_step > status.head:
             raise InvalidInputError(f"--to-step {to_step}: the last committed step is {status.head}")
-        if (log := client.get_log_info()).first_step > 1 and to_step < (log.base_step or 0):
-            raise InvalidInputError(f"--to-step {to_step}: the log was trimmed up to step {log.base_step}")
+        if to_step < (base_step := client.get_log_info().base_step or 0):
+            raise InvalidInputError(f"--to-step {to_step}: the log was trimmed up to step {base_step}")
         ranges = [parse_steps(text, range(to_step + 1, status.head + 1)) for text in retrained or ()]
         if not is_confirmed:
             question = (

@@ -16,7 +16,13 @@ from livestage.protocol.status import (
     StoreMemberState,
     WorkerStatus,
 )
-from livestage.protocol.text import MAX_LISTED_NAMES, format_duration, format_names, format_stages
+from livestage.protocol.text import (
+    MAX_LISTED_NAMES,
+    format_duration,
+    format_names,
+    format_size,
+    format_stages,
+)
 
 EXIT_NOT_HEALTHY = 3
 _COLORS = {
@@ -129,6 +135,7 @@ def _describe_rows(status: ClusterStatus) -> Iterator[tuple[str, str]]:
         "Coordinators",
         f"{len(status.live_coordinators)} of {len(status.coordinators)} live, led by {status.leader}",
     )
+    yield from _describe_storage(status)
     if status.store_members:
         healthy_count = sum(member.state is StoreMemberState.HEALTHY for member in status.store_members)
         yield "etcd", f"{healthy_count} of {len(status.store_members)} members healthy"
@@ -146,6 +153,26 @@ def _describe_rows(status: ClusterStatus) -> Iterator[tuple[str, str]]:
         yield from ((label, line) for line in lines[:MAX_LISTED_NAMES])
         if len(lines) > MAX_LISTED_NAMES:
             yield label, f"{len(lines) - MAX_LISTED_NAMES} more: see --json"
+
+
+def _describe_storage(status: ClusterStatus) -> Iterator[tuple[str, str]]:
+    live = [coordinator for coordinator in status.coordinators if coordinator.is_live]
+    steps = {item.name: step for item in live if (step := item.find_newest_snapshot(status.rollbacks))}
+    newest_step = max(steps.values(), default=0)
+    text = ", ".join(f"step {step} on {name}" for name, step in steps.items()) or "none"
+    text += f"; a recovery replays {max(0, status.head - newest_step)} steps"
+    yield "Snapshots", text + (", with earlier code" if newest_step < status.revision_step else "")
+    forecasts = [
+        (item.storage.time_to_full_s, item.name, item.storage.free_bytes or 0)
+        for item in live
+        if item.storage.time_to_full_s is not None
+    ]
+    if forecasts:
+        duration_s, name, free_bytes = min(forecasts)
+        yield (
+            "Disk",
+            f"{format_size(free_bytes)} free on {name}; the log fills it in {format_duration(duration_s)}",
+        )
 
 
 def _describe_shards(status: ClusterStatus) -> str:

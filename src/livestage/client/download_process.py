@@ -133,7 +133,7 @@ async def _serve_parent(parent: Connection) -> None:
     tls, job_id = parent.recv()
     with open(os.devnull, "w") as log_stream:
         environment = AsyncioEnvironment(
-            "client", tls, job_id, log_stream=log_stream, on_failure=failure.set_exception
+            "client", tls, job_id, is_client=True, log_stream=log_stream, on_failure=failure.set_exception
         )
         server = _DownloadServer(environment, parent)
         environment.set_message_handler(server.handle_message)

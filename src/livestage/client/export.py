@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
+from typing import Protocol
 
 from livestage.client.api_client import ApiClient
 from livestage.client.download_pool import DownloadPool, choose_process_count
@@ -15,7 +16,8 @@ from livestage.client.peer import Peer
 from livestage.client.snapshot_sink import SnapshotSink
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.job import JobManifest
-from livestage.protocol.status import ClusterStatus
+from livestage.protocol.nodes import TlsConfig
+from livestage.protocol.snapshots import ExportSources
 from livestage.storage.files import LocalFileSystem, lock_directory, publish_file
 from livestage.transfer.export import DEFAULT_PROGRESS_TIMEOUT_S, Exporter, ExportPhase, rank_export_sources
 
@@ -25,6 +27,32 @@ ProgressCallback = Callable[[int, int], None]
 POLL_INTERVAL_S = 0.25
 DOWNLOAD_STATUS_INTERVAL_S = 2.0
 STATUS_TIMEOUT_S = 1.0
+
+
+class ExportCluster(Protocol):
+    """What an export asks the coordinators. Both methods can raise `UnavailableError`."""
+
+    def get_sources(self, timeout_s: float | None) -> ExportSources: ...
+
+    def get_state_digests(self, step: int) -> list[bytes] | None:
+        """Return `None` if `step` is not committed yet."""
+
+
+class _ApiCluster:
+    def __init__(self, client: ApiClient) -> None:
+        self._client = client
+
+    def get_sources(self, timeout_s: float | None) -> ExportSources:
+        status = self._client.get_status(timeout_s)
+        addresses = {worker.name: worker.address for worker in status.workers}
+        is_throttled = status.throttle_s > 0 and status.halt is None
+        return ExportSources(
+            status.head, rank_export_sources(status), addresses, is_throttled, status.summary
+        )
+
+    def get_state_digests(self, step: int) -> list[bytes] | None:
+        record = self._client.get_commit_record(step)
+        return None if record is None else [result.state_digest for result in record.results]
 
 
 def export_snapshot(
@@ -42,15 +70,28 @@ def export_snapshot(
     """
     if output.is_dir() or not output.parent.is_dir():
         raise InvalidInputError(f"output = {str(output)!r}: expected a file in an existing directory")
-    manifest, status = client.get_manifest(), client.get_status()
+    cluster, manifest = _ApiCluster(client), client.get_manifest()
+    return download_snapshot(cluster, client.config.tls, manifest, output, full_state, timeout_s, on_progress)
+
+
+def download_snapshot(
+    cluster: ExportCluster,
+    tls: TlsConfig,
+    manifest: JobManifest,
+    output: Path,
+    full_state: bool,
+    timeout_s: float = DEFAULT_PROGRESS_TIMEOUT_S,
+    on_progress: ProgressCallback | None = None,
+) -> int:
+    sources = cluster.get_sources(None)
     try:
         with (
             contextlib.closing(SnapshotSink(output, full_state)) as sink,
-            Peer(client.config.tls, manifest.job_id) as peer,
+            Peer(tls, manifest.job_id) as peer,
             contextlib.closing(DownloadPool(peer, sink)) as pool,
         ):
             pool.start_processes(choose_process_count(manifest.stages))
-            return _ExportDriver(client, peer, manifest, sink, pool, timeout_s).run(status, on_progress)
+            return _ExportDriver(cluster, peer, manifest, sink, pool, timeout_s).run(sources, on_progress)
     except OSError as error:
         raise LivestageError(f"cannot write output = {str(output)!r}: {error}") from error
 
@@ -99,14 +140,14 @@ class _ExportDriver:
 
     def __init__(
         self,
-        client: ApiClient,
+        cluster: ExportCluster,
         peer: Peer,
         manifest: JobManifest,
         sink: SnapshotSink,
         pool: DownloadPool,
         timeout_s: float,
     ) -> None:
-        self._client = client
+        self._cluster = cluster
         self._peer = peer
         self._manifest = manifest
         self._changed = threading.Event()
@@ -122,10 +163,10 @@ class _ExportDriver:
         )
         peer.call(lambda: peer.environment.set_message_handler(self._exporter.handle_message))
 
-    def run(self, status: ClusterStatus, on_progress: ProgressCallback | None) -> int:
+    def run(self, sources: ExportSources, on_progress: ProgressCallback | None) -> int:
         exporter, peer = self._exporter, self._peer
         try:
-            self._update_cluster(status)
+            self._update_cluster(sources)
             while True:
                 self._changed.wait(POLL_INTERVAL_S)
                 self._changed.clear()
@@ -146,29 +187,27 @@ class _ExportDriver:
                     if step is not None:
                         self._verify_step(step)
                     elif time.monotonic() - self._status_time >= interval_s:
-                        status = self._client.get_status(STATUS_TIMEOUT_S)
-                        self._update_cluster(status)
+                        sources = self._cluster.get_sources(STATUS_TIMEOUT_S)
+                        self._update_cluster(sources)
         finally:
             peer.call(lambda: exporter.fail(LivestageError("the export was interrupted")))
         if type(exporter.error) is LivestageError:
-            details = peer.describe_connection_errors(status)
-            raise LivestageError(f"export failed: {exporter.error}{details}. Status: {status.summary}")
+            details = peer.describe_connection_errors()
+            details += f". Status: {sources.summary}" if sources.summary else ""
+            raise LivestageError(f"export failed: {exporter.error}{details}")
         if exporter.error is not None:
             raise exporter.error
         return exporter.step
 
-    def _update_cluster(self, status: ClusterStatus) -> None:
+    def _update_cluster(self, sources: ExportSources) -> None:
         self._status_time = time.monotonic()
-        self._peer.update_addresses(status)
-        members = rank_export_sources(status)
-        is_throttled = status.throttle_s > 0 and status.halt is None
-        self._peer.call(partial(self._exporter.update_cluster, status.head, members, is_throttled))
+        self._peer.set_addresses(sources.addresses)
+        self._peer.call(
+            partial(self._exporter.update_cluster, sources.head, sources.members, sources.is_throttled)
+        )
 
     def _verify_step(self, step: int) -> None:
-        if step == 0:
-            digests = [stage.initial_digest for stage in self._manifest.stages]
-        elif (record := self._client.get_commit_record(step)) is not None:
-            digests = [result.state_digest for result in record.results]
-        else:
-            return
-        self._peer.call(partial(self._exporter.set_state_digests, step, digests))
+        stages = self._manifest.stages
+        digests = self._cluster.get_state_digests(step) if step else [s.initial_digest for s in stages]
+        if digests is not None:
+            self._peer.call(partial(self._exporter.set_state_digests, step, digests))

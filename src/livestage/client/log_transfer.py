@@ -3,6 +3,7 @@
 import contextlib
 import secrets
 import shutil
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -13,15 +14,17 @@ from livestage.client.api_client import ApiClient
 from livestage.client.errors import UnavailableError
 from livestage.client.session import compute_deadline
 from livestage.protocol.api import LogInfo
-from livestage.protocol.errors import InvalidInputError, LivestageError
+from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.text import format_names
 from livestage.storage.files import LocalFileSystem, open_private_file
 from livestage.storage.log import BASE_SNAPSHOT_FILE, LogEntry, LogReader, LogWriter
 from livestage.storage.log_format import get_segment_start
 from livestage.storage.snapshot_check import check_snapshot, read_snapshot_step
 from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE
 
+POLL_INTERVAL_S = 0.2
 MIN_VERIFICATION_BYTES_PER_S = 20e6
-"""Sets how long the client waits while a coordinator checks a snapshot."""
+"""Sets how long the client waits while a coordinator checks or copies a snapshot."""
 
 
 def copy_log(
@@ -43,19 +46,26 @@ def copy_log(
         elif manifest.config.initial_snapshot is not None:
             download_initial_snapshot(client, directory / INITIAL_SNAPSHOT_FILE)
             file_system.sync_file(INITIAL_SNAPSHOT_FILE)
-        while writer.last_step < head:
-            entries = client.get_log_entries(writer.last_step + 1, head)
-            writer.append_entries([LogEntry(*entry) for entry in entries])
-            if on_progress is not None:
-                on_progress(writer.last_step - writer.first_step + 1, head - writer.first_step + 1)
+        append_entries(client, writer, head, on_progress)
         if info.first_step > 1:
             check_snapshot(directory / BASE_SNAPSHOT_FILE, LogReader(file_system, "").read_record(base_step))
         file_system.sync_directory("")
     return head
 
 
+def append_entries(
+    client: ApiClient, writer: LogWriter, last_step: int, on_progress: Callable[[int, int], None] | None
+) -> None:
+    """Continue a copy of the log up to `last_step`."""
+    while writer.last_step < last_step:
+        entries = client.get_log_entries(writer.last_step + 1, last_step)
+        writer.append_entries([LogEntry(*entry) for entry in entries])
+        if on_progress is not None:
+            on_progress(writer.last_step - writer.first_step + 1, last_step - writer.first_step + 1)
+
+
 def trim_log(client: ApiClient, snapshot: Path, on_progress: Callable[[int, int], None] | None) -> int:
-    """Store `snapshot` on every coordinator, each of which then trims its log. Return the first step left."""
+    """Upload `snapshot`, and return the first step left once every live coordinator has trimmed behind it."""
     step = read_snapshot_step(snapshot)
     record = client.get_commit_record(step) if step > 0 else None
     if record is None:
@@ -63,40 +73,31 @@ def trim_log(client: ApiClient, snapshot: Path, on_progress: Callable[[int, int]
             f"snapshot {str(snapshot)!r} has step {step}, which this job has not committed"
         )
     check_snapshot(snapshot, record)
-    for version, rollback_step in client.get_status().rollbacks:
-        if version < step < rollback_step:
-            raise InvalidInputError(
-                f"snapshot {str(snapshot)!r} has step {step}, which the rollback in step {rollback_step} "
-                "discarded; export a new one"
-            )
-    names = [endpoint.name for endpoint in client.config.coordinators]
-    for name in names:
-        try:
-            client.get_log_info(name)
-        except UnavailableError as error:
-            raise UnavailableError(
-                f"nothing was trimmed, because every coordinator must be up: {error}"
-            ) from None
+    transfer_s = snapshot.stat().st_size / MIN_VERIFICATION_BYTES_PER_S
     with snapshot.open("rb") as file:
-        for name in names:
-            try:
-                info = client.session.send_request(
-                    "PUT",
-                    "/v1/log/base",
-                    lambda response: msgspec.json.decode(response.read(), type=LogInfo),
-                    deadline=compute_deadline(client.timeout_s),
-                    query={"step": step},
-                    body=file,
-                    wait_s=snapshot.stat().st_size / MIN_VERIFICATION_BYTES_PER_S,
-                    coordinator=name,
-                )
-            except LivestageError as error:
-                raise type(error)(
-                    f"{name} was not trimmed, and the request is safe to repeat: {error}"
-                ) from None
-            if on_progress is not None:
-                on_progress(names.index(name) + 1, len(names))
-    return info.first_step
+        info = client.session.send_request(
+            "PUT",
+            "/v1/log/base",
+            lambda response: msgspec.json.decode(response.read(), type=LogInfo),
+            deadline=compute_deadline(client.timeout_s),
+            query={"step": step},
+            body=file,
+            wait_s=transfer_s,
+        )
+    deadline = compute_deadline(client.timeout_s)
+    while True:
+        live = [status for status in client.get_status().coordinators if status.is_live]
+        waiting = [status.name for status in live if status.base_step < step]
+        if on_progress is not None:
+            on_progress(len(live) - len(waiting), len(live))
+        if not waiting:
+            return info.first_step
+        if time.monotonic() > deadline + len(live) * transfer_s:
+            raise UnavailableError(
+                f"the leader has the snapshot of step {step}, but {format_names(waiting)} did not copy it. "
+                "A coordinator does that by itself, once its disk has the space"
+            )
+        time.sleep(POLL_INTERVAL_S)
 
 
 @contextlib.contextmanager
@@ -114,6 +115,10 @@ def download_base_snapshot(client: ApiClient, path: Path, coordinator: str | Non
     """Write the log's base snapshot to `path`, and return its step."""
     _download_file(client, "/v1/log/base", path, coordinator)
     return read_snapshot_step(path)
+
+
+def download_automatic_snapshot(client: ApiClient, path: Path, coordinator: str, step: int) -> None:
+    _download_file(client, f"/v1/log/snapshot?step={step}", path, coordinator)
 
 
 def download_initial_snapshot(client: ApiClient, path: Path) -> None:

@@ -53,7 +53,7 @@ def offer_states(
             if time.monotonic() - peer.call(lambda: max(server.read_times.values())) > timeout_s:
                 raise LivestageError(
                     f"no learner read step {version} for timeout_s = {timeout_s}, and stages {stages} have "
-                    f"fewer than {QUORUM_SIZE} holders{peer.describe_connection_errors(status)}. "
+                    f"fewer than {QUORUM_SIZE} holders{peer.describe_connection_errors()}. "
                     f"Status: {status.summary}"
                 )
             peer.update_addresses(status)

@@ -56,16 +56,19 @@ class Peer:
         return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()
 
     def update_addresses(self, status: ClusterStatus) -> None:
-        def set_addresses() -> None:
-            for worker in status.workers:
-                self.addresses[worker.name] = worker.address
-                self.environment.set_address(worker.name, worker.address)
+        self.set_addresses({worker.name: worker.address for worker in status.workers})
 
-        self.call(set_addresses)
+    def set_addresses(self, addresses: dict[str, str]) -> None:
+        def store_addresses() -> None:
+            self.addresses.update(addresses)
+            for name, address in addresses.items():
+                self.environment.set_address(name, address)
 
-    def describe_connection_errors(self, status: ClusterStatus) -> str:
+        self.call(store_addresses)
+
+    def describe_connection_errors(self) -> str:
         """Return a sentence to append to an error message, or nothing if every worker was reachable."""
-        errors = self.call(lambda: {w.name: self.environment.get_peer_error(w.name) for w in status.workers})
+        errors = self.call(lambda: {name: self.environment.get_peer_error(name) for name in self.addresses})
         failures = [f"{name}: {error}" for name, error in errors.items() if error is not None]
         return f". Connections to {len(failures)} workers failed, such as {failures[0]}" if failures else ""
 
@@ -78,7 +81,12 @@ class Peer:
         with open(os.devnull, "w") as log_stream:
             try:
                 self.environment = AsyncioEnvironment(
-                    "client", self.tls, self.job_id, log_stream=log_stream, on_failure=self._record_failure
+                    "client",
+                    self.tls,
+                    self.job_id,
+                    is_client=True,
+                    log_stream=log_stream,
+                    on_failure=self._record_failure,
                 )
             except Exception as error:
                 self._started.set_exception(error)

@@ -41,7 +41,7 @@ def restore_images(
                 if time.monotonic() - max(server.read_times) > timeout_s:
                     raise WaitTimeoutError(
                         f"not every holder loaded step {version} within timeout_s = {timeout_s:g}"
-                        f"{peer.describe_connection_errors(status)}. Status: {status.summary}"
+                        f"{peer.describe_connection_errors()}. Status: {status.summary}"
                     )
                 peer.update_addresses(status)
                 peer.call(partial(server.send_offers, status))

@@ -7,7 +7,7 @@ from livestage.protocol.job import JobManifest
 from livestage.protocol.nodes import CoordinatorConfig
 from livestage.protocol.records import Revision
 from livestage.protocol.revisions import apply_revision
-from livestage.protocol.status import Incident
+from livestage.protocol.status import Incident, StorageStatus
 
 TICK_INTERVAL_S = 0.1
 MAX_TICK_GAP_S = 0.25
@@ -31,6 +31,7 @@ class Context:
         self.incidents: deque[Incident] = deque(maxlen=MAX_INCIDENT_COUNT)
         self.disk_problem_count = 0
         self.last_disk_problem = ""
+        self.storage = StorageStatus()
         self.unreachable_store_members: tuple[str, ...] = ()
         self._tick_raw_s = environment.get_time()
         self._tick_s = 0.0

@@ -21,7 +21,7 @@ from livestage.protocol.status import (
     StageStatus,
     StoreMemberState,
 )
-from livestage.protocol.text import format_duration, format_names, format_stages
+from livestage.protocol.text import format_duration, format_names, format_size, format_stages
 
 MIN_STUCK_S = 5.0
 """The longest stall that a planned change may cause."""
@@ -35,6 +35,7 @@ MIN_RECURRENCE_RATIO = 0.8
 """An interval between commits recurs if the next shorter one is at least this fraction of it."""
 HIGH_BACKLOG_SHARE = 0.8
 CERTIFICATE_WARNING_S = 90 * 86400.0
+DISK_WARNING_DAYS = 7
 
 CRITICAL, WARNING, NOTICE = Severity.CRITICAL, Severity.WARNING, Severity.NOTICE
 _HALT_ADVICE = {
@@ -80,7 +81,7 @@ def list_conditions(facts: CoordinatorFacts) -> tuple[Condition, ...]:
 
     Only the leader has `ClusterFacts`. Another coordinator reports the store and the coordinators.
     """
-    conditions = [*_check_store(facts), *_check_coordinators(facts)]
+    conditions = [*_check_store(facts), *_check_coordinators(facts), *_check_storage(facts)]
     if isinstance(facts, ClusterFacts):
         conditions += [*_check_progress(facts), *_check_feed(facts), *_check_workers(facts)]
         conditions += _check_links(facts)
@@ -185,6 +186,24 @@ def _check_coordinators(facts: CoordinatorFacts) -> Iterator[Condition]:
     if remaining_s < CERTIFICATE_WARNING_S:
         message = f"The fleet's certificates expire in {format_duration(max(0.0, remaining_s))}."
         yield Condition(Kind.CERTIFICATES_EXPIRING, WARNING, message, "Run `livestage renew`.")
+
+
+def _check_storage(facts: CoordinatorFacts) -> Iterator[Condition]:
+    for name, storage in ((item.name, item.storage) for item in facts.coordinators if item.is_live):
+        free_bytes, time_to_full_s = storage.free_bytes or 0, storage.time_to_full_s
+        if time_to_full_s is not None and free_bytes < DISK_WARNING_DAYS * storage.daily_log_bytes:
+            message = (
+                f"The log will fill the disk of {name} in {format_duration(time_to_full_s)}: "
+                f"{format_size(free_bytes)} are free."
+            )
+            advice = (
+                "Add space, set `log_retention_steps` with `livestage update`, or run `livestage log trim`."
+            )
+            yield Condition(Kind.COORDINATOR_DISK_FILLING, WARNING, message, advice)
+        if storage.snapshot_problem is not None:
+            message = f"{name} cannot take a snapshot: {storage.snapshot_problem}."
+            advice = "Check its disk and its links to the workers. Without snapshots, `recover` takes longer."
+            yield Condition(Kind.SNAPSHOT_FAILED, WARNING, message, advice)
 
 
 def _check_links(facts: ClusterFacts) -> Iterator[Condition]:

@@ -38,7 +38,6 @@ from livestage.protocol.status import (
     StoreMemberState,
     StoreMemberStatus,
 )
-from livestage.storage import log_format
 from livestage.storage.log import LogEntry
 
 T = TypeVar("T")
@@ -108,6 +107,10 @@ class Coordinator:
     def handle_message(self, sender: str, message: Message) -> None:
         if self.node is not None:
             self.node.handle_message(sender, message)
+
+    @property
+    def context(self) -> Context:
+        return self._context
 
     @property
     def manifest(self) -> JobManifest:
@@ -422,14 +425,9 @@ class Coordinator:
     def trim_log(self, callback: ResultCallback[int]) -> None:
         """Delete this coordinator's segments behind `log/base.safetensors`. Pass the new first step.
 
-        The caller has put a verified full-state snapshot there. Each coordinator trims its own log.
+        The caller has put a verified full-state snapshot there, whose step the leader has stored.
         """
-        self._run_on_node(
-            lambda node: node.log.run_operation(
-                lambda w: w.trim_segments(log_format.TRIM_MARGIN_STEPS), callback
-            ),
-            callback,
-        )
+        self._run_on_node(lambda node: node.base_snapshot.trim_log(callback), callback)
 
     def resign(self, callback: Callable[[], None]) -> None:
         """Stop leading and campaigning for good. Call `callback` when the process may exit."""

@@ -73,6 +73,8 @@ class Node:
             context, file_system, self.peers, self.copy, verify_snapshot, disk.log, on_commit
         )
         self.log = self._local_log.access
+        self.base_snapshot = self._local_log.base_snapshot
+        self._trim_response: replication.TrimResponse | None = None
         self.election = Election(
             context,
             store,
@@ -225,6 +227,16 @@ class Node:
         statuses[self._context.name] = self._local_log.get_status()
         return tuple(statuses[name] for name in sorted(statuses))
 
+    def poll_trim_request(self, request: replication.TrimRequest) -> replication.TrimResponse | None:
+        """Return the leader's response, or else send `request` to it again."""
+        if self._trim_response is not None and self._trim_response.request_id == request.request_id:
+            return self._trim_response
+        if self.election.leader in self._context.peer_names:
+            self._context.environment.send(self.election.leader, request)
+        else:
+            self._handle_trim_request(request, self._store_trim_response)
+        return None
+
     def find_unavailable_step(self) -> int | None:
         """Return the first archived step that is in the log of no live coordinator."""
         last_step = self._local_log.get_longest_log_step()
@@ -267,12 +279,29 @@ class Node:
                 self.copy.adopt_values(message.values)
             case replication.ConfirmTerm():
                 self._handle_confirm_term(sender, message)
+            case replication.TrimRequest() if sender not in self._foreign_peers:
+                self._handle_trim_request(message, partial(self._context.environment.send, sender))
+            case replication.TrimResponse():
+                self._store_trim_response(message)
             case replication.TermConfirmed():
                 self.term_confirmer.handle_confirmation(sender, message)
             case replication.BatchStored() if self.leader is not None and sender not in self._foreign_peers:
                 self.leader.sequencer.handle_batch_stored(sender, message)
             case _:
                 self._local_log.handle_message(sender, message)
+
+    def _handle_trim_request(
+        self, request: replication.TrimRequest, respond: Callable[[replication.TrimResponse], None]
+    ) -> None:
+        if self.leader is not None and request.base_step <= self.leader.state.head:
+            self.leader.controls.request_trim(
+                request.base_step,
+                lambda refusal: respond(replication.TrimResponse(request.request_id, refusal)),
+            )
+            self.leader.handle_request()
+
+    def _store_trim_response(self, response: replication.TrimResponse) -> None:
+        self._trim_response = response
 
     def _handle_confirm_term(self, sender: str, request: replication.ConfirmTerm) -> None:
         is_current = self.copy.leadership == Leadership(request.term, sender, request.incarnation)

@@ -89,6 +89,8 @@ class Settings(Struct, frozen=True):
     """The first step of `revision`, which all uncommitted steps have."""
     rollback: StoredRollback | None = None
     """The newest."""
+    base_step: int = 0
+    """The newest step behind which a coordinator may have trimmed. No rollback restores an earlier one."""
 
     @property
     def last_skipped_step(self) -> int:

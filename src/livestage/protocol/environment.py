@@ -30,7 +30,7 @@ class Lane(enum.Enum):
 
 
 def is_operator(peer: str) -> bool:
-    """Return whether `peer` has an operator's certificate. Only those are named `name/session`."""
+    """Return whether `peer` is an operator or a coordinator's export. Only those are named `name/session`."""
     return "/" in peer
 
 

@@ -35,6 +35,8 @@ class ConditionKind(enum.Enum):
     COORDINATOR_LINK_DOWN = "coordinator_link_down"
     COORDINATOR_REFILLING = "coordinator_refilling"
     COORDINATOR_DISK_PROBLEM = "coordinator_disk_problem"
+    COORDINATOR_DISK_FILLING = "coordinator_disk_filling"
+    SNAPSHOT_FAILED = "snapshot_failed"
     LOG_DAMAGED = "log_damaged"
     LOG_UNAVAILABLE = "log_unavailable"
     CERTIFICATES_EXPIRING = "certificates_expiring"

@@ -52,6 +52,14 @@ class JobConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     Off, because a real surge is a spike too. Set it if the feed can have bad batches.
     See journal/revisions.md.
     """
+    snapshot_interval_steps: Annotated[int, Meta(ge=0)] | UnsetType = UNSET
+    """Between the coordinators' automatic snapshots. 0 takes none. Default: by the size of the state."""
+    log_retention_steps: Annotated[int, Meta(ge=1)] | UnsetType = UNSET
+    """Trims the log behind automatic snapshots, so that at least this many steps can still be replayed.
+
+    Off, because trimmed batches are lost. Set it if the log would fill the coordinators' disks.
+    See journal/automatic-snapshots.md.
+    """
     initial_snapshot: str | None = None
     """Path of a safetensors file that replaces the seeded initial state."""
     split_points: tuple[str, ...] | UnsetType = UNSET
@@ -108,7 +116,17 @@ class JobManifest(Struct, frozen=True, kw_only=True):
     revision: int | UnsetType = UNSET
     """Set by `revisions.apply_revision`. The stored manifest is always the initial one."""
 
+    @property
+    def state_bytes(self) -> int:
+        return sum(stage.state_bytes for stage in self.stages)
+
     def is_initial_snapshot(self, state_digests: Sequence[bytes]) -> bool:
         """Return whether a full-state snapshot with `state_digests` gives this job's version 0."""
         initial_digests = tuple(stage.initial_digest for stage in self.stages)
         return tuple(state_digests) in (initial_digests, self.initial_snapshot_digests)
+
+    def can_start_from(self, state_digests: Sequence[bytes]) -> bool:
+        """Like `is_initial_snapshot`, but a file without digests counts as the job's `initial_snapshot`."""
+        if not state_digests:
+            return self.config.initial_snapshot is not None
+        return self.is_initial_snapshot(state_digests)

@@ -33,6 +33,18 @@ class CoordinatorHeartbeat(Message, frozen=True, kw_only=True):
     last_disk_problem: str
 
 
+class TrimRequest(Message, frozen=True):
+    """Asks the leader to store that no rollback may restore a step before `base_step`."""
+
+    request_id: int
+    base_step: int
+
+
+class TrimResponse(Message, frozen=True):
+    request_id: int
+    refusal: str | None
+
+
 class StoreUpdate(Message, frozen=True):
     """A transaction that the metadata store has applied. `puts` always has the sender's term."""
 

@@ -2,11 +2,13 @@
 
 import enum
 from collections import Counter
+from collections.abc import Sequence
 
 from msgspec import Struct
 
 from livestage.protocol.health import Condition, Severity
 from livestage.protocol.messages import Role, WorkerCounters
+from livestage.protocol.snapshots import find_discarding_rollback
 
 
 class JobState(enum.Enum):
@@ -83,6 +85,19 @@ class Bottleneck(Struct, frozen=True, kw_only=True):
     """The holder's compute time in a step, or a tensor's mean time on the link."""
 
 
+class StorageStatus(Struct, frozen=True, kw_only=True):
+    """A coordinator's disk space and automatic snapshots."""
+
+    snapshot_steps: tuple[int, ...] = ()
+    can_take_snapshot: bool = False
+    snapshot_problem: str | None = None
+    free_bytes: int | None = None
+    daily_log_bytes: int = 0
+    """What the log has grown in the last 24 hours."""
+    time_to_full_s: float | None = None
+    """At the log's recent rate. `None` if the log is empty."""
+
+
 class CoordinatorStatus(Struct, frozen=True, kw_only=True):
     name: str
     is_live: bool
@@ -97,6 +112,14 @@ class CoordinatorStatus(Struct, frozen=True, kw_only=True):
     unreachable_coordinators: tuple[str, ...] = ()
     unreachable_holders: tuple[str, ...] = ()
     unreachable_store_members: tuple[str, ...] = ()
+    base_step: int = 0
+    """Of the log's base snapshot, once it is verified."""
+    storage: StorageStatus = StorageStatus()
+
+    def find_newest_snapshot(self, rollbacks: Sequence[tuple[int, int]]) -> int:
+        """Return the step of the newest snapshot from which a replay reaches the head, or 0."""
+        steps = (self.base_step, *self.storage.snapshot_steps)
+        return max((step for step in steps if find_discarding_rollback(step, rollbacks) is None), default=0)
 
 
 class MigrationStatus(Struct, frozen=True, kw_only=True):

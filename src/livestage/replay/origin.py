@@ -61,8 +61,7 @@ def _identify_snapshot(log: LogReader, path: Path) -> Origin:
         step, digests = reader.step, reader.get_state_digests()
     manifest = log.manifest
     # The initial snapshot of a successor job has the step number of the previous job.
-    is_initial = manifest.is_initial_snapshot(digests)
-    if log.first_step == 1 and (is_initial or (not digests and manifest.config.initial_snapshot is not None)):
+    if log.first_step == 1 and manifest.can_start_from(digests):
         return Origin(0, path)
     if step is None or len(digests) != len(manifest.stages):
         raise InvalidInputError(

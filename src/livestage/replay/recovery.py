@@ -8,12 +8,12 @@ from pathlib import Path
 
 from livestage.client import Client
 from livestage.client.offer import DEFAULT_PROGRESS_TIMEOUT_S, count_current_holders, offer_states
+from livestage.client.replay_inputs import download_replay_inputs
 from livestage.compute.manifest import create_initial_image, find_refusal
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.state import StateImage
 from livestage.protocol.status import ClusterStatus, HaltReason
 from livestage.replay.runner import ReplayResult, replay_states
-from livestage.storage.log import BASE_SNAPSHOT_FILE
 
 MAX_SEED_BYTES_IN_MEMORY = 8 << 30
 
@@ -42,8 +42,8 @@ def recover_stages(
 ) -> RecoveryResult:
     """Give every stage without a live holder two holders at the head. No committed step is lost.
 
-    The log is copied into a temporary directory under `work_directory`, and replayed from the full-state
-    snapshot `from_snapshot` or else from the log's start. The cluster changes only after the replay matches.
+    The snapshot and the log after it are copied into a temporary directory under `work_directory`. The
+    cluster changes only after the replay matches.
     """
     status = client.get_status()
     is_stage_lost = status.halt is not None and status.halt.reason is HaltReason.STAGE_LOST
@@ -70,15 +70,10 @@ def rebuild_states(
     work_directory: Path | None,
     on_progress: ProgressCallback,
 ) -> ReplayResult:
-    """Replay the cluster's log up to `step`, or to the head."""
+    """Replay up to `step`, or to the head, from `from_snapshot` or else from the newest usable snapshot."""
     with tempfile.TemporaryDirectory(prefix="livestage-recover-", dir=work_directory) as directory:
-        log_directory = Path(directory) / "log"
-        client.copy_log(log_directory, partial(on_progress, "Copying the log"))
-        if from_snapshot is None and (log_directory / BASE_SNAPSHOT_FILE).exists():
-            from_snapshot = log_directory / BASE_SNAPSHOT_FILE
-        return replay_states(
-            log_directory, step, from_snapshot, on_progress=partial(on_progress, "Replaying")
-        )
+        snapshot = download_replay_inputs(client, Path(directory), step, from_snapshot, on_progress)
+        return replay_states(Path(directory), step, snapshot, on_progress=partial(on_progress, "Replaying"))
 
 
 def seed_initial_state(

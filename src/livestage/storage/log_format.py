@@ -105,15 +105,19 @@ def parse_segment_name(name: str) -> int | None:
 
 def encode_entry(entry: LogEntry) -> list[Buffer]:
     record = msgspec.msgpack.encode(entry.record)
+    return [_encode_header(entry.record.step, record, len(entry.batch)) + record, entry.batch]
+
+
+def encode_placeholder(step: int) -> bytes:
+    """Return an entry with no record and no batch, which only gives the offset of the next one."""
+    return _encode_header(step, b"", 0)
+
+
+def _encode_header(step: int, record: bytes, batch_size: int) -> bytes:
     fields = _HEADER_FIELDS.pack(
-        ENTRY_MAGIC,
-        LOG_FORMAT_VERSION,
-        entry.record.step,
-        len(record),
-        len(entry.batch),
-        compute_digest(record),
+        ENTRY_MAGIC, LOG_FORMAT_VERSION, step, len(record), batch_size, compute_digest(record)
     )
-    return [fields + compute_digest(fields) + record, entry.batch]
+    return fields + compute_digest(fields)
 
 
 def decode_header(data: Buffer, step: int) -> EntryHeader:

@@ -155,6 +155,13 @@ class LogWriter:
             if start < first_step:
                 self._file_system.delete(log_format.get_segment_path(self._directory, start))
 
+    def skip_prefix(self, first_step: int) -> None:
+        """Make an empty, temporary log start at any step. Its offsets then differ from a replica's."""
+        self.discard_prefix(first_step)
+        if steps := range(log_format.get_segment_start(first_step), first_step):
+            path = log_format.get_segment_path(self._directory, first_step)
+            self._file_system.write(path, 0, [b"".join(map(log_format.encode_placeholder, steps))])
+
     def _get_path(self, name: str) -> str:
         return posixpath.join(self._directory, name)
 

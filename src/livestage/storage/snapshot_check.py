@@ -23,11 +23,11 @@ def read_snapshot_step(path: Path) -> int:
 
 
 def verify_snapshot(path: Path) -> SnapshotSummary:
-    """Raise unless the tensors in `path` match the digests in it. One stage is in memory at a time."""
+    """Raise unless the tensors in `path` match the digests in it."""
     with SnapshotReader(path) as reader:
         summary = SnapshotSummary(_get_full_state_step(reader), reader.get_state_digests())
         for stage in range(reader.stage_count):
-            reader.read_image(stage)
+            reader.check_image(stage)
     return summary
 
 

@@ -10,7 +10,7 @@ module writes the header itself. The library validates every file that is read.
 import json
 import os
 import secrets
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Annotated, Any, Self
 
@@ -18,9 +18,9 @@ import msgspec
 import safetensors
 from msgspec import Meta, Struct
 
-from livestage.protocol.digests import Buffer
+from livestage.protocol.digests import Buffer, compute_digest
 from livestage.protocol.errors import CorruptDataError, InvalidInputError, check_invariant
-from livestage.protocol.state import StateImage, describe_state
+from livestage.protocol.state import StateDescriptor, StateImage, choose_chunk_size, describe_state
 from livestage.storage.files import TEMPORARY_SUFFIX, LocalFileSystem, allocate_buffer, publish_file
 from livestage.storage.state_layout import (
     DTYPE_SIZES,
@@ -193,6 +193,10 @@ class SnapshotReader:
 
     def read_tensor(self, entry: TensorEntry, target: memoryview, stage: int = 0) -> None:
         """Fill `target` with the tensor that `entry` describes."""
+        self._seek_tensor(entry, stage)
+        self._read_exactly(entry, target)
+
+    def _seek_tensor(self, entry: TensorEntry, stage: int) -> None:
         name = self._find_name(entry, stage)
         stored = self._tensors[name]
         if (stored["dtype"], tuple(stored["shape"])) != (entry.dtype, entry.shape):
@@ -201,8 +205,49 @@ class SnapshotReader:
                 f"expected {entry.dtype} {list(entry.shape)}"
             )
         self._file.seek(self._data_offset + stored["data_offsets"][0], os.SEEK_SET)
+
+    def _read_exactly(self, entry: TensorEntry, target: memoryview) -> None:
         if self._file.readinto(target) != len(target):
-            raise CorruptDataError(f"snapshot {str(self.path)!r} ends inside tensor {name!r}")
+            raise CorruptDataError(f"snapshot {str(self.path)!r} ends inside tensor {entry.name!r}")
+
+    def read_image(self, stage: int) -> StateImage:
+        """Rebuild one stage's image from a full-state snapshot, and check its digest."""
+        layout, trailer = self._create_layout(stage)
+        data = allocate_buffer(layout.trailer_offset + len(trailer))
+        for entry, byte_range in layout.ranges.items():
+            self.read_tensor(entry, data[byte_range], stage)
+        data[layout.trailer_offset :] = trailer
+        self._check_descriptor(stage, descriptor := describe_state(data))
+        return StateImage(descriptor, data)
+
+    def check_image(self, stage: int) -> None:
+        """Raise if `read_image` would. Only a few chunks are in memory."""
+        layout, trailer = self._create_layout(stage)
+        chunk_size = choose_chunk_size(size := layout.trailer_offset + len(trailer))
+
+        def iterate_parts() -> Iterator[Buffer]:
+            offset, buffer = 0, memoryview(bytearray(chunk_size))
+            for entry, byte_range in layout.ranges.items():
+                yield bytes(max(0, byte_range.start - offset))
+                self._seek_tensor(entry, stage)
+                for start in range(0, entry.size, chunk_size):
+                    self._read_exactly(entry, part := buffer[: entry.size - start])
+                    yield part
+                offset = byte_range.stop
+            yield bytes(layout.trailer_offset - offset) + trailer
+
+        pending, digests = bytearray(), []
+        for part in iterate_parts():
+            pending += part
+            while len(pending) > chunk_size:
+                digests.append(compute_digest(memoryview(pending)[:chunk_size]))
+                del pending[:chunk_size]
+        self._check_descriptor(stage, StateDescriptor(size, b"".join([*digests, compute_digest(pending)])))
+
+    def _create_layout(self, stage: int) -> tuple[StateLayout, bytes]:
+        """Return the layout of a stage's image, and its trailer."""
+        trailer = self.get_trailer(stage)
+        return trailer.layout, trailer.layout.encode_trailer(trailer.values)
 
     def get_trailer(self, stage: int) -> StateTrailer:
         """Return the trailer of one stage's image in a full-state snapshot."""
@@ -219,18 +264,10 @@ class SnapshotReader:
             raise CorruptDataError(f"snapshot {str(self.path)!r}: stage {stage} is larger than the file")
         return StateTrailer(layout, metadata.values)
 
-    def read_image(self, stage: int) -> StateImage:
-        """Rebuild one stage's image from a full-state snapshot, and check its digest."""
-        layout, metadata = self.get_trailer(stage).layout, self._stages[stage]
-        trailer = layout.encode_trailer(metadata.values)
-        data = allocate_buffer(layout.trailer_offset + len(trailer))
-        for entry, byte_range in layout.ranges.items():
-            self.read_tensor(entry, data[byte_range], stage)
-        data[layout.trailer_offset :] = trailer
-        descriptor = describe_state(data)
+    def _check_descriptor(self, stage: int, descriptor: StateDescriptor) -> None:
+        metadata = self._stages[stage]
         if (digest := descriptor.compute_state_digest().hex()) != metadata.state_digest:
             raise CorruptDataError(
                 f"snapshot {str(self.path)!r}: stage {stage} has state digest {digest}, "
                 f"but the metadata records {metadata.state_digest}"
             )
-        return StateImage(descriptor, data)

@@ -49,13 +49,17 @@ LOST_PIN_TIMEOUT_S = 5.0
 """How long a stage may offer only newer versions, before and during the download."""
 
 
-def rank_export_sources(status: ClusterStatus) -> list[list[str]]:
-    """Return each stage's possible sources, with those last that stay and that commits need least.
+def rank_stage_sources(holders: Sequence[str], learners: Sequence[str], staying: set[str]) -> list[str]:
+    """Return a stage's possible sources, with those last that stay and that commits need least.
 
     A learner would delay its own catch-up, so it serves only a stage that has no live holder.
     """
+    return sorted(holders or learners, key=staying.__contains__)
+
+
+def rank_export_sources(status: ClusterStatus) -> list[list[str]]:
     staying = {worker.name for worker in status.workers if not worker.is_draining}
-    return [sorted(stage.holders or stage.learners, key=staying.__contains__) for stage in status.stages]
+    return [rank_stage_sources(stage.holders, stage.learners, staying) for stage in status.stages]
 
 
 class ExportSink(Protocol):

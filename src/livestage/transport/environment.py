@@ -59,6 +59,7 @@ class AsyncioEnvironment:
         job_id: str,
         *,
         max_bandwidth_mbps: float | None = None,
+        is_client: bool = False,
         log_stream: TextIO | None = None,
         on_failure: Callable[[Exception], None] = abort_process,
     ) -> None:
@@ -69,7 +70,13 @@ class AsyncioEnvironment:
         self._lanes: dict[Lane, tuple[queue.SimpleQueue[_Task | None], threading.Thread]] = {}
         self._is_closed = False
         self._network = Network(
-            tls, job_id, self._deliver_message, self.log_event, self.run_callback, max_bandwidth_mbps
+            tls,
+            job_id,
+            self._deliver_message,
+            self.log_event,
+            self.run_callback,
+            max_bandwidth_mbps,
+            is_client,
         )
         self._event_log = EventLog(name, log_stream or sys.stderr)
         _raise_open_file_limit()

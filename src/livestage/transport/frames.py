@@ -49,6 +49,8 @@ class Hello(Struct, frozen=True, kw_only=True):
     connection_id: int = 0
     """Random, and chosen by the dialer. A stripe has that of its primary connection."""
     is_stripe: bool = False
+    is_client: bool = False
+    """The process is not a node. With a coordinator's certificate, it is treated as an operator."""
 
 
 class Segment(Message, frozen=True):

@@ -66,7 +66,9 @@ class Network:
         log_event: Callable[..., None],
         run_callback: Callable[..., None],
         max_bandwidth_mbps: float | None,
+        is_client: bool,
     ) -> None:
+        self._is_client = is_client
         self.run_callback = run_callback
         self.bulk_gate = BulkGate(run_callback)
         self.send_limiter = RateLimiter(max_bandwidth_mbps, run_callback) if max_bandwidth_mbps else None
@@ -170,6 +172,7 @@ class Network:
             session=self._session,
             connection_id=state.connection_id,
             is_stripe=state.is_stripe,
+            is_client=self._is_client,
         )
         connection.send_frame(encode_frame(hello))
         if link is not None and not connection.is_closed and not state.is_stripe:
@@ -237,6 +240,8 @@ class Network:
             )
         if hello.job_id != self._job_id:
             raise InvalidInputError(f"{name} has job_id = {hello.job_id[:128]!r}: expected {self._job_id!r}")
+        if hello.is_client and role is CertificateRole.COORDINATOR:
+            role = CertificateRole.OPERATOR
         state.permitted_types = PERMITTED_TYPES[role]
         self._unestablished.discard(connection)
         self._errors.pop(name, None)

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import os
-import shutil
 from functools import partial
 from pathlib import Path
 
@@ -19,21 +18,22 @@ from livestage.coordinator.api.http import (
     parse_query,
 )
 from livestage.coordinator.errors import UnavailableError
+from livestage.coordinator.log.base_snapshot import RESERVED_DISK_BYTES
 from livestage.coordinator.machine import Coordinator
+from livestage.coordinator.snapshots.keeper import SnapshotKeeper
 from livestage.protocol import api
 from livestage.protocol.errors import CorruptDataError, InvalidInputError
 from livestage.protocol.nodes import CoordinatorConfig
 from livestage.protocol.records import CommitRecord
-from livestage.storage.files import LocalFileSystem, open_private_file, publish_file
+from livestage.storage.files import open_private_file
 from livestage.storage.log import BASE_SNAPSHOT_FILE, LOG_DIRECTORY, LogEntry
-from livestage.storage.snapshot_check import check_snapshot, read_snapshot_step
+from livestage.storage.snapshot_check import read_snapshot_step
 from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE
 
 _UPLOAD_FILE = "upload.tmp"
 _BLOCK_BYTES = 1 << 20
 _SYNC_INTERVAL_BYTES = 16 << 20
 """Bounds the dirty pages that a sync of the live log can have to wait for."""
-_RESERVED_DISK_BYTES = 256 << 20
 
 
 class _EntriesQuery(Struct, forbid_unknown_fields=True):
@@ -41,12 +41,13 @@ class _EntriesQuery(Struct, forbid_unknown_fields=True):
     last_step: api.PositiveCount
 
 
-class _TrimQuery(Struct, forbid_unknown_fields=True):
+class _StepQuery(Struct, forbid_unknown_fields=True):
     step: api.PositiveCount
 
 
 class LogRoutes:
-    def __init__(self, coordinator: Coordinator, config: CoordinatorConfig) -> None:
+    def __init__(self, coordinator: Coordinator, config: CoordinatorConfig, keeper: SnapshotKeeper) -> None:
+        self._keeper = keeper
         self._coordinator = coordinator
         self._directory = Path(config.data_directory) / LOG_DIRECTORY
         self._base_path = self._directory / BASE_SNAPSHOT_FILE
@@ -59,6 +60,7 @@ class LogRoutes:
             web.get("/v1/log/entries", self._get_entries),
             web.get("/v1/log/base", partial(_send_file, self._base_path)),
             web.get("/v1/log/initial", partial(_send_file, self._directory / INITIAL_SNAPSHOT_FILE)),
+            web.get("/v1/log/snapshot", self._get_snapshot),
             web.put("/v1/log/base", self._trim_log),
         ]
 
@@ -86,9 +88,14 @@ class LogRoutes:
             api.EntriesResponse([(e.record, memoryview(e.batch)) for e in entries])
         )
 
+    async def _get_snapshot(self, request: web.Request) -> web.StreamResponse:
+        return await _send_file(
+            self._keeper.directory.get_path(parse_query(request, _StepQuery).step), request
+        )
+
     async def _trim_log(self, request: web.Request) -> web.Response:
         """Trimming deletes old batches for good, so the snapshot is checked as stored on this disk."""
-        step = parse_query(request, _TrimQuery).step
+        step = parse_query(request, _StepQuery).step
         if self._upload_lock.locked():
             raise UnavailableError("another snapshot is being stored")
         async with self._upload_lock:
@@ -104,18 +111,19 @@ class LogRoutes:
                 raise UnavailableError(f"step = {step}: this coordinator's log does not have it yet")
             try:
                 await self._receive_snapshot(request)
-                await asyncio.to_thread(self._publish_snapshot, records[0])
+                await self._keeper.check_file(self._directory / _UPLOAD_FILE, step)
+                await self._keeper.trim_log(self._directory / _UPLOAD_FILE, step)
             except (OSError, CorruptDataError) as error:
                 raise InvalidInputError(f"the snapshot was not stored: {error}") from None
             finally:
                 await asyncio.to_thread((self._directory / _UPLOAD_FILE).unlink, missing_ok=True)
-            await await_callback(self._coordinator.trim_log)
         return create_json_response(
             api.LogInfo(self._coordinator.get_first_log_step(), self._coordinator.get_head(), step)
         )
 
     async def _receive_snapshot(self, request: web.Request) -> None:
-        max_bytes = max(0, shutil.disk_usage(self._directory).free - _RESERVED_DISK_BYTES)
+        free_bytes = await self._keeper.free_space((request.content_length or 0) + RESERVED_DISK_BYTES)
+        max_bytes = max(0, free_bytes - RESERVED_DISK_BYTES)
         unsynced_bytes = 0
         with open_private_file(self._directory / _UPLOAD_FILE) as file:
             async for block in iterate_body(request, max_bytes):
@@ -123,10 +131,6 @@ class LogRoutes:
                 if unsynced_bytes >= _SYNC_INTERVAL_BYTES:
                     await asyncio.to_thread(os.fdatasync, file.fileno())
                     unsynced_bytes = 0
-
-    def _publish_snapshot(self, record: CommitRecord) -> None:
-        check_snapshot(self._directory / _UPLOAD_FILE, record)
-        publish_file(LocalFileSystem(self._directory), _UPLOAD_FILE, BASE_SNAPSHOT_FILE)
 
 
 async def _send_file(path: Path, request: web.Request) -> web.StreamResponse:

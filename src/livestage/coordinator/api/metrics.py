@@ -78,6 +78,7 @@ class _StatusCollector(Collector):
         if self._status is not None:
             yield from _collect_job_metrics(self._status)
             yield from _collect_fleet_metrics(self._status)
+            yield from _collect_storage_metrics(self._status)
             yield from _collect_validation_metrics(self._validations)
 
 
@@ -121,6 +122,18 @@ def _collect_job_metrics(status: ClusterStatus) -> Iterator[Metric]:
     yield CounterMetricFamily(
         "livestage_spike_steps", "Steps whose loss or gradient norm spiked.", status.spike_count
     )
+
+
+def _collect_storage_metrics(status: ClusterStatus) -> Iterator[Metric]:
+    live = [coordinator for coordinator in status.coordinators if coordinator.is_live]
+    steps = {item.name: item.find_newest_snapshot(status.rollbacks) for item in live}
+    yield _create_labelled_gauge("snapshot_step", "The newest usable snapshot, or 0.", "coordinator", steps)
+    for field, name, description in (
+        ("free_bytes", "disk_free_bytes", "Free space for the data directory."),
+        ("time_to_full_s", "disk_full_seconds", "Until the log fills the disk, at its recent rate."),
+    ):
+        values = {item.name: value for item in live if (value := getattr(item.storage, field)) is not None}
+        yield _create_labelled_gauge(f"coordinator_{name}", description, "coordinator", values)
 
 
 def _collect_fleet_metrics(status: ClusterStatus) -> Iterator[Metric]:

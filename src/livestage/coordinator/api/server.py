@@ -19,6 +19,7 @@ from livestage.coordinator.api.start_routes import START_PATHS, StartRoutes
 from livestage.coordinator.dashboard import read_assets
 from livestage.coordinator.errors import UnavailableError
 from livestage.coordinator.machine import Coordinator
+from livestage.coordinator.snapshots.keeper import SnapshotKeeper
 from livestage.coordinator.stores import AsyncioStore, open_store
 from livestage.coordinator.stores.event_history import EventHistory, ValidationHistory
 from livestage.protocol.api import DASHBOARD_HEADERS, ErrorCode
@@ -141,13 +142,14 @@ async def serve_api(
     history = EventHistory(event_store, config.name)
     validations = ValidationHistory(event_store, config.name)
     recorder = EventRecorder(coordinator, config.name, history, probes)
+    keeper = SnapshotKeeper(coordinator)
     context = create_server_context(config.tls)
     application = web.Application(
         middlewares=[_RequestGuard(coordinator, config, context, is_revoked).handle_request]
     )
     application.add_routes(ClusterRoutes(coordinator, config, notifier, probes, validations).list_routes())
     application.add_routes(StartRoutes(coordinator).list_routes())
-    application.add_routes(LogRoutes(coordinator, config).list_routes())
+    application.add_routes(LogRoutes(coordinator, config, keeper).list_routes())
     application.add_routes(HistoryRoutes(coordinator, history, validations).list_routes())
     application.add_routes(web.get(path, _get_asset) for path in _ASSETS)
     runner = web.AppRunner(application, shutdown_timeout=SHUTDOWN_TIMEOUT_S)
@@ -169,7 +171,12 @@ async def serve_api(
         stack.push_async_callback(event_store.close)
         await runner.setup()
         stack.push_async_callback(runner.cleanup)
-        for coroutine in (probes.repeat_probes(), recorder.record_events()):
+        for coroutine in (
+            probes.repeat_probes(),
+            recorder.record_events(),
+            keeper.watch_disk(),
+            keeper.maintain_snapshots(),
+        ):
             task = asyncio.create_task(coroutine)
             task.add_done_callback(_check_task)
             stack.callback(task.cancel)

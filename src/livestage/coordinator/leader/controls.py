@@ -19,6 +19,7 @@ from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.job import JobManifest
 from livestage.protocol.records import ControlKind, ControlRecord, StepSpec
 from livestage.protocol.schedule import plan_step
+from livestage.protocol.snapshots import find_discarding_rollback
 from livestage.protocol.status import SKIPPABLE_HALT_REASONS, Halt
 
 PIPELINE_DEPTH = 2
@@ -111,6 +112,25 @@ class Controls:
             draft.on_applied.append(lambda: callback(error))
 
         self._commands.append(add_revocation)
+
+    def request_trim(self, step: int, callback: Callable[[str | None], None]) -> None:
+        """Pass `None` once it is stored that no rollback discards `step`, and otherwise the refusal."""
+
+        def add_base_step(draft: Draft) -> None:
+            state, refusal = self._state, None
+            rollbacks = list(state.progress.rollbacks)
+            if (pending := state.get_pending_rollback()) is not None:
+                rollbacks.append((pending.target.version, pending.step))
+            if (rollback_step := find_discarding_rollback(step, rollbacks)) is not None:
+                refusal = (
+                    f"the snapshot has step {step}, which the rollback in step {rollback_step} discarded; "
+                    "export a new one"
+                )
+            elif step > state.settings.base_step:
+                add_settings(draft, state, base_step=step)
+            draft.on_applied.append(lambda: callback(refusal))
+
+        self._commands.append(add_base_step)
 
     def add_command(self, draft: Draft) -> bool:
         """Add the oldest waiting command, if there is one."""

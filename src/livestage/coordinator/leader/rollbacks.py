@@ -15,6 +15,7 @@ from livestage.coordinator.leader.sequencer import Sequencer
 from livestage.coordinator.schema import StoredRollback, StoredState
 from livestage.coordinator.transactions import Draft
 from livestage.protocol.api import RollbackProgress, RollbackRequest
+from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.records import ROLLBACK_PRODUCER, Rollback
 from livestage.protocol.timeouts import TIMEOUTS
 
@@ -42,6 +43,8 @@ class Rollbacks:
                 return RollbackProgress(spec=create_step_spec(state, stored.step, self._context.manifest))
         elif state.get_pending_rollback() or request.previous_id != (stored.attempt_id if stored else 0):
             raise ConflictError("another rollback has started; `livestage events` shows its result")
+        elif target.version < (base_step := state.settings.base_step):
+            raise InvalidInputError(f"version = {target.version}: the log was trimmed up to step {base_step}")
         elif self._requested is None:
             self._requested, self._request_time = (request, target), self._context.get_time()
         return RollbackProgress()
@@ -53,6 +56,8 @@ class Rollbacks:
 
     def add_change(self, draft: Draft) -> bool:
         state, pending = self._state, self._state.get_pending_rollback()
+        if self._requested is not None and self._requested[1].version < state.settings.base_step:
+            self._requested = None  # A trim was in flight when the request arrived.
         if self._requested is not None:
             (request, target), step = self._requested, state.head + 1
             stored = StoredRollback(request.attempt_id, target, step, max(step, state.tail))

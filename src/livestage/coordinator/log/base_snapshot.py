@@ -1,6 +1,6 @@
-"""Keeps the snapshot behind a trimmed log intact: scrubs it, and copies it from a peer if necessary."""
+"""Keeps the snapshot behind a trimmed log intact: scrubs it, and copies a peer's to repair or advance it."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from functools import partial
 from typing import TypeVar
 
@@ -9,8 +9,10 @@ from livestage.coordinator.errors import ResultCallback
 from livestage.coordinator.log.access import LogAccess
 from livestage.protocol.environment import FileSystem, Lane
 from livestage.protocol.errors import CorruptDataError, InvalidInputError, LivestageError
+from livestage.protocol.job import JobManifest
 from livestage.protocol.messages import ObjectKind
 from livestage.protocol.records import CommitRecord
+from livestage.protocol.replication import CoordinatorHeartbeat
 from livestage.storage import log_format
 from livestage.storage.files import publish_file
 from livestage.storage.log import BASE_SNAPSHOT_FILE, LOG_DIRECTORY, LogWriter
@@ -29,8 +31,14 @@ SCRUB_BYTES_PER_S = 1e6
 """The average rate. A snapshot of 36 GB is read every 10 hours."""
 RETRY_BYTES_PER_S = 100e6
 """Sets the delay after a copy that was not usable."""
+RESERVED_DISK_BYTES = 256 << 20
+"""A new base snapshot must leave this much for the log."""
 BASE_SNAPSHOT_PATH = f"{LOG_DIRECTORY}/{BASE_SNAPSHOT_FILE}"
 _PARTIAL_PATH = BASE_SNAPSHOT_PATH + ".partial"
+
+
+def compute_scrub_interval(manifest: JobManifest) -> float:
+    return max(MIN_SCRUB_INTERVAL_S, manifest.state_bytes / SCRUB_BYTES_PER_S)
 
 
 class BaseSnapshot:
@@ -49,23 +57,62 @@ class BaseSnapshot:
         self._verify_snapshot = verify_snapshot
         self.problem: str | None = None
         """Set while the file is damaged."""
+        self.step = 0
+        """Of the newest file that was verified."""
+        self._stored_step = 0
+        self._is_superseded = False
+        """A live peer has trimmed further."""
         self._source = ""
         self._download: ObjectDownload | None = None
         self._part_index = 0
-        self._is_busy = False
+        self._is_busy = self._is_copy_optional = False
         self._retry_time = self._scrub_time = 0.0
 
-    def handle_tick(self, known_head: int, live_peers: list[str]) -> None:
-        """`known_head` must come from a leader."""
+    def handle_tick(
+        self, known_head: int, stored_step: int, live_peers: Mapping[str, CoordinatorHeartbeat]
+    ) -> None:
+        """`known_head` must come from a leader. `stored_step` is the base step in the metadata store."""
+        sources = [
+            name for name, peer in live_peers.items() if peer.status.base_step == stored_step > self.step
+        ]
+        self._stored_step, self._is_superseded = stored_step, bool(sources)
+        free_bytes = self._context.storage.free_bytes
         if not self._is_busy and self._context.get_time() >= self._scrub_time:
             self._scrub_file(known_head)
         elif self.problem is not None and live_peers:
-            self.continue_copy(live_peers)
+            self.continue_copy(list(live_peers))
+        elif sources and (
+            free_bytes is None or free_bytes >= self.count_missing_bytes() + RESERVED_DISK_BYTES
+        ):
+            self.continue_copy(sources, is_optional=True)
 
-    def continue_copy(self, sources: list[str]) -> None:
+    def count_missing_bytes(self) -> int:
+        """Return the disk space that the copy of a peer's newer snapshot still needs."""
+        is_scrubbing = self._is_busy and self._part_index == 0  # It may find that this file is as new.
+        if is_scrubbing or not self._is_superseded:
+            return 0
+        return max(0, self._context.manifest.state_bytes - self._part_index * PART_BYTES)
+
+    def trim_log(self, callback: ResultCallback[int]) -> None:
+        """Delete the segments behind the file, which the caller has verified. Pass the new first step."""
+
+        def handle_result(result: tuple[int, int] | LivestageError) -> None:
+            if isinstance(result, LivestageError):
+                callback(result)
+            else:
+                first_step, self.step = result
+                callback(first_step)
+
+        self._log.run_operation(
+            lambda writer: (writer.trim_segments(log_format.TRIM_MARGIN_STEPS), writer.read_base_step()),
+            handle_result,
+        )
+
+    def continue_copy(self, sources: list[str], is_optional: bool = False) -> None:
         """Start the copy, or resume it with the next source if the last one has failed."""
         is_downloading = self._download is not None and self._download.has_sources
         if not (self._is_busy or is_downloading) and self._context.get_time() >= self._retry_time:
+            self._is_copy_optional = is_optional
             self._source = min(sources, key=lambda name: (name <= self._source, name))
             self._download_part()
 
@@ -115,6 +162,9 @@ class BaseSnapshot:
         if isinstance(summary, LivestageError):
             self._discard_copy(summary)
             return
+        if self._is_copy_optional and not summary.step == self._stored_step > self.step:
+            self._delete_copy()
+            return
 
         def publish_snapshot(writer: LogWriter) -> None:
             if summary.step < writer.first_step - 1:
@@ -132,6 +182,7 @@ class BaseSnapshot:
             if self.problem is not None:
                 message = f"{self._context.name} repaired {BASE_SNAPSHOT_PATH} from {self._source}"
                 self._context.report_incident("log_repaired", message)
+            self.step, self._is_superseded = summary.step, False
             self.problem, self._scrub_time = None, self._context.get_time() + MIN_SCRUB_INTERVAL_S
             self._end_copy()
 
@@ -168,15 +219,15 @@ class BaseSnapshot:
 
         def check_digests(summary: SnapshotSummary, records: list[CommitRecord] | LivestageError) -> None:
             is_wrong = isinstance(records, list) and not all(map(summary.matches_record, records))
+            if isinstance(records, list) and records and not is_wrong:
+                self.step = max(self.step, summary.step)
             finish_scrub(f"it differs from the commit record of step {summary.step}" if is_wrong else None)
 
         def finish_scrub(problem: object) -> None:
             self._is_busy = False
             if first_step != self._log.first_step:
                 return  # A trim has replaced the file.
-            state_bytes = sum(stage.state_bytes for stage in self._context.manifest.stages)
-            interval_s = max(MIN_SCRUB_INTERVAL_S, state_bytes / SCRUB_BYTES_PER_S)
-            self._scrub_time = self._context.get_time() + interval_s
+            self._scrub_time = self._context.get_time() + compute_scrub_interval(self._context.manifest)
             self.problem = None if problem is None else f"{BASE_SNAPSHOT_PATH} is damaged: {problem}"
             if self.problem is not None:
                 self._context.report_disk_problem(self.problem)

@@ -68,10 +68,8 @@ class LocalLog:
         self.access.add_records(contents.recent_records)
         self.pending = PendingBatches(context, file_system)
         self.pending.add_loaded(contents.pending_batches)
-        self._base_snapshot = BaseSnapshot(context, file_system, self.access, self._reader, verify_snapshot)
-        self.replica = LogReplica(
-            context, peers, self.access, self.pending, self._reader, self._base_snapshot
-        )
+        self.base_snapshot = BaseSnapshot(context, file_system, self.access, self._reader, verify_snapshot)
+        self.replica = LogReplica(context, peers, self.access, self.pending, self._reader, self.base_snapshot)
         self._batches = BatchReplica(context, self.pending, self.replica.append_ready_entries)
         self.server = ObjectServer(context, file_system, copy, self.access, self.pending)
         self._target = _Target(-math.inf, 0, 0)
@@ -86,7 +84,9 @@ class LocalLog:
             last_log_step=self.access.last_step,
             is_refilling=self._context.get_time() - self._target.time > MAX_NORMAL_LAG_S,
             damaged_step_count=len(self.access.damaged_steps),
-            disk_problem=write_problem or self._base_snapshot.problem,
+            disk_problem=write_problem or self.base_snapshot.problem,
+            base_step=self.base_snapshot.step if self.base_snapshot.problem is None else 0,
+            storage=self._context.storage,
             is_writable=write_problem is None,
             unreachable_coordinators=tuple(self._peers.list_absent_peers()),
             unreachable_holders=self._unreachable_holders,
@@ -128,7 +128,7 @@ class LocalLog:
         batches = [record.batch for record in commits if record.step > last_logged_step]
         self._batches.handle_tick([*batches, *state.batches.values()])
         if has_caught_up:
-            self._base_snapshot.handle_tick(head, list(self._peers.get_live_peers()))
+            self.base_snapshot.handle_tick(head, state.settings.base_step, self._peers.get_live_peers())
             self._update_target()
 
     def _update_target(self) -> None:

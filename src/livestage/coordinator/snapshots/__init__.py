@@ -1,0 +1,1 @@
+"""Takes, keeps and deletes automatic snapshots, and trims the log behind them."""

@@ -1,0 +1,65 @@
+"""Who takes automatic snapshots, which ones stay, and which one a replay starts from."""
+
+import pytest
+
+from livestage.client.replay_inputs import list_usable_snapshots
+from livestage.coordinator.health import assess_cluster
+from livestage.coordinator.snapshots import policy
+from livestage.protocol.api import LogInfo
+from livestage.protocol.status import CoordinatorStatus, StorageStatus
+from tests.operations.facts import create_facts
+
+
+def create_status(name, *steps, is_live=True, can_take_snapshot=True):
+    storage = StorageStatus(snapshot_steps=steps, can_take_snapshot=can_take_snapshot)
+    return CoordinatorStatus(name=name, is_live=is_live, storage=storage)
+
+
+@pytest.mark.parametrize(
+    ("third", "rollbacks", "expected_exporter", "expected_step"),
+    [
+        (create_status("c2", 10), (), "c2", 10),
+        (create_status("c2", 10, 30), (), "c1", 20),
+        (create_status("c2", 10, 30), ((25, 31),), "c2", 10),
+        (create_status("c2", 30, is_live=False), (), "c0", 0),
+        (create_status("c2", 30, can_take_snapshot=False), (), "c0", 20),
+    ],
+)
+def test_two_coordinators_get_snapshots_and_the_leader_comes_last(
+    third, rollbacks, expected_exporter, expected_step
+):
+    statuses = [create_status("c0"), create_status("c1", 20), third]
+    assert policy.choose_exporter(statuses, "c0", rollbacks) == expected_exporter
+    assert policy.find_replicated_step(statuses, rollbacks) == expected_step
+
+
+@pytest.mark.parametrize("retention_steps", [1, 25, 100, 333])
+def test_retention_bounds_the_log_and_the_number_of_snapshots(retention_steps):
+    steps, base_step, interval_steps = [], 0, 10
+    for head in range(1, 2000):
+        steps += [head] * (head % interval_steps == 0)
+        next_base = policy.find_next_base(steps, base_step, retention_steps, ())
+        steps = policy.rank_retained_steps(steps, base_step, next_base, ())
+        if next_base is not None and head - next_base >= retention_steps:
+            base_step = next_base
+        assert len(steps) <= policy.KEEP_COUNT + 1
+        assert min(head, retention_steps) <= head - base_step <= 2 * retention_steps + interval_steps
+
+
+def test_discarded_snapshot_is_deleted_first_and_never_becomes_the_base():
+    steps, rollbacks = [10, 20, 30, 40], [(15, 40)]
+    assert policy.find_next_base(steps, 0, 20, rollbacks) == 40
+    assert policy.rank_retained_steps(steps, 0, None, rollbacks) == [40, 10, 30]
+
+
+@pytest.mark.parametrize(
+    ("last_step", "expected"), [(4, []), (35, [30, 20, 10, 5, 5]), (40, [10, 5, 5]), (99, [50, 10, 5, 5])]
+)
+def test_replay_starts_at_the_newest_snapshot_that_reaches_its_last_step(last_step, expected):
+    coordinators = {
+        "c0": {"storage": StorageStatus(snapshot_steps=(2, 10, 30))},
+        "c1": {"storage": StorageStatus(snapshot_steps=(20, 50))},
+        "c2": {"storage": StorageStatus(snapshot_steps=(60,)), "is_live": False},
+    }
+    status = assess_cluster(create_facts(coordinators=coordinators, rollbacks=((15, 40),)))
+    assert [item.step for item in list_usable_snapshots(status, LogInfo(3, 100, 5), last_step)] == expected

@@ -1,0 +1,68 @@
+"""The leader orders trims and rollbacks, and a trim reaches every coordinator."""
+
+import msgspec
+import pytest
+
+from livestage.protocol.api import RollbackRequest
+from livestage.protocol.records import Rollback
+from livestage.protocol.replication import TrimRequest, TrimResponse
+from livestage.protocol.status import StorageStatus
+from livestage.storage.files import write_file_atomically
+from livestage.storage.log import LogReader
+from tests.coordinator.calls import call_method, get_followers, wait_until
+from tests.simulation.node import Node
+from tests.simulation.scenarios import stop_feed
+from tests.simulation.simulation import Simulation, create_simulation
+
+
+def request_trim(simulation: Simulation, node: Node, step: int) -> TrimResponse:
+    request, poll_request = TrimRequest(1, step), node.process.machine.node.poll_trim_request
+    wait_until(simulation, lambda: poll_request(request))
+    response: TrimResponse = poll_request(request)
+    return response
+
+
+def run_race(rollback_delay_s: float, is_follower: bool) -> tuple[bool, bool]:
+    """Return whether a trim behind step 3 was granted, and whether a rollback to step 2 began."""
+    with create_simulation() as simulation:
+        simulation.warm_up()
+        wait_until(simulation, lambda: simulation.history.head > 3)
+        stop_feed(simulation)
+        leader = simulation.cluster.get_leader()
+        target = Rollback(2, simulation.cluster.reference.state_digests[2])
+        arguments = (RollbackRequest(2, 1, 0), target, lambda result: None)
+        simulation.scheduler.call_later(
+            1 + rollback_delay_s, leader.process.machine.request_rollback, *arguments
+        )
+        simulation.scheduler.run_for(1)
+        response = request_trim(simulation, get_followers(simulation)[0] if is_follower else leader, 3)
+        simulation.scheduler.run_for(2)
+        return response.refusal is None, simulation.cluster.get_status().pending_rollback_version == 2
+
+
+@pytest.mark.parametrize("is_follower", [False, True])
+def test_exactly_one_of_a_trim_and_a_rollback_behind_it_takes_effect(is_follower: bool) -> None:
+    delays_s = [sign * 0.001 * 2**exponent for sign in (-1, 1) for exponent in range(9)]
+    assert {run_race(delay_s, is_follower) for delay_s in delays_s} == {(True, False), (False, True)}
+
+
+def test_peers_copy_a_newer_base_once_they_run_and_have_the_space() -> None:
+    with create_simulation() as simulation:
+        simulation.warm_up()
+        cluster, step = simulation.cluster, 12 + simulation.settings.trim_margin_steps
+        wait_until(simulation, lambda: simulation.history.head > step)
+        stop_feed(simulation)
+        header = msgspec.json.encode({"__metadata__": {"step": str(step)}})
+        snapshot = len(header).to_bytes(8, "little") + header
+        leader, (source, absent) = cluster.get_leader(), get_followers(simulation)
+        cluster.kill_node(absent)
+        leader.process.machine.context.storage = StorageStatus(free_bytes=1 << 20)
+        assert request_trim(simulation, source, step).refusal is None
+        write_file_atomically(source.disk, "log/base.safetensors", [snapshot])
+        assert call_method(simulation, "trim_log", node=source) == 9
+        cluster.start_node(absent)
+        wait_until(simulation, lambda: LogReader(absent.disk).first_step == 9)
+        assert not any(name.startswith("base") for name in leader.disk.list_directory("log"))
+        leader.process.machine.context.storage = StorageStatus(free_bytes=1 << 30)
+        wait_until(simulation, lambda: LogReader(leader.disk).first_step == 9)
+        assert all(node.disk.read("log/base.safetensors") == snapshot for node in cluster.coordinators)
