@@ -97,7 +97,7 @@ def test_layer_equals_the_unsplit_model(tmp_path, layer):
     [
         *(create_job(loss=loss) for loss in components.LOSSES),
         create_job(stage_count=1),
-        *map(create_named_job, MODULE_CLASSES),
+        *map(create_named_job, [*MODULE_CLASSES, "Tied", "TiedThreeTimes", "FunctionalHead"]),
         create_named_job("CopiedLayers", ("layers.1.linear2", "layers.3")),
     ],
     ids=lambda job: "-".join(job.options.values()),
