@@ -58,3 +58,46 @@ event loop:
 item dominates. The followers' profiles were mostly HTTP, because each coordinator sent etcd 29 requests a second to compare its
 members. One read per member now serves all of its pairs, which leaves 12 while the revisions are equal. I expected that to save
 the leader 0.03 cores, and it saved about 0.01. Its CPU remains over twice that of 0.1.
+
+## The second comparison, at `6814362`
+
+Seeds 61 to 63, alternating, four scenarios at a time on 8 cores each of an idle Zen 3 host. All 24 runs kept every promise.
+
+| | `88917a0` | `6814362` |
+|---|---|---|
+| `planned_changes`: longest stall, s | 0.181, 0.057, 0.146 | 0.095, 0.053, 0.116 |
+| `server_faults` | 0.053, 0.171, 0.033 | 0.074, 0.094, 0.101 |
+| `leader_failover` | 0.589, 0.589, 0.615 | 0.683, 0.650, 0.523 |
+| `saturated_handoff` | 0.357, 0.378, 0.328 | 0.389, 0.542, 0.323 |
+| `planned_changes`: CPU per holder and step, s | 0.101, 0.105, 0.109 | 0.117, 0.114, 0.126 |
+| The same: the leader's cores | 0.069, 0.072, 0.073 | 0.105, 0.106, 0.112 |
+| `saturated_handoff`: CPU per holder and step, s | 0.080, 0.080, 0.080 | 0.094, 0.094, 0.099 |
+
+Both CPU figures and the last two stalls still miss 0.1's. The 240-server scenarios were not repeated.
+
+- **etcd.** A coordinator compared the members three times a second, and read every member's metrics. One comparison now serves the probe and both
+  stores, which leaves 4 requests a second of 18. With the end of a 50 Hz poll for leadership changes, a follower went from 2.1 to 1.3 times
+  0.1's CPU, and the leader from 2.1 to 1.5 times, in one run each on a loaded host.
+- **Heartbeats** are in [leader-cpu.md](leader-cpu.md). In what remains of the leader's profile, no item dominates.
+- **A holder** spends 55 ms a step in its executor, 45 in its loop and 7 in lanes. In 0.1, compute and lanes took 47 to 57, and the loop 36.
+
+`saturated_handoff` shortened to 44 s, side by side on a heavily contended host. The first of three rounds is left out, since its
+baseline steps were disturbed. In four of six other runs with probes, the worst step had a source switch.
+
+| Variant | Longest stall, s | Longest drain, s |
+|---|---|---|
+| `88917a0` | 0.54, 0.40 | 30, 29 |
+| No probes during a handoff (chosen, for busy unsharded jobs) | 0.80, 0.38 | 27, 26 |
+| That, with an urgent target delay of 20 ms | 0.54, 0.40 | 28, 27 |
+| The same, without the throttle's safety factor | 0.55, 0.39 | 29, 25 |
+| No probes, and 12 ms | 0.50, 0.36 | 34, 29 |
+
+The stalls do not separate the variants, so the target delay stays. 20 ms deserves a run on an idle host.
+
+## One core on Zen 3, against `baseline`
+
+`dense-1024x256-1core`, mean seconds a step. Alternating on a host whose contention was falling, `baseline` took 0.755, 0.673 and 0.672, and
+the current code 0.774, 0.720 and 0.427. One stage alone took 475, 447 and 393 ms against 536, 419 and 287, and its update 36 to 41 against 17 to 25.
+So the host moves this case by more than the 12% in question. With both versions running at once, `baseline` took 0.680, 0.691, 0.608 and 0.621,
+and `6814362` 0.743, 0.714, 0.669 and 0.637: 6% more. Medians differ about as much, so checkpoints are not the cause. The executor
+process and the guards are candidates, but the first 12% was measured before they existed. It is not fixed.
