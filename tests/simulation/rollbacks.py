@@ -12,7 +12,7 @@ import pytest
 from msgspec.structs import replace
 
 from livestage.coordinator import schema
-from livestage.coordinator.store_copy import StoreCopy, Verdict
+from livestage.coordinator.consensus.store_copy import StoreCopy, Verdict
 from livestage.protocol.messages import Heartbeat
 from livestage.protocol.metadata import Transaction
 from livestage.protocol.witness import Position, Witness

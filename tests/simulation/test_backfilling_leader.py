@@ -2,7 +2,7 @@
 
 import pytest
 
-from livestage.coordinator import election
+from livestage.coordinator.consensus import election
 from livestage.protocol.messages import Message, ObjectKind, ReadRequest
 from tests.simulation.network import LinkFault
 from tests.simulation.node import Node

@@ -7,13 +7,13 @@ from functools import partial
 import pytest
 
 from livestage.coordinator import schema
+from livestage.coordinator.consensus.lineage import Lineage
+from livestage.coordinator.consensus.replicated_store import ReplicatedStore
+from livestage.coordinator.consensus.start_gate import StartGate
+from livestage.coordinator.consensus.store_copy import StoreCopy
+from livestage.coordinator.consensus.witnesses import Witnesses
 from livestage.coordinator.errors import UnavailableError
-from livestage.coordinator.lineage import Lineage
 from livestage.coordinator.log.local_log import LocalLog
-from livestage.coordinator.replicated_store import ReplicatedStore
-from livestage.coordinator.start_gate import StartGate
-from livestage.coordinator.store_copy import StoreCopy
-from livestage.coordinator.witnesses import Witnesses
 from livestage.protocol.messages import ObjectKind, ReadRequest
 from livestage.protocol.records import ControlKind
 from livestage.protocol.replication import StoreUpdate, StoreWitness
@@ -313,12 +313,12 @@ RULES: dict[str, tuple[Callable[[Simulation, ForgetfulStore], None], str, Substi
     "wait_for_most_workers": (
         run_old_image_with_a_stale_worker,
         "forgotten",
-        Substitution(StartGate.has_heard_enough, "self._has_heard_everyone()", "self._reports"),
+        Substitution(StartGate.has_sufficient_reports, "self._has_heard_everyone()", "self._reports"),
     ),
     "no_timer_instead_of_the_workers": (
         partial(run_old_image_with_a_stale_worker, worker_delay_s=15),
         "forgotten",
-        Substitution(StartGate.has_heard_enough, "self.is_overridden", "self._context.get_time() > 10"),
+        Substitution(StartGate.has_sufficient_reports, "self.is_overridden", "self._context.get_time() > 10"),
     ),
     "copy_that_only_advances": (
         run_old_backup,

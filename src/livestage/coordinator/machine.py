@@ -4,8 +4,8 @@ import math
 from collections.abc import Callable, Sequence
 from typing import TypeVar
 
+from livestage.coordinator.consensus.election import STORE_TIMEOUT_S
 from livestage.coordinator.context import TICK_INTERVAL_S, Context
-from livestage.coordinator.election import STORE_TIMEOUT_S
 from livestage.coordinator.errors import BackpressureError, NotLeaderError, ResultCallback, UnavailableError
 from livestage.coordinator.health import assess_cluster, find_longest_recurring_interval, list_conditions
 from livestage.coordinator.leader import drains

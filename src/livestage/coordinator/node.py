@@ -7,19 +7,19 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from livestage.coordinator import schema
+from livestage.coordinator.consensus.election import Election
+from livestage.coordinator.consensus.peers import Peers
+from livestage.coordinator.consensus.replicated_store import ReplicatedStore
+from livestage.coordinator.consensus.start_gate import StartGate
+from livestage.coordinator.consensus.store_copy import StoreCopy, Verdict
+from livestage.coordinator.consensus.term_confirmer import TermConfirmer
+from livestage.coordinator.consensus.witnesses import Witnesses
 from livestage.coordinator.context import Context
-from livestage.coordinator.election import Election
 from livestage.coordinator.errors import UnavailableError
 from livestage.coordinator.leader.term import Leader
 from livestage.coordinator.log.base_snapshot import SnapshotVerifier
 from livestage.coordinator.log.local_log import LocalLog, LogContents, open_log
-from livestage.coordinator.peers import Peers
-from livestage.coordinator.replicated_store import ReplicatedStore
 from livestage.coordinator.schema import Leadership, StoredState
-from livestage.coordinator.start_gate import StartGate
-from livestage.coordinator.store_copy import StoreCopy, Verdict
-from livestage.coordinator.term_confirmer import TermConfirmer
-from livestage.coordinator.witnesses import Witnesses
 from livestage.protocol import messages, replication
 from livestage.protocol.environment import FileSystem
 from livestage.protocol.errors import InvalidInputError
@@ -172,7 +172,7 @@ class Node:
                 f"coordinators have lost their disks or were rolled back. {remedy}, and the job continues. "
                 "If that data is gone for good, or there are two histories, run `livestage history show`"
             )
-        if not (self.has_caught_up or self.start_gate.has_heard_enough()):
+        if not (self.has_caught_up or self.start_gate.has_sufficient_reports()):
             return self.start_gate.describe_wait()
         return None
 
@@ -262,7 +262,7 @@ class Node:
         """Return whether the copy has all that took effect, as far as this process can know."""
         if not self.election.has_read_store or self._describe_gap() is not None:
             return False
-        if not self.has_caught_up and self.start_gate.has_heard_enough():
+        if not self.has_caught_up and self.start_gate.has_sufficient_reports():
             self.has_caught_up = True
             self._set_revoked(self.copy.get_state().settings.revoked)
         return self.has_caught_up

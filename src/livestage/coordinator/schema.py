@@ -7,7 +7,7 @@ from typing import TypeVar
 import msgspec
 from msgspec import Struct
 
-from livestage.coordinator.lineage import Lineage
+from livestage.coordinator.consensus.lineage import Lineage
 from livestage.coordinator.members import Member
 from livestage.coordinator.spikes import SpikeBaseline
 from livestage.protocol.commands import CommandHistory

@@ -21,10 +21,10 @@ from livestage.coordinator.api.http import (
 from livestage.coordinator.api.metrics import format_metrics
 from livestage.coordinator.api.observers import ChangeNotifier, StatusSampler
 from livestage.coordinator.api.probes import PROBE_INTERVAL_S, Probes
+from livestage.coordinator.consensus.peers import WORKER_TIMEOUT_S
 from livestage.coordinator.context import TICK_INTERVAL_S
 from livestage.coordinator.errors import BackpressureError, NotLeaderError, UnavailableError
 from livestage.coordinator.machine import Coordinator
-from livestage.coordinator.peers import WORKER_TIMEOUT_S
 from livestage.coordinator.stop_safety import assess_stop
 from livestage.coordinator.stores.etcd_members import MAX_PROBE_DURATION_S
 from livestage.coordinator.stores.event_history import ValidationHistory

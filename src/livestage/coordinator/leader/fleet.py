@@ -8,10 +8,10 @@ import statistics
 from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass, field
 
+from livestage.coordinator.consensus.peers import MAX_REGISTRATION_COUNT
 from livestage.coordinator.context import Context
 from livestage.coordinator.leader.liveness import CommonDelay, Liveness, LivenessPhase
 from livestage.coordinator.members import Member
-from livestage.coordinator.peers import MAX_REGISTRATION_COUNT
 from livestage.coordinator.schema import StoredState
 from livestage.protocol.errors import check_invariant
 from livestage.protocol.heartbeats import IDLE_HEARTBEAT_INTERVAL_S, compute_heartbeat_interval

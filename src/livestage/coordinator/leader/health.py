@@ -1,10 +1,10 @@
 """Decides whether the job is halted, and for how long its next step has been stuck."""
 
+from livestage.coordinator.consensus.peers import Peers
 from livestage.coordinator.context import Context
 from livestage.coordinator.leader.committer import MAX_SILENT_RERUNS, Committer
 from livestage.coordinator.leader.fleet import Fleet, WorkerState
 from livestage.coordinator.leader.step_clock import StepClock
-from livestage.coordinator.peers import Peers
 from livestage.coordinator.schema import StoredState
 from livestage.protocol.messages import MAX_TRACEBACK_LENGTH, NO_VERSION, StepFailure
 from livestage.protocol.quorum import QUORUM_SIZE

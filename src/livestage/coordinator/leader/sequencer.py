@@ -8,12 +8,12 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from livestage.coordinator import schema
+from livestage.coordinator.consensus.peers import Peers
 from livestage.coordinator.context import Context
 from livestage.coordinator.errors import BackpressureError, ResultCallback, SequenceConflictError
 from livestage.coordinator.log.access import LogAccess
 from livestage.coordinator.log.batch_replica import MAX_CONCURRENT_DOWNLOADS
 from livestage.coordinator.log.pending_batches import PendingBatches
-from livestage.coordinator.peers import Peers
 from livestage.coordinator.schema import StoredState, encode_value, get_step_key
 from livestage.coordinator.transactions import Draft, TransactionWriter
 from livestage.protocol.digests import compute_secure_digest

@@ -11,6 +11,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from livestage.coordinator import schema
+from livestage.coordinator.consensus.peers import Peers
 from livestage.coordinator.context import Context
 from livestage.coordinator.leader.assignments import Assignments
 from livestage.coordinator.leader.commands import TicketIssuer
@@ -33,7 +34,6 @@ from livestage.coordinator.leader.views import Views
 from livestage.coordinator.log.access import LogAccess
 from livestage.coordinator.log.pending_batches import PendingBatches
 from livestage.coordinator.log.replica import LogReplica
-from livestage.coordinator.peers import Peers
 from livestage.coordinator.schema import Progress, StoredState, encode_value, get_step_key
 from livestage.coordinator.transactions import Draft, TransactionWriter
 from livestage.protocol.errors import check_invariant

@@ -4,6 +4,8 @@ import math
 from collections.abc import Callable
 from typing import NamedTuple
 
+from livestage.coordinator.consensus.peers import Peers
+from livestage.coordinator.consensus.store_copy import StoreCopy
 from livestage.coordinator.context import Context
 from livestage.coordinator.log.access import LogAccess, read_recent_records
 from livestage.coordinator.log.base_snapshot import BaseSnapshot, SnapshotVerifier
@@ -11,8 +13,6 @@ from livestage.coordinator.log.batch_replica import BatchReplica
 from livestage.coordinator.log.object_server import ObjectServer
 from livestage.coordinator.log.pending_batches import PendingBatches
 from livestage.coordinator.log.replica import LogReplica
-from livestage.coordinator.peers import Peers
-from livestage.coordinator.store_copy import StoreCopy
 from livestage.protocol.environment import FileSystem
 from livestage.protocol.job import JobManifest
 from livestage.protocol.messages import Message, ReadResponse, Role

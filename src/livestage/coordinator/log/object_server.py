@@ -5,11 +5,11 @@ A coordinator may read everything. A worker may read what its stage in the store
 
 from functools import partial
 
+from livestage.coordinator.consensus.store_copy import StoreCopy
 from livestage.coordinator.context import Context
 from livestage.coordinator.log.access import LogAccess
 from livestage.coordinator.log.base_snapshot import BASE_SNAPSHOT_PATH, PART_BYTES
 from livestage.coordinator.log.pending_batches import PendingBatches
-from livestage.coordinator.store_copy import StoreCopy
 from livestage.protocol.environment import FileSystem
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.messages import (

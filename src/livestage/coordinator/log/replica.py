@@ -3,11 +3,11 @@
 from collections.abc import Iterable
 from functools import partial
 
+from livestage.coordinator.consensus.peers import Peers
 from livestage.coordinator.context import Context
 from livestage.coordinator.log.access import LogAccess, read_entry_range
 from livestage.coordinator.log.base_snapshot import BaseSnapshot
 from livestage.coordinator.log.pending_batches import PendingBatches
-from livestage.coordinator.peers import Peers
 from livestage.protocol.errors import LivestageError
 from livestage.protocol.messages import ObjectKind
 from livestage.protocol.records import CommitRecord

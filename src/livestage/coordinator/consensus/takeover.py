@@ -8,8 +8,8 @@ was computed from, so that no delayed one applies later.
 from collections.abc import Callable
 
 from livestage.coordinator import schema
-from livestage.coordinator.lineage import Lineage
-from livestage.coordinator.replicated_store import RETRY_DELAY_S
+from livestage.coordinator.consensus.lineage import Lineage
+from livestage.coordinator.consensus.replicated_store import RETRY_DELAY_S
 from livestage.coordinator.schema import encode_value
 from livestage.protocol.environment import Environment
 from livestage.protocol.metadata import (

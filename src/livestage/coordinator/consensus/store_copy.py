@@ -14,8 +14,8 @@ import enum
 from collections.abc import Callable, Iterable
 
 from livestage.coordinator import schema
+from livestage.coordinator.consensus.lineage import AbandonedTerm, Lineage
 from livestage.coordinator.context import Context
-from livestage.coordinator.lineage import AbandonedTerm, Lineage
 from livestage.coordinator.schema import StoredState
 from livestage.protocol.environment import FileSystem, Lane
 from livestage.protocol.errors import check_invariant

@@ -13,9 +13,9 @@ A witness that the copy's key does not verify stays in this process's memory. It
 from collections.abc import Callable
 
 from livestage.coordinator import schema
+from livestage.coordinator.consensus.peers import MAX_REGISTRATION_COUNT, Peers
+from livestage.coordinator.consensus.store_copy import StoreCopy, Verdict
 from livestage.coordinator.context import Context
-from livestage.coordinator.peers import MAX_REGISTRATION_COUNT, Peers
-from livestage.coordinator.store_copy import StoreCopy, Verdict
 from livestage.protocol.errors import check_invariant
 from livestage.protocol.replication import StoreWitness
 from livestage.protocol.text import format_names

@@ -15,11 +15,11 @@ from functools import partial
 from msgspec.structs import replace
 
 from livestage.coordinator import schema
+from livestage.coordinator.consensus.peers import Peers
+from livestage.coordinator.consensus.store_copy import StoreCopy
+from livestage.coordinator.consensus.takeover import take_over_store
 from livestage.coordinator.context import Context
-from livestage.coordinator.peers import Peers
 from livestage.coordinator.schema import Leadership, decode_value, encode_value
-from livestage.coordinator.store_copy import StoreCopy
-from livestage.coordinator.takeover import take_over_store
 from livestage.protocol.errors import check_invariant
 from livestage.protocol.metadata import MetadataStore, Transaction, TransactionResult
 from livestage.protocol.replication import CoordinatorHeartbeat

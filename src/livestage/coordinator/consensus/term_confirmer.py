@@ -6,8 +6,8 @@ starts only after a majority of them has accepted it.
 
 from collections.abc import Callable
 
+from livestage.coordinator.consensus.peers import Peers
 from livestage.coordinator.context import Context
-from livestage.coordinator.peers import Peers
 from livestage.protocol.replication import ConfirmTerm, TermConfirmed
 
 

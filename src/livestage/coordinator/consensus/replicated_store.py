@@ -11,10 +11,10 @@ from functools import partial
 from msgspec.structs import replace
 
 from livestage.coordinator import schema
+from livestage.coordinator.consensus.store_copy import StoreCopy
+from livestage.coordinator.consensus.witnesses import Witnesses
 from livestage.coordinator.context import Context
 from livestage.coordinator.schema import Leadership, encode_value
-from livestage.coordinator.store_copy import StoreCopy
-from livestage.coordinator.witnesses import Witnesses
 from livestage.protocol.metadata import MetadataStore, Transaction, TransactionResult
 from livestage.protocol.replication import CoordinatorHeartbeat, StoreContents, StoreUpdate
 from livestage.protocol.timeouts import TIMEOUTS

@@ -6,9 +6,9 @@ Only workers' reports or an operator open the gate. Time never does: it only let
 import math
 from typing import NamedTuple
 
+from livestage.coordinator.consensus.peers import MAX_REGISTRATION_COUNT, WORKER_TIMEOUT_S, Peers
+from livestage.coordinator.consensus.store_copy import StoreCopy
 from livestage.coordinator.context import Context
-from livestage.coordinator.peers import MAX_REGISTRATION_COUNT, WORKER_TIMEOUT_S, Peers
-from livestage.coordinator.store_copy import StoreCopy
 from livestage.protocol.text import format_names, format_stages
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.protocol.witness import NO_WITNESS, Witness
@@ -37,7 +37,7 @@ class StartGate:
         if worker in self._reports or len(self._reports) < MAX_REGISTRATION_COUNT:
             self._reports[worker] = _Report(witness, disk_stage)
 
-    def has_heard_enough(self) -> bool:
+    def has_sufficient_reports(self) -> bool:
         if self.is_overridden or self._has_heard_everyone():
             return True
         has_most_members = self._has_heard_most_members()

@@ -1,0 +1,1 @@
+"""How coordinators agree on one history: the election, the copies of the store, and the witnesses."""
