@@ -89,11 +89,11 @@ groups:
           summary: "A coordinator lacks a link that it would need to lead. Run livestage status."
       - alert: LivestageCoordinatorLogIncomplete
         expr: |
-          max by (job) (job:livestage_condition:max{kind=~"coordinator_refilling|coordinator_disk_problem|log_damaged"})
+          max by (job) (job:livestage_condition:max{kind=~"coordinator_changing|coordinator_refilling|coordinator_disk_problem|log_damaged"})
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "A coordinator's log is refilling, damaged or not writable. Stop no other coordinator."
+          summary: "A coordinator does not vote, or its log is refilling, damaged or not writable. Stop no other coordinator."
       - alert: LivestageCoordinatorDiskFilling
         expr: |
           max by (job) (job:livestage_condition:max{kind="coordinator_disk_filling"})

@@ -143,6 +143,7 @@ CASES = [
     ),
     (create_facts(coordinators={"c2": OFFLINE}), "coordinator_down", "warning", "c2"),
     (create_facts(coordinators={"c2": {"is_refilling": True}}), "coordinator_refilling", "warning", "c2"),
+    (create_facts(coordinators={"c2": {"is_voter": False}}), "coordinator_changing", "warning", "c2"),
     (
         create_facts(coordinators={"c2": {"disk_problem": "full"}}),
         "coordinator_disk_problem",

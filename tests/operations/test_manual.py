@@ -67,6 +67,14 @@ class Manual:
         self._cleanup.callback(process.kill)
         return process
 
+    def start_command(self, command):
+        process = subprocess.Popen(
+            command.split(), cwd=self.directory, env=self._environment, stdout=subprocess.PIPE, text=True
+        )
+        self._cleanup.enter_context(process)
+        self._cleanup.callback(process.kill)
+        return process
+
     def create_etcd_data(self, names, config_name):
         blocks = "".join(self.read_blocks("deployment.md", "console"))
         (command,) = re.findall(r"^\$ (.* )etcd-new\.yaml$", blocks, re.MULTILINE)
@@ -89,12 +97,11 @@ def replace_etcd_member(manual, members, producer):
     shutil.rmtree(manual.directory / "data" / "core-3-etcd")
     assert manual.start_process("core-3", "etcd --config-file etcd.yaml").wait(60) == 1
     (block,) = manual.read_blocks("operations.md", "console")
-    script = block.replace("$ ", "").replace(
-        "remove ID", "remove $(etcdctl member list | grep core-3 | cut -d, -f1)"
-    )
-    manual.run_script(script, "hosts/core-1")
+    command = manual.start_command(block.removeprefix("$ "))
+    assert any("etcd-join.yaml" in line for line in command.stdout)
     manual.create_etcd_data(["core-3"], "etcd-join.yaml")
     manual.start_process("core-3", "etcd --config-file etcd.yaml")
+    assert command.wait(90) == 0
 
 
 def test_manual_examples_run_on_a_fleet_from_init(tmp_path):

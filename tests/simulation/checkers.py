@@ -5,6 +5,7 @@ from collections import defaultdict
 from msgspec.structs import replace
 
 from livestage.coordinator.leader.rollbacks import EMPTY_BATCH
+from livestage.protocol.coordinator_set import CoordinatorSet
 from livestage.protocol.digests import compute_secure_digest
 from livestage.protocol.errors import LivestageError
 from livestage.protocol.messages import Vote
@@ -31,6 +32,7 @@ class BatchChecker:
         self._cluster = cluster
         self._steps: dict[tuple[str, int], int] = {}
         cluster.history.batch_listeners.append(self.check_batch_record)
+        cluster.history.coordinator_listeners.append(self.check_coordinator_change)
 
     def record_submission(self, producer: str, sequence: int, payload: bytes) -> None:
         self.payloads[producer, sequence] = payload
@@ -58,7 +60,18 @@ class BatchChecker:
         stored_step = self._steps.get((producer, sequence))
         if stored_step != step:
             raise Violation("P6", f"{producer} {sequence} was acknowledged as step {step}, not {stored_step}")
-        payload, nodes = self.payloads[producer, sequence], self._cluster.coordinators
+        self._check_copies(step, self._cluster.get_voters())
+
+    def check_coordinator_change(self, coordinator_set: CoordinatorSet) -> None:
+        voters = [self._cluster.get_node(name) for name in coordinator_set.voters]
+        changed = set(voters).symmetric_difference(self._cluster.get_voters())
+        if len(changed) > 1:
+            raise Violation("P6", f"one transaction changed {len(changed)} voters")
+        for step in self._cluster.history.batches if changed else ():
+            self._check_copies(step, voters)
+
+    def _check_copies(self, step: int, nodes: list[Node]) -> None:
+        payload = self.get_payload(step)
         copy_count = sum(
             node.name in self._cluster.disk_fault_times
             or any(payload in inode.durable_data for _, inode in node.disk.iterate_durable_files())
@@ -94,7 +107,7 @@ class LogChecker:
     def find_incomplete_log(self) -> str | None:
         """Compare each coordinator's synced log with the history. Describe the first that lacks a step."""
         history = self._cluster.history
-        for node in self._cluster.coordinators:
+        for node in self._cluster.get_voters():
             try:
                 reader = LogReader(node.disk.copy_durable())
                 entries = list(reader.iterate_entries())

@@ -48,7 +48,9 @@ class ApiClient:
                 return
             if isinstance(result, NotLeaderError):
                 leader = self._cluster.network.nodes.get(result.leader)
-                self._target = leader or self._random.choice(self._cluster.coordinators)
+                self._target = leader or self._random.choice(self._cluster.get_voters())
+            elif self._target not in self._cluster.get_voters():
+                self._target = self._random.choice(self._cluster.get_voters())
             scheduler.call_later(RETRY_DELAY_S, self.call, request, on_result)
 
         def respond(result: Any) -> None:

@@ -9,6 +9,7 @@ import msgspec
 
 from livestage.coordinator.errors import NotLeaderError, UnavailableError
 from livestage.coordinator.machine import Coordinator
+from livestage.protocol.coordinator_set import CoordinatorSet
 from livestage.protocol.digests import compute_digest
 from livestage.protocol.errors import CorruptDataError
 from livestage.protocol.job import JobConfig, JobManifest, StageManifest
@@ -62,6 +63,8 @@ class Cluster:
             CoordinatorEndpoint(name=node.name, address=f"{node.name}:1", api_address=f"{node.name}:2")
             for node in self.coordinators
         )
+        self.added_endpoints: dict[str, CoordinatorEndpoint] = {}
+        """Of the coordinators that were added or moved. All other nodes keep their first configuration."""
         for _ in range(settings.server_count):
             self.add_worker()
 
@@ -77,6 +80,11 @@ class Cluster:
     def add_worker(self) -> Node:
         self.workers.append(self.add_node(f"w{len(self.workers)}"))
         return self.workers[-1]
+
+    def get_voters(self) -> list[Node]:
+        """`coordinators` also has the hosts that are not yet added, or were removed."""
+        stored = self.history.coordinator_set or CoordinatorSet.from_config(self.endpoints)
+        return [self.get_node(name) for name in stored.voters]
 
     def get_node(self, name: str) -> Node:
         return self.network.nodes[name]
@@ -99,8 +107,11 @@ class Cluster:
             "data_directory": "",
         }
         if node in self.coordinators:
+            if is_added := node.name in self.added_endpoints:
+                common["coordinators"] = (self.added_endpoints[node.name],)
             config = CoordinatorConfig(
                 **common,
+                is_added=is_added,
                 store=StoreConfig(kind="etcd"),
                 max_pending_batches=self.settings.max_pending_batches,
                 workers=tuple(worker.name for worker in self.workers[: self.settings.server_count]),

@@ -6,6 +6,7 @@ import msgspec
 
 from livestage.coordinator import schema
 from livestage.coordinator.members import Member
+from livestage.protocol.coordinator_set import CoordinatorSet
 from livestage.protocol.messages import Role
 from livestage.protocol.metadata import Transaction
 from livestage.protocol.records import BatchRecord, CommitRecord
@@ -33,6 +34,8 @@ class History:
         self.batch_listeners: list[Callable[[BatchRecord], None]] = []
         self.commit_listeners: list[Callable[[CommitRecord], None]] = []
         self.promotion_listeners: list[Callable[[str, int], None]] = []
+        self.coordinator_set: CoordinatorSet | None = None
+        self.coordinator_listeners: list[Callable[[CoordinatorSet], None]] = []
         self._scheduler = scheduler
         self._holders: dict[int, list[str]] = {}
         store.on_apply = self._record_transaction
@@ -85,6 +88,11 @@ class History:
                 if value <= self.counters[key]:
                     raise Violation("stale_write", f"{key} went from {self.counters[key]} to {value}")
                 self.counters[key] = value
+        if schema.COORDINATORS_KEY in puts:
+            coordinator_set = msgspec.msgpack.decode(puts[schema.COORDINATORS_KEY], type=CoordinatorSet)
+            for listener in self.coordinator_listeners:
+                listener(coordinator_set)
+            self.coordinator_set = coordinator_set
         if schema.PROGRESS_KEY in puts:
             self.retention_floor = _decode_progress(puts[schema.PROGRESS_KEY]).retention_floor
         if schema.MEMBERSHIP_KEY in puts:

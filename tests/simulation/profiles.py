@@ -8,6 +8,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from livestage.protocol.status import HaltReason, JobState
+from tests.simulation.coordinator_changes import CoordinatorOperator
 from tests.simulation.floor_checker import check_floor_periodically
 from tests.simulation.node import Node
 from tests.simulation.operations import Operations
@@ -36,6 +37,8 @@ FIRST_REVISED_SEED = 3_000_000
 """From this seed on, an operator also updates the job every few seconds, until the faults heal."""
 FIRST_ROLLBACK_SEED = 4_000_000
 """From this seed on, an operator also rolls the job back during the faults."""
+COORDINATOR_CHANGE_SEEDS = range(5_000_000, 6_000_000)
+"""These have the profile `coordinators`, and neither shards, updates nor rollbacks."""
 
 
 @dataclass(frozen=True)
@@ -57,9 +60,9 @@ def disturb_cluster(simulation: Simulation, duration_s: float) -> None:
     actions = simulation.faults.list_faults() + Operations(simulation).list_operations()
     actions = generator.sample(actions, generator.choice((2, 4, 8, len(actions))))
     mean_gap_s, end_s = generator.choice((0.3, 1.0, 2.5)), scheduler.now + duration_s
-    operator = (
-        RollbackOperator(simulation.cluster) if simulation.cluster.seed >= FIRST_ROLLBACK_SEED else None
-    )
+    seed = simulation.cluster.seed
+    has_rollbacks = seed >= FIRST_ROLLBACK_SEED and seed not in COORDINATOR_CHANGE_SEEDS
+    operator = RollbackOperator(simulation.cluster) if has_rollbacks else None
     while scheduler.now < end_s:
         generator.choice(actions)()
         scheduler.run_for(min(generator.expovariate(1 / mean_gap_s), duration_s))
@@ -294,6 +297,20 @@ def run_failed_migration(simulation: Simulation) -> None:
     heal_and_require_progress(simulation, "failed_migration")
 
 
+def run_coordinator_changes(simulation: Simulation) -> None:
+    """Coordinators are added, removed and moved among faults. The removed ones keep running."""
+    simulation.warm_up()
+    operator = CoordinatorOperator(simulation)
+    operator.start_random_changes()
+    for _ in range(simulation.random.randint(1, 3)):
+        disturb_cluster(simulation, simulation.random.uniform(5, 20))
+        simulation.scheduler.run_for(simulation.random.choice((0, 5)))
+    operator.is_stopped = True
+    simulation.heal()
+    operator.wait_for_result()
+    heal_and_require_progress(simulation, "coordinator_changes")
+
+
 PROFILES: dict[str, tuple[int, Callable[[Simulation], None]]] = {
     "chaos": (39, run_chaos),
     "one_survivor": (25, run_one_survivor),
@@ -303,6 +320,7 @@ PROFILES: dict[str, tuple[int, Callable[[Simulation], None]]] = {
     "planned": (8, run_planned_changes),
     "stage_loss": (6, run_stage_loss),
     "failed_migration": (2, run_failed_migration),
+    "coordinators": (0, run_coordinator_changes),
 }
 """Name to percentage of seeds, and function."""
 
@@ -316,11 +334,14 @@ def run_seed(
 ) -> RunResult:
     start_s, generator = time.process_time(), random.Random(seed)
     drawn_profile = generator.choices(list(PROFILES), [weight for weight, _ in PROFILES.values()])[0]
+    if changes_coordinators := seed in COORDINATOR_CHANGE_SEEDS:
+        drawn_profile = "coordinators"
     profile, settings, violation = profile or drawn_profile, draw_settings(generator, server_count), None
-    if seed >= FIRST_SHARDED_SEED:
+    if seed >= FIRST_SHARDED_SEED and not changes_coordinators:
         settings = add_shards(
             settings, generator, 1 if FIRST_SINGLE_COMPUTATION_SEED <= seed < FIRST_REVISED_SEED else 2
         )
+    has_updates = seed >= FIRST_REVISED_SEED and not changes_coordinators
     if trace is not None:
         trace(f"seed {seed}, {profile}, {settings}")
     with create_simulation(seed, settings, trace) as simulation:
@@ -328,7 +349,7 @@ def run_seed(
         try:
             check_floor_periodically(simulation)
             # Fewer shards retire holders, whose disks can end a stage loss, and cancel migrations.
-            if seed >= FIRST_REVISED_SEED and profile not in ("stage_loss", "failed_migration"):
+            if has_updates and profile not in ("stage_loss", "failed_migration"):
                 simulation.updater = Updater(simulation.cluster)
             PROFILES[profile][1](simulation)
         except Violation as error:

@@ -274,6 +274,23 @@ def run_boot_order(simulation: Simulation) -> None:
         profiles.heal_and_require_progress(simulation, "boot_order")
 
 
+def run_store_loss_in_coordinator_changes(simulation: Simulation) -> None:
+    """Only the copies then keep two sets of coordinators from electing a leader each."""
+    generator, scheduler = simulation.random, simulation.scheduler
+    simulation.faults._is_coordinator_disk_damaged = True
+
+    def schedule_loss(_: object) -> None:
+        if generator.random() < 0.5:
+            lose_store = generator.choice((store.restore_random_backup, store.lose_next_write))
+            scheduler.call_later(generator.uniform(0, 1), lose_store)
+
+    with create_forgetful_store(simulation) as store:
+        simulation.history.coordinator_listeners.append(schedule_loss)
+        profiles.run_coordinator_changes(simulation)
+
+
+COORDINATORS_PROFILE = "coordinators_and_store_loss"
+profiles.PROFILES[COORDINATORS_PROFILE] = (0, run_store_loss_in_coordinator_changes)
 profiles.PROFILES["rollback"] = (0, run_rollbacks)
 profiles.PROFILES["boot_order"] = (0, run_boot_order)
 

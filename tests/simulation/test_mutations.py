@@ -169,7 +169,11 @@ RULES = {
     "majority_before_an_acknowledgement": Rule(
         scenarios.run_with_slow_followers,
         "P6: .* is on 1 disks",
-        (Substitution(Sequencer.add_accepted_batches, "len(copies) < self._context.majority", "not copies"),),
+        (
+            Substitution(
+                Sequencer.add_accepted_batches, "self._context.coordinator_set.is_majority(names)", "names"
+            ),
+        ),
     ),
 }
 # A skipped step has one shard, so the votes of its sharded run fail other checks than that of the generation.

@@ -298,7 +298,7 @@ RULES: dict[str, tuple[Callable[[Simulation, ForgetfulStore], None], str, Substi
     "majority_of_copies": (
         run_loss_of_the_store_and_the_leader,
         "P4",
-        Substitution(ReplicatedStore.handle_heartbeat, "self._context.majority", "1"),
+        Substitution(ReplicatedStore.handle_heartbeat, "self._context.coordinator_set.is_majority(", "any("),
     ),
     "witness_before_an_effect": (
         run_old_image_without_witnesses,

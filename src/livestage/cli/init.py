@@ -22,7 +22,7 @@ def initialize_fleet(
         "fleet"
     ),
     is_update: Annotated[
-        bool, typer.Option("--update", help="Add or reconfigure workers and operators of an existing fleet.")
+        bool, typer.Option("--update", help="Add or reconfigure nodes and operators of an existing fleet.")
     ] = False,
     reissued_names: Annotated[
         list[str] | None,
@@ -32,7 +32,13 @@ def initialize_fleet(
     """Write certificates and configuration: one directory for each node and one for each operator."""
     from livestage.protocol.config_files import load_config
     from livestage.protocol.job import JobConfig
-    from livestage.provisioning.fleet import FleetConfig, check_new_fleet, create_fleet, update_fleet
+    from livestage.provisioning.fleet import (
+        FLEET_NAME,
+        FleetConfig,
+        check_new_fleet,
+        create_fleet,
+        update_fleet,
+    )
 
     fleet = load_config(fleet_file, FleetConfig)
     hosts = sorted({coordinator.host for coordinator in fleet.coordinators})
@@ -41,8 +47,13 @@ def initialize_fleet(
     if is_update or reissued_names:
         if job_file is not None:
             raise InvalidInputError(f"JOB.toml = {str(job_file)!r}: omit it, since an update keeps the job")
-        names = update_fleet(output_directory, fleet, reissued_names or ())
-        print(f"Wrote {format_names(names)}. Copy each directory to its machine." if names else "No change.")
+        previous = load_config(output_directory / FLEET_NAME, FleetConfig)
+        if names := update_fleet(output_directory, fleet, reissued_names or ()):
+            print(f"Wrote {format_names(names)}. Copy each directory to its machine.")
+        if set(fleet.coordinators) != set(previous.coordinators):
+            print(f"To change the job's coordinators, run: livestage change-coordinators {output_directory}")
+        elif not names:
+            print("No change.")
         return
     if job_file is None:
         raise InvalidInputError("JOB.toml is missing: a new fleet needs a job file")

@@ -51,6 +51,7 @@ COMMAND_GROUPS: dict[str, dict[str, str]] = {
         "safe-to-stop": "Say whether workers, coordinators or etcd members may be stopped now.",
         "drain": "Move stages off servers, and wait until they are safe to take.",
         "uncordon": "Return drained or quarantined servers to service.",
+        "change-coordinators": "Add, remove or move a coordinator, with its etcd member.",
         "revoke": "Refuse a certificate from now on.",
         "renew": "Replace every certificate and key of a running fleet.",
         "skip-step": "Commit the next step without an update.",
@@ -71,7 +72,7 @@ def format_help() -> str:
         "Pipeline-parallel PyTorch training that continues while servers leave, return and fail.",
     ]
     for title, commands in COMMAND_GROUPS.items():
-        lines += ["", f"{title}:", *(f"  {name:<15}{summary}" for name, summary in commands.items())]
+        lines += ["", f"{title}:", *(f"  {name:<21}{summary}" for name, summary in commands.items())]
     return "\n".join([*lines, "", "`livestage COMMAND --help` lists a command's options."])
 
 

@@ -12,6 +12,7 @@ from urllib3 import BaseHTTPResponse
 from livestage.client.errors import WaitTimeoutError
 from livestage.client.session import ApiSession, compute_deadline
 from livestage.protocol import api
+from livestage.protocol.coordinator_set import CoordinatorChangeProgress, CoordinatorChangeRequest
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.health import StopAssessment
@@ -40,9 +41,14 @@ class ApiClient:
     """
 
     def __init__(self, config: ClientConfig, timeout_s: float | None = DEFAULT_TIMEOUT_S) -> None:
-        self.config = config
+        self._config = config
         self.timeout_s = timeout_s
         self.session = ApiSession(config)
+
+    @property
+    def config(self) -> ClientConfig:
+        """The configuration, with the coordinators that the job had at the last request to its leader."""
+        return msgspec.structs.replace(self._config, coordinators=self.session.list_coordinators())
 
     @classmethod
     def from_file(cls, path: str | os.PathLike[str], timeout_s: float | None = DEFAULT_TIMEOUT_S) -> Self:
@@ -210,6 +216,10 @@ class ApiClient:
     def revoke_certificate(self, name: str) -> None:
         """Make all nodes refuse every certificate with this `name`, permanently."""
         self._post("/v1/revoke", dict[str, Any], api.RevokeRequest(name))
+
+    def request_coordinator_change(self, request: CoordinatorChangeRequest) -> CoordinatorChangeProgress:
+        """Ask for one step of `livestage change-coordinators`."""
+        return self._post("/v1/coordinators", CoordinatorChangeProgress, request)
 
     # Logged commands. Each returns the first step that it affects.
 

@@ -2,7 +2,8 @@
 
 While requests are in flight, one thread per coordinator long-polls the term in which that coordinator
 leads. The highest term wins, and requests that wait on a lower term are aborted, so a frozen or cut-off
-leader with open sockets delays a client by the election and one round trip.
+leader with open sockets delays a client by the election and one round trip. The responses also name the
+job's coordinators, so a client needs only one that is current.
 """
 
 import contextlib
@@ -17,6 +18,8 @@ import msgspec
 from livestage.client.connection import Attempt, ConnectionPool
 from livestage.client.errors import AccessDeniedError, UnavailableError
 from livestage.protocol.api import ErrorCode, ErrorResponse, LeaderResponse
+from livestage.protocol.coordinator_set import CoordinatorSet
+from livestage.protocol.nodes import CoordinatorEndpoint
 
 WATCH_WAIT_S = 1.0
 WATCH_TIMEOUT_S = 2.5
@@ -26,8 +29,11 @@ WATCH_IDLE_S = 10.0
 
 
 class LeaderTracker:
-    def __init__(self, pools: Sequence[ConnectionPool]) -> None:
-        self._pools = pools
+    def __init__(self, endpoints: Sequence[CoordinatorEndpoint], context: ssl.SSLContext) -> None:
+        self.pools = [ConnectionPool(endpoint, context) for endpoint in endpoints]
+        """Replaced, and never changed in place."""
+        self._context = context
+        self._set_version = 0
         self._condition = threading.Condition()
         self._leading_terms: dict[ConnectionPool, int] = {}
         self._problems: dict[ConnectionPool, str] = {}
@@ -63,7 +69,7 @@ class LeaderTracker:
             watchers = list(self._watchers.values())
         for watcher in watchers:
             watcher.join(WATCH_TIMEOUT_S)  # A name lookup cannot be aborted.
-        for pool in self._pools:
+        for pool in self.pools:
             pool.close_idle_connections()
 
     def _end_request(self) -> None:
@@ -76,7 +82,7 @@ class LeaderTracker:
             del self._request_terms[attempt]
 
     def _start_watchers(self) -> None:
-        for pool in set(self._pools) - set(self._watchers):
+        for pool in set(self.pools) - set(self._watchers):
             name = f"livestage-watch-{pool.endpoint.name}"
             watcher = threading.Thread(target=self._watch_coordinator, args=(pool,), name=name, daemon=True)
             watcher.start()
@@ -86,7 +92,7 @@ class LeaderTracker:
         while not self.is_closed:
             if self._leading_terms:
                 return max(self._leading_terms.items(), key=lambda item: item[1])
-            if len(self._denying_pools) > len(self._pools) // 2:
+            if len(self._denying_pools) > len(self.pools) // 2:
                 raise AccessDeniedError(f"access denied:{self.describe_problems()}")
             remaining_s = deadline - time.monotonic()
             if remaining_s <= 0:
@@ -99,7 +105,7 @@ class LeaderTracker:
         with self._condition:
             return "".join(
                 f"\n{pool.endpoint.name} at {pool.endpoint.api_address}: {problem}"
-                for pool in self._pools
+                for pool in self.pools
                 if (problem := self._problems.get(pool, "no response"))
             )
 
@@ -123,8 +129,20 @@ class LeaderTracker:
                 problem = response.problem or (
                     "" if response.leader else "running, but no leader is elected yet"
                 )
+                self._update_pools(response.coordinators, is_from_leader=known_term > 0)
                 self._record_result(pool, known_term, problem, is_denied=False)
         pool.close_idle_connections()
+
+    def _update_pools(self, coordinator_set: CoordinatorSet, is_from_leader: bool) -> None:
+        """Only a leader's set removes pools, since a follower's can be older than the configuration."""
+        with self._condition:
+            if self.is_closed or coordinator_set.version <= (0 if is_from_leader else self._set_version):
+                return
+            self._set_version = coordinator_set.version
+            known = {pool.endpoint: pool for pool in self.pools}
+            endpoints = dict.fromkeys([*(() if is_from_leader else known), *coordinator_set.endpoints])
+            self.pools = [known.get(item) or ConnectionPool(item, self._context) for item in endpoints]
+            self._start_watchers()
 
     @contextlib.contextmanager
     def _start_watcher_attempt(self, pool: ConnectionPool) -> Iterator[Attempt]:
@@ -141,7 +159,7 @@ class LeaderTracker:
     def _should_watch(self, pool: ConnectionPool) -> bool:
         with self._condition:
             is_idle = self._active_count == 0 and time.monotonic() - self._last_use_time > WATCH_IDLE_S
-            if not (self.is_closed or is_idle):
+            if pool in self.pools and not (self.is_closed or is_idle):
                 return True
             del self._watchers[pool]
             self._denying_pools.discard(pool)

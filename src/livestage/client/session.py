@@ -17,7 +17,7 @@ from livestage.client.leader import LeaderTracker
 from livestage.protocol.api import ErrorCode, ErrorResponse
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvalidInputError, LivestageError
-from livestage.protocol.nodes import ClientConfig
+from livestage.protocol.nodes import ClientConfig, CoordinatorEndpoint
 from livestage.transport.identity import create_client_context
 
 T = TypeVar("T")
@@ -44,9 +44,10 @@ def compute_deadline(timeout_s: float | None) -> float:
 
 class ApiSession:
     def __init__(self, config: ClientConfig) -> None:
-        context = create_client_context(config.tls)
-        self._pools = {endpoint.name: ConnectionPool(endpoint, context) for endpoint in config.coordinators}
-        self._tracker = LeaderTracker(list(self._pools.values()))
+        self._tracker = LeaderTracker(config.coordinators, create_client_context(config.tls))
+
+    def list_coordinators(self) -> tuple[CoordinatorEndpoint, ...]:
+        return tuple(pool.endpoint for pool in self._get_pools().values())
 
     def close(self) -> None:
         self._tracker.close()
@@ -98,9 +99,12 @@ class ApiSession:
     def _start_attempt(self, coordinator: str | None, deadline: float) -> AbstractContextManager[Attempt]:
         if coordinator is None:
             return self._tracker.start_attempt(deadline)
-        if coordinator not in self._pools:
-            raise InvalidInputError(f"coordinator = {coordinator!r}: expected one of {list(self._pools)}")
-        return self._pools[coordinator].start_attempt()
+        if coordinator not in (pools := self._get_pools()):
+            raise InvalidInputError(f"coordinator = {coordinator!r}: expected one of {list(pools)}")
+        return pools[coordinator].start_attempt()
+
+    def _get_pools(self) -> dict[str, ConnectionPool]:
+        return {pool.endpoint.name: pool for pool in self._tracker.pools}
 
 
 def _read_error(response: BaseHTTPResponse) -> ErrorResponse:

@@ -5,7 +5,8 @@ from collections import defaultdict
 from collections.abc import Sequence
 from pathlib import Path
 
-from livestage.coordinator.schema import StoredState, decode_lineage
+from livestage.coordinator.schema import COORDINATORS_KEY, StoredState, decode_lineage, decode_value
+from livestage.protocol.coordinator_set import CoordinatorSet
 from livestage.protocol.digests import Buffer, compute_secure_digest
 from livestage.protocol.errors import CorruptDataError, InvalidInputError
 from livestage.protocol.records import BatchRecord, CommitRecord
@@ -49,7 +50,11 @@ class StoppedJob:
         self.state = StoredState.decode(self._newest.values) if self._newest.values else None
         """The newest copy of the metadata store. Version 0.1 kept none."""
         self.head = self._last_logged_step if self.state is None else self.state.head
-        self._recorded_count = max(copy.coordinator_count for copy, _ in self._copies)
+        self._voters = decode_value(
+            self._newest.values, COORDINATORS_KEY, CoordinatorSet, CoordinatorSet()
+        ).voters
+        """Empty if the coordinators never changed."""
+        self._recorded_count = len(self._voters) or max(copy.coordinator_count for copy, _ in self._copies)
         self._coordinator_count = self._recorded_count or max(assumed_coordinator_count, len(directories))
         self._majority = self._coordinator_count // 2 + 1
 
@@ -58,8 +63,11 @@ class StoppedJob:
         count, source = len(self._readers), " (see --coordinator-count)"
         if self._recorded_count:
             # A power loss can tear every file, and one damaged file hides nothing from all the others.
-            has_all = len({copy.coordinator for copy, _ in self._copies}) >= self._recorded_count
-            names = {c.coordinator for c, problems in self._copies if c.values and (has_all or not problems)}
+            copies = [
+                item for item in self._copies if not self._voters or item[0].coordinator in self._voters
+            ]
+            has_all = len({copy.coordinator for copy, _ in copies}) >= self._recorded_count
+            names = {c.coordinator for c, problems in copies if c.values and (has_all or not problems)}
             count, source = len(names), ""
         if count < self._majority:
             return (

@@ -2,6 +2,7 @@
 
 from collections import deque
 
+from livestage.protocol.coordinator_set import CoordinatorSet
 from livestage.protocol.environment import Environment
 from livestage.protocol.job import JobManifest
 from livestage.protocol.nodes import CoordinatorConfig
@@ -26,8 +27,14 @@ class Context:
         self.config = config
         self.name = config.name
         self.incarnation = environment.random.getrandbits(63)
-        self.peer_names = tuple(peer.name for peer in config.coordinators if peer.name != config.name)
-        self.majority = (len(self.peer_names) + 1) // 2 + 1
+        self.endpoint = next(endpoint for endpoint in config.coordinators if endpoint.name == config.name)
+        self.configured_set = CoordinatorSet.from_config(() if config.is_added else config.coordinators)
+        self.coordinator_set = self.configured_set
+        """That of this coordinator's copy of the store, even before it takes effect, as in Raft."""
+        self.is_listed = not config.is_added
+        """Whether that set has this coordinator, at its address. Otherwise it only reads the store."""
+        self.peer_names: list[str] = []
+        """Voters and non-voters. Changed in place, since downloads share it."""
         self.incidents: deque[Incident] = deque(maxlen=MAX_INCIDENT_COUNT)
         self.disk_problem_count = 0
         self.last_disk_problem = ""
@@ -41,6 +48,13 @@ class Context:
         if revision != self._revision:
             self._revision, self.manifest = revision, apply_revision(self.initial_manifest, revision)
             self.job = self.manifest.config
+
+    def set_coordinators(self, coordinator_set: CoordinatorSet) -> None:
+        self.coordinator_set, self.is_listed = coordinator_set, self.endpoint in coordinator_set.endpoints
+        peers = [endpoint for endpoint in coordinator_set.endpoints if endpoint.name != self.name]
+        self.peer_names[:] = [peer.name for peer in peers]
+        for peer in peers:
+            self.environment.set_address(peer.name, peer.address)
 
     def get_time(self) -> float:
         """Return the seconds for which this process has run, without its pauses."""

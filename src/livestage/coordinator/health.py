@@ -146,9 +146,12 @@ def _check_store(facts: CoordinatorFacts) -> Iterator[Condition]:
 
 
 def _check_coordinators(facts: CoordinatorFacts) -> Iterator[Condition]:
-    count = len(facts.coordinators)
-    live = [coordinator for coordinator in facts.coordinators if coordinator.is_live]
-    down = format_names([coordinator.name for coordinator in facts.coordinators if not coordinator.is_live])
+    for name in (coordinator.name for coordinator in facts.coordinators if not coordinator.is_voter):
+        advice = "Repeat `livestage change-coordinators` if it no longer runs."
+        yield Condition(Kind.COORDINATOR_CHANGING, WARNING, f"{name} is being added or removed.", advice)
+    count = len(facts.voters)
+    live = [coordinator for coordinator in facts.voters if coordinator.is_live]
+    down = format_names([coordinator.name for coordinator in facts.voters if not coordinator.is_live])
     # A coordinator is silent until it has registered, which an alarm prevents.
     if down and not any(member.alarms for member in facts.store_members):
         if len(live) < get_majority(count):

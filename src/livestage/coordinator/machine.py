@@ -19,6 +19,11 @@ from livestage.coordinator.placement.roster import Roster
 from livestage.coordinator.transactions import Draft
 from livestage.protocol.api import RevisionProgress, RevisionRequest, RollbackProgress, RollbackRequest
 from livestage.protocol.commands import Command, CommandKind, CommandOrder
+from livestage.protocol.coordinator_set import (
+    CoordinatorChangeProgress,
+    CoordinatorChangeRequest,
+    CoordinatorSet,
+)
 from livestage.protocol.digests import Buffer
 from livestage.protocol.environment import Environment, FileSystem, Lane
 from livestage.protocol.errors import InvalidInputError, LivestageError
@@ -98,9 +103,6 @@ class Coordinator:
         )
 
     def start(self) -> None:
-        for peer in self._context.config.coordinators:
-            if peer.name != self._context.name:
-                self._environment.set_address(peer.name, peer.address)
         self._open_disk()
         self._handle_tick()
 
@@ -116,6 +118,10 @@ class Coordinator:
     def manifest(self) -> JobManifest:
         """On the leader, that of the current revision."""
         return self._context.manifest
+
+    @property
+    def coordinator_set(self) -> CoordinatorSet:
+        return self._context.coordinator_set
 
     @property
     def is_leader(self) -> bool:
@@ -391,6 +397,14 @@ class Coordinator:
         """Repeat the call until the result has a step. The caller has read `target` from the log."""
         self._run_confirmed_request(lambda leader: leader.rollbacks.handle_request(request, target), callback)
 
+    def change_coordinators(
+        self, request: CoordinatorChangeRequest, callback: ResultCallback[CoordinatorChangeProgress]
+    ) -> None:
+        """Repeat the call, with the result's version, until the result is complete."""
+        self._run_confirmed_request(
+            lambda leader: leader.coordinator_changes.handle_request(request), callback
+        )
+
     def recover_stages(
         self, stages: Sequence[int], callback: ResultCallback[None], order: CommandOrder = _ARRIVAL_ORDER
     ) -> None:
@@ -416,7 +430,7 @@ class Coordinator:
         def revoke(leader: Leader, done: ResultCallback[None]) -> None:
             for name in names:
                 _check_name("name", name)
-                if name == self._context.name or name in self._context.peer_names:
+                if self.coordinator_set.find_endpoint(name) is not None:
                     raise InvalidInputError(f"name {name!r} is a coordinator, which cannot be revoked")
             leader.controls.request_revocation(names, done)
 

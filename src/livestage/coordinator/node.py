@@ -10,6 +10,7 @@ from livestage.coordinator import schema
 from livestage.coordinator.consensus.election import Election
 from livestage.coordinator.consensus.peers import Peers
 from livestage.coordinator.consensus.replicated_store import ReplicatedStore
+from livestage.coordinator.consensus.set_announcer import SetAnnouncer
 from livestage.coordinator.consensus.start_gate import StartGate
 from livestage.coordinator.consensus.store_copy import StoreCopy, Verdict
 from livestage.coordinator.consensus.term_confirmer import TermConfirmer
@@ -65,10 +66,13 @@ class Node:
         self._on_elected = on_elected
         self._on_deposed = on_deposed
         self.peers = Peers(context)
-        self.copy = StoreCopy(context, file_system, disk.store_copy, self.send_heartbeats)
+        self.copy = StoreCopy(
+            context, file_system, disk.store_copy, self.send_heartbeats, self.peers.discard_unlisted_peers
+        )
         self.witnesses = Witnesses(context, self.peers, self.copy)
         self.start_gate = StartGate(context, self.peers, self.copy)
         self.term_confirmer = TermConfirmer(context, self.peers)
+        self._announcer = SetAnnouncer(context, self.peers, self.copy)
         self._local_log = LocalLog(
             context, file_system, self.peers, self.copy, verify_snapshot, disk.log, on_commit
         )
@@ -108,7 +112,12 @@ class Node:
                 self.leader.writer.force_write()
             self.leader.handle_tick()
             self._yield_if_isolated(self.leader)
-        self._local_log.handle_tick(self.has_caught_up)
+        if self.leader is not None and self.leader.coordinator_changes.should_release_term():
+            self.election.release_term()
+        if self._context.is_listed:
+            self._local_log.handle_tick(self.has_caught_up)
+            has_other_leader = self._replicated_store is None and self.election.has_recent_leader()
+            self._announcer.handle_tick(self.has_caught_up, has_other_leader)
         self.copy.handle_tick()
         self.term_confirmer.handle_tick()
         self.send_heartbeats()
@@ -116,7 +125,14 @@ class Node:
     def handle_message(self, sender: str, message: messages.Message) -> None:
         if sender in self._revoked:
             return
-        if isinstance(message, messages.ReadRequest):
+        if isinstance(message, replication.StoreContents):  # Its sender can be in a set that the copy lacks.
+            self.election.observe_term(schema.decode_leadership(message.values).term)
+            self.copy.adopt_values(message.values)
+        elif not self._context.is_listed:
+            return
+        elif isinstance(message, replication.CoordinatorHeartbeat):
+            self._handle_peer_heartbeat(sender, message)
+        elif isinstance(message, messages.ReadRequest):
             is_current = self.has_caught_up and self.election.has_recent_leader()
             self._local_log.server.handle_read_request(sender, message, is_current)
         elif sender in self._context.peer_names:
@@ -126,9 +142,12 @@ class Node:
 
     def send_heartbeats(self) -> None:
         context, copy = self._context, self.copy
+        if not context.is_listed:
+            return
         is_blocked = self.witnesses.find_blocking_witness() is not None
-        heartbeat = replication.CoordinatorHeartbeat(
+        heartbeat = self.peers.own_heartbeat = replication.CoordinatorHeartbeat(
             incarnation=context.incarnation,
+            address=context.endpoint.address,
             term=self.election.term,
             lease_count=self.election.get_claimed_lease(),
             released_term=self.election.released_term,
@@ -138,6 +157,7 @@ class Node:
             is_copy_blocked=is_blocked,
             witnesses=copy.get_witnesses(),
             first_log_step=self.log.first_step,
+            last_batch_step=self._local_log.last_batch_step,
             status=self._local_log.get_status(),
             heard_coordinators=tuple(self.peers.get_live_peers()),
             worker_count=self.peers.count_workers(),
@@ -152,6 +172,11 @@ class Node:
 
     def find_refusal(self) -> str | None:
         """Return why this coordinator may not lead, unless it has a working leader or merely no majority."""
+        if not self._context.is_listed:
+            return (
+                f"{self._context.name} at {self._context.endpoint.address} is not a coordinator of the job. "
+                "Add it with `livestage change-coordinators`, or stop it"
+            )
         absent_peers = ", ".join(self.peers.list_absent_peers())
         is_starting_term = self._replicated_store is not None and self.leader is None
         if is_starting_term and absent_peers and not self.peers.count_workers():
@@ -220,12 +245,13 @@ class Node:
             self._context.report_incident("history_chosen", message)
 
     def get_coordinator_statuses(self) -> tuple[CoordinatorStatus, ...]:
-        """Return what is known of every configured coordinator, this one included."""
+        """Return what is known of every coordinator, this one included."""
         statuses = {name: CoordinatorStatus(name=name, is_live=False) for name in self._context.peer_names}
         for name, peer in self.peers.heartbeats.items():
             statuses[name] = replace(peer.status, is_live=name in self.peers.get_live_peers())
         statuses[self._context.name] = self._local_log.get_status()
-        return tuple(statuses[name] for name in sorted(statuses))
+        voters = self._context.coordinator_set.voters
+        return tuple(replace(statuses[name], is_voter=name in voters) for name in sorted(statuses))
 
     def poll_trim_request(self, request: replication.TrimRequest) -> replication.TrimResponse | None:
         """Return the leader's response, or else send `request` to it again."""
@@ -269,14 +295,9 @@ class Node:
 
     def _handle_peer_message(self, sender: str, message: messages.Message) -> None:
         match message:
-            case replication.CoordinatorHeartbeat():
-                self._handle_peer_heartbeat(sender, message)
             case replication.StoreUpdate():
                 self.election.observe_term(schema.decode_leadership(message.puts).term)
                 self.copy.apply_update(message)
-            case replication.StoreContents():
-                self.election.observe_term(schema.decode_leadership(message.values).term)
-                self.copy.adopt_values(message.values)
             case replication.ConfirmTerm():
                 self._handle_confirm_term(sender, message)
             case replication.TrimRequest() if sender not in self._foreign_peers:
@@ -309,6 +330,9 @@ class Node:
             self._context.environment.send(sender, replication.TermConfirmed(request))
 
     def _handle_peer_heartbeat(self, sender: str, heartbeat: replication.CoordinatorHeartbeat) -> None:
+        if not self.peers.is_listed(sender, heartbeat):
+            self._announcer.record_unlisted_sender(sender)
+            return
         verdict = self.witnesses.handle_report(sender, heartbeat.witnesses[0])
         for witness in heartbeat.witnesses[1:]:
             self.copy.add_witness(witness)
@@ -339,6 +363,8 @@ class Node:
         verdict = self.witnesses.handle_report(sender, witness)
         if verdict is Verdict.VALID:
             self.peers.record_worker(sender)
+            version = heartbeat.coordinator_set_version
+            self._announcer.handle_worker_version(sender, version, is_leader=self.leader is not None)
         self._handle_witnesses()
         if verdict is Verdict.UNVERIFIABLE:
             return

@@ -53,6 +53,8 @@ BATCH_PREFIX = "data/batch/"
 COMMIT_PREFIX = "data/commit/"
 PRODUCER_PREFIX = "data/producer/"
 PREDECESSORS_KEY = "data/predecessors"
+COORDINATORS_KEY = "data/coordinators"
+"""A `CoordinatorSet`. Absent until the first change."""
 
 STATE_PREFIXES = (GUARD_PREFIX, DATA_PREFIX)
 """The keys of which every coordinator has a copy."""

@@ -7,7 +7,7 @@ from livestage.coordinator.links import describe_missing_links
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.health import StopAssessment
 from livestage.protocol.quorum import QUORUM_SIZE
-from livestage.protocol.status import ClusterFacts, CoordinatorStatus, StoreMemberState, StoreMemberStatus
+from livestage.protocol.status import ClusterFacts, StoreMemberState, StoreMemberStatus
 from livestage.protocol.text import format_names, format_stages
 
 COORDINATOR_PREFIX = "coordinator/"
@@ -43,10 +43,11 @@ def _check_successor(
     """One of the remaining coordinators, which may be the leader, must have the links to lead."""
     remaining = [
         item
-        for item in facts.coordinators
-        if item.name not in stopped_coordinators and (_is_fit(item) if stopped_coordinators else item.is_live)
+        for item in facts.voters
+        if item.name not in stopped_coordinators
+        and (item.has_complete_log if stopped_coordinators else item.is_live)
     ]
-    peer_count = min(get_majority(len(facts.coordinators)), len(remaining)) - 1
+    peer_count = min(get_majority(len(facts.voters)), len(remaining)) - 1
     problems = []
     for candidate in remaining:
         peers = [peer for peer in remaining if peer is not candidate]
@@ -55,11 +56,6 @@ def _check_successor(
             return
         problems.append(problem)
     yield f"No remaining coordinator could lead: {'; '.join(problems)}. Restore the network first."
-
-
-def _is_fit(coordinator: CoordinatorStatus) -> bool:
-    has_problem = coordinator.is_refilling or coordinator.damaged_step_count or coordinator.disk_problem
-    return coordinator.is_live and not has_problem
 
 
 def _check_workers(facts: ClusterFacts, stopped: set[str]) -> Iterator[str]:
@@ -82,8 +78,9 @@ def _check_workers(facts: ClusterFacts, stopped: set[str]) -> Iterator[str]:
 
 
 def _check_coordinators(facts: ClusterFacts, stopped: set[str]) -> Iterator[str]:
-    unfit = {item.name for item in facts.coordinators if not _is_fit(item)}
-    return _check_majority("coordinators with a complete log", len(facts.coordinators), stopped, unfit)
+    names = {item.name for item in facts.voters}
+    incomplete = {item.name for item in facts.voters if not item.has_complete_log}
+    return _check_majority("coordinators with a complete log", len(names), stopped & names, incomplete)
 
 
 def _check_store(facts: ClusterFacts, stopped: set[str]) -> Iterator[str]:

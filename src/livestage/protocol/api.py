@@ -5,6 +5,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from livestage.protocol.coordinator_set import CoordinatorSet
 from livestage.protocol.job import JobManifest
 from livestage.protocol.nodes import NodeName
 from livestage.protocol.records import CommitRecord, ControlKind, StepSpec
@@ -57,6 +58,7 @@ class LeaderResponse(Struct, frozen=True):
     leader: str | None
     problem: str | None
     """The critical conditions that it knows of the store and the coordinators, with advice."""
+    coordinators: CoordinatorSet = CoordinatorSet()
 
 
 class SubmitResponse(Struct, frozen=True):

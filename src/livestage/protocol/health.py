@@ -30,6 +30,7 @@ class ConditionKind(enum.Enum):
     STORE_MEMBER_LAGGING = "store_member_lagging"
     STORE_MEMBER_DIVERGED = "store_member_diverged"
     STORE_BEHIND = "store_behind"
+    COORDINATOR_CHANGING = "coordinator_changing"
     COORDINATOR_MAJORITY_LOST = "coordinator_majority_lost"
     COORDINATOR_DOWN = "coordinator_down"
     COORDINATOR_LINK_DOWN = "coordinator_link_down"

@@ -123,6 +123,7 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     counters: WorkerCounters
     witness: Witness = Witness()
     """The highest one on this worker's disk."""
+    coordinator_set_version: int = 0
     step_compute_s: float = 0.0
     """The executor's time in the step of `durable_version`."""
     transfer_s: dict[str, float] = {}

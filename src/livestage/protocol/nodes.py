@@ -69,6 +69,8 @@ class CoordinatorConfig(NodeConfig, frozen=True, kw_only=True):
     max_pending_batches: Annotated[int, Meta(ge=2)] = 1024
     workers: tuple[NodeName, ...] = ()
     """A job starts by itself once all of them confirm that there is none. If empty, it never does."""
+    is_added: bool = False
+    """The job began without this coordinator, which therefore waits until the store lists it."""
 
 
 class WorkerConfig(NodeConfig, frozen=True, kw_only=True):

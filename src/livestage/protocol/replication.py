@@ -1,5 +1,6 @@
 """Messages by which coordinators replicate batches and the metadata store."""
 
+from livestage.protocol.coordinator_set import CoordinatorSet
 from livestage.protocol.messages import BulkMessage, Message
 from livestage.protocol.status import CoordinatorStatus
 from livestage.protocol.witness import Position, Witness
@@ -9,6 +10,8 @@ class CoordinatorHeartbeat(Message, frozen=True, kw_only=True):
     """Sent to every other coordinator ten times a second, and whenever one may be waiting for it."""
 
     incarnation: int
+    address: str
+    """Distinguishes a coordinator that has moved from a process at its old address."""
     term: int
     """The highest that the sender knows of."""
     lease_count: int | None
@@ -25,6 +28,8 @@ class CoordinatorHeartbeat(Message, frozen=True, kw_only=True):
     witnesses: tuple[Witness, ...]
     """The highest that the copy contains, then any that it lacks."""
     first_log_step: int
+    last_batch_step: int
+    """The sender's disk has every batch after the archived step, up to this step."""
     status: CoordinatorStatus
     heard_coordinators: tuple[str, ...]
     worker_count: int
@@ -54,9 +59,16 @@ class StoreUpdate(Message, frozen=True):
 
 
 class StoreContents(BulkMessage, frozen=True):
-    """The leader's whole copy, for a coordinator that does not catch up from the metadata store."""
+    """The sender's whole copy, for a coordinator that does not catch up from the metadata store."""
 
     values: dict[str, bytes]
+
+
+class AnnounceCoordinators(Message, frozen=True):
+    """For a worker that has another set of coordinators, or that the sender does not hear."""
+
+    coordinator_set: CoordinatorSet
+    is_heartbeat_requested: bool
 
 
 class ConfirmTerm(Message, frozen=True):

@@ -112,6 +112,8 @@ class CoordinatorStatus(Struct, frozen=True, kw_only=True):
     unreachable_coordinators: tuple[str, ...] = ()
     unreachable_holders: tuple[str, ...] = ()
     unreachable_store_members: tuple[str, ...] = ()
+    is_voter: bool = True
+    """False while it is being added or removed."""
     base_step: int = 0
     """Of the log's base snapshot, once it is verified."""
     storage: StorageStatus = StorageStatus()
@@ -120,6 +122,10 @@ class CoordinatorStatus(Struct, frozen=True, kw_only=True):
         """Return the step of the newest snapshot from which a replay reaches the head, or 0."""
         steps = (self.base_step, *self.storage.snapshot_steps)
         return max((step for step in steps if find_discarding_rollback(step, rollbacks) is None), default=0)
+
+    @property
+    def has_complete_log(self) -> bool:
+        return self.is_live and not (self.is_refilling or self.damaged_step_count or self.disk_problem)
 
 
 class MigrationStatus(Struct, frozen=True, kw_only=True):
@@ -185,6 +191,10 @@ class CoordinatorFacts(Struct, frozen=True, kw_only=True):
     unavailable_step: int | None
     """The first committed step that is in no live coordinator's log."""
     certificate_expiry_time: float | None
+
+    @property
+    def voters(self) -> list[CoordinatorStatus]:
+        return [coordinator for coordinator in self.coordinators if coordinator.is_voter]
 
 
 class ClusterFacts(CoordinatorFacts, frozen=True, kw_only=True):

@@ -4,6 +4,7 @@ import json
 from collections.abc import Sequence
 from pathlib import Path
 
+from livestage.protocol.config_files import replace_file
 from livestage.protocol.nodes import StoreConfig
 from livestage.provisioning.credentials import ETCD_CLIENT_PREFIX, ETCD_MEMBER_PREFIX
 from livestage.provisioning.fleet_config import FleetCoordinator, join_address
@@ -35,8 +36,19 @@ def write_etcd_config(
     ):
         (directory / name).write_text(json.dumps(contents, indent=2) + "\n")  # JSON is a subset of YAML.
     nearest_first = sorted(members, key=lambda other: other is not member)
-    endpoints = tuple(_format_url(other.host, other.etcd_client_port) for other in nearest_first)
+    endpoints = tuple(other.etcd_client_url for other in nearest_first)
     return StoreConfig(kind="etcd", endpoints=endpoints, tls=get_tls_paths(Path(), ETCD_CLIENT_PREFIX))
+
+
+def write_etcd_member_list(directory: Path, members: Sequence[FleetCoordinator]) -> None:
+    """Set the members in the files that create a member's data, and keep their other keys."""
+    for path in (directory / ETCD_NEW_CONFIG_NAME, directory / ETCD_JOIN_CONFIG_NAME):
+        settings = json.loads(path.read_text()) | {"initial-cluster": _format_initial_cluster(members)}
+        replace_file(path, (json.dumps(settings, indent=2) + "\n").encode())
+
+
+def _format_initial_cluster(members: Sequence[FleetCoordinator]) -> str:
+    return ",".join(f"{member.name}={member.etcd_peer_url}" for member in members)
 
 
 def _format_url(host: str, port: int) -> str:
@@ -58,12 +70,10 @@ def _create_etcd_settings(
     return {
         "name": member.name,
         "listen-client-urls": _format_url(listen_host, member.etcd_client_port),
-        "advertise-client-urls": _format_url(member.host, member.etcd_client_port),
+        "advertise-client-urls": member.etcd_client_url,
         "listen-peer-urls": _format_url(listen_host, member.etcd_peer_port),
-        "initial-advertise-peer-urls": _format_url(member.host, member.etcd_peer_port),
-        "initial-cluster": ",".join(
-            f"{other.name}={_format_url(other.host, other.etcd_peer_port)}" for other in members
-        ),
+        "initial-advertise-peer-urls": member.etcd_peer_url,
+        "initial-cluster": _format_initial_cluster(members),
         "initial-cluster-token": cluster_token,
         "initial-cluster-state": "new",
         "client-transport-security": security,

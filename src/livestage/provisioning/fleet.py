@@ -23,7 +23,7 @@ from livestage.provisioning.credentials import (
     list_authority_names,
     list_credentials,
 )
-from livestage.provisioning.etcd_config import ETCD_CONFIG_NAME, write_etcd_config
+from livestage.provisioning.etcd_config import ETCD_CONFIG_NAME, write_etcd_config, write_etcd_member_list
 from livestage.provisioning.fleet_config import (
     FleetConfig,
     FleetCoordinator,
@@ -45,6 +45,7 @@ __all__ = [
     "check_new_fleet",
     "create_fleet",
     "update_fleet",
+    "write_coordinator_list",
     "write_worker_list",
 ]
 
@@ -109,25 +110,38 @@ def create_fleet(directory: Path, manifest: JobManifest, fleet: FleetConfig) -> 
 
 
 def update_fleet(directory: Path, fleet: FleetConfig, reissued_names: Sequence[str] = ()) -> list[str]:
-    """Write the workers and operators that `fleet` adds or changes, and return their names.
+    """Write the nodes and operators that `fleet` adds or changes, and return their names.
 
     The coordinators get the new list of workers. Only `reissued_names` have their keys replaced.
+    A change of the coordinators reaches the job only through `CoordinatorChange`.
     """
     directory = directory.absolute()
     validate_fleet(fleet)
     previous = load_config(directory / FLEET_NAME, FleetConfig)
-    for field in ("coordinators", "store", "external_store", "data_root", "max_pending_batches"):
+    for field in ("store", "external_store", "data_root", "max_pending_batches"):
         if getattr(fleet, field) != getattr(previous, field):
             raise InvalidInputError(
-                f"{field} differs from {directory / FLEET_NAME}: an update changes only workers and operators"
+                f"{field} differs from {directory / FLEET_NAME}: an update changes only nodes and operators"
             )
+    changed_names = sorted({item.name for item in set(fleet.coordinators) ^ set(previous.coordinators)})
+    if len(changed_names) > 1:
+        raise InvalidInputError(
+            f"coordinators differs from {directory / FLEET_NAME} in {changed_names}: change one at a time"
+        )
+    if set(fleet.coordinators).isdisjoint(previous.coordinators):
+        raise InvalidInputError(
+            f"coordinators differs from {directory / FLEET_NAME} in its only entry: add another one first"
+        )
     credentials = list_credentials(directory, fleet)
     if unknown_names := set(reissued_names) - {credential.name for credential in credentials}:
         raise InvalidInputError(f"reissue = {sorted(unknown_names)}: not a node or operator of the fleet")
     writer = _NodeWriter(directory, load_manifest(directory / MANIFEST_NAME), fleet)
     unchanged_workers = set(previous.workers) if fleet.worker_defaults == previous.worker_defaults else set()
     names = {worker.name for worker in fleet.workers if worker not in unchanged_workers}
-    names |= set(fleet.operators) - set(previous.operators) | set(reissued_names)
+    names |= set(fleet.operators) - set(previous.operators)
+    added_coordinators = [item for item in fleet.coordinators if item not in previous.coordinators]
+    reissued_names = [*reissued_names, *(item.name for item in added_coordinators)]  # They name the host.
+    names.update(reissued_names)
     credentials = [credential for credential in credentials if credential.name in names]
     with lock_directory(directory / AUTHORITY_DIRECTORY):  # Excludes a step of a renewal.
         load_authority = functools.cache(CertificateAuthority.load)
@@ -137,6 +151,8 @@ def update_fleet(directory: Path, fleet: FleetConfig, reissued_names: Sequence[s
                 credential.issue_certificate(authority)
             else:
                 credential.update_files(authority)
+        for coordinator in added_coordinators:
+            writer.write_coordinator(coordinator, is_added=True)
         for worker in fleet.workers:
             if worker.name in names:
                 writer.write_worker(worker)
@@ -152,9 +168,29 @@ def update_fleet(directory: Path, fleet: FleetConfig, reissued_names: Sequence[s
 def write_worker_list(fleet: Fleet, worker_names: Sequence[str]) -> None:
     """Set `workers` in each coordinator's configuration, and keep its other keys."""
     for path in fleet.coordinator_config_paths.values():
-        if path.exists():  # The node's directory may have been moved to its machine.
-            save_config(path, tomllib.loads(path.read_text()) | {"workers": list(worker_names)})
-            sync_paths([path, path.parent])
+        _set_config_key(path, "workers", worker_names)
+
+
+def write_coordinator_list(directory: Path, fleet: FleetConfig) -> None:
+    """Set the coordinators in the files of workers, operators and etcd, and keep their other keys.
+
+    A coordinator's own list stays: it applies only to a copy of the store from before the first change.
+    """
+    paths = _get_paths(directory, fleet)
+    endpoints = [coordinator.get_endpoint() for coordinator in fleet.coordinators]
+    client_paths = [directory / name / "client.toml" for name in fleet.operators]
+    for path in (*client_paths, *paths.worker_config_paths.values()):
+        _set_config_key(path, "coordinators", endpoints)
+    etcd_directories = [path.parent for path in paths.etcd_config_paths.values() if path.exists()]
+    for etcd_directory in etcd_directories:
+        write_etcd_member_list(etcd_directory, fleet.coordinators)
+    sync_directories(etcd_directories)
+
+
+def _set_config_key(path: Path, key: str, value: object) -> None:
+    if path.exists():  # The node's directory may have been moved to its machine.
+        save_config(path, tomllib.loads(path.read_text()) | {key: value})
+        sync_paths([path, path.parent])
 
 
 def sync_directories(directories: Iterable[Path]) -> None:
@@ -218,7 +254,7 @@ class _NodeWriter:
         )
         save_config(directory / "worker.toml", config)
 
-    def write_coordinator(self, coordinator: FleetCoordinator) -> None:
+    def write_coordinator(self, coordinator: FleetCoordinator, is_added: bool = False) -> None:
         name = coordinator.name
         directory = self._create_node_directory(name)
         if (initial_snapshot := self._manifest.config.initial_snapshot) is not None:
@@ -238,6 +274,7 @@ class _NodeWriter:
             tls=_RELATIVE_TLS,
             coordinators=self._endpoints,
             store=store,
+            is_added=is_added,
         )
         save_config(directory / "coordinator.toml", config)
 

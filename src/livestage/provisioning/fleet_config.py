@@ -6,10 +6,10 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
+from livestage.protocol.coordinator_set import MAX_COORDINATOR_COUNT
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.nodes import CoordinatorEndpoint, NodeName, StoreConfig
 
-MAX_COORDINATOR_COUNT = 7
 MAX_WORKER_COUNT = 2000
 
 Host = Annotated[
@@ -34,6 +34,14 @@ class FleetCoordinator(_Table, frozen=True, kw_only=True):
     etcd_client_port: Port = 2379
     etcd_peer_port: Port = 2380
     listen_host: Host | None = None
+
+    @property
+    def etcd_client_url(self) -> str:
+        return f"https://{join_address(self.host, self.etcd_client_port)}"
+
+    @property
+    def etcd_peer_url(self) -> str:
+        return f"https://{join_address(self.host, self.etcd_peer_port)}"
 
     def get_endpoint(self) -> CoordinatorEndpoint:
         return CoordinatorEndpoint(

@@ -28,7 +28,7 @@ from livestage.protocol.nodes import WorkerConfig
 from livestage.protocol.revisions import apply_revision, get_revision_number
 from livestage.protocol.status import ClusterStatus
 from livestage.provisioning import fleet as fleet_files
-from livestage.provisioning.etcd_config import ETCD_CONFIG_NAME, ETCD_NEW_CONFIG_NAME
+from livestage.provisioning.etcd_config import ETCD_CONFIG_NAME, ETCD_JOIN_CONFIG_NAME, ETCD_NEW_CONFIG_NAME
 from livestage.provisioning.fleet import FleetConfig, FleetCoordinator, FleetWorker, WorkerSettings
 from livestage.storage.files import LocalFileSystem, lock_directory
 from livestage.storage.revision_file import read_revision
@@ -281,6 +281,15 @@ class LocalCluster:
         if self.store == "etcd" and name in self.coordinator_names and not self.is_running(f"{name}-etcd"):
             self._spawn_process(name, "etcd", self.choose_etcd_config(name))
         self._spawn_process(name, self._get_kind(name), config_path)
+
+    def start_added_coordinator(self, name: str) -> None:
+        """Start a coordinator from `init --update`, once `change-coordinators` asks for its etcd member."""
+        if name not in self.coordinator_names:
+            self.coordinator_names.append(name)
+            self.node_names.append(name)
+        if self.store == "etcd":
+            self._spawn_process(name, "etcd", self.get_config_path(name).with_name(ETCD_JOIN_CONFIG_NAME))
+        self.start_node(name)
 
     def choose_etcd_config(self, name: str) -> Path:
         """Return the file for the next start of a member. Only a new fleet's first start creates its data."""

@@ -117,7 +117,11 @@ class Network:
             connection.close()
 
     def set_address(self, peer: str, address: str) -> None:
-        self._addresses[peer] = address
+        previous, self._addresses[peer] = self._addresses.get(peer, address), address
+        if previous != address:  # A process with that name can still run at the previous address.
+            for links in (self._live_links, self._bulk_links):
+                for connection in list(links[peer].connections) if peer in links else ():
+                    connection.close()
 
     def set_revoked(self, names: Sequence[str]) -> None:
         if self._revoked_names == frozenset(names):

@@ -38,10 +38,10 @@ class CommitCache:
             self._retry_times = {key: time for key, time in self._retry_times.items() if time > oldest_time}
             last_step = min(view.head, step + MAX_COMMITS_PER_MESSAGE - 1)
             request = CommitRequest(self._context.stage, step, last_step)
-            for coordinator in self._context.config.coordinators:
+            for coordinator in self._context.coordinator_names:
                 # A repeat goes to all coordinators, since the leader may still be copying its log.
-                if step in self._retry_times or coordinator.name == view.leader:
-                    self._context.outbox.send(coordinator.name, request)
+                if step in self._retry_times or coordinator == view.leader:
+                    self._context.outbox.send(coordinator, request)
             self._retry_times[step] = now + TIMEOUTS.retry_s
         return commit
 

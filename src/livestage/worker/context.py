@@ -1,5 +1,6 @@
 """What every part of a worker's session is given: constants, the outbox and the report."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
 
@@ -19,6 +20,7 @@ class StageContext:
     """The initial one."""
     config: WorkerConfig
     stage: int
+    coordinator_names: Sequence[str]
     _jobs: dict[Revision | None, JobConfig] = field(default_factory=dict)
 
     def get_job(self, revision: Revision | None) -> JobConfig:

@@ -13,6 +13,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from livestage.protocol.coordinator_set import CoordinatorSet
 from livestage.protocol.environment import FileSystem, Lane
 from livestage.protocol.errors import check_invariant
 from livestage.protocol.heartbeats import IDLE_HEARTBEAT_INTERVAL_S, compute_heartbeat_interval
@@ -20,7 +21,7 @@ from livestage.protocol.job import JobManifest
 from livestage.protocol.messages import NO_VERSION, Heartbeat, ReadRequest, Role, View
 from livestage.protocol.nodes import WorkerConfig
 from livestage.protocol.records import Revision
-from livestage.protocol.replication import DiscardWitness, StoreWitness
+from livestage.protocol.replication import AnnounceCoordinators, DiscardWitness, StoreWitness
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.protocol.witness import Witness
 from livestage.storage.worker_disk import StageFiles, claim_stage_files, delete_incomplete_files
@@ -28,6 +29,7 @@ from livestage.transfer.pins import create_refusal
 from livestage.worker import actions
 from livestage.worker.actions import Action, DiskTask, Event, MessageReceived, Outbox, Task, TaskFinished
 from livestage.worker.context import StageContext
+from livestage.worker.coordinator_list import CoordinatorList
 from livestage.worker.report import FileKind, Report
 from livestage.worker.revision_keeper import RevisionKeeper
 from livestage.worker.session import StageSession
@@ -73,6 +75,7 @@ class WorkerMachine:
         self._report = Report(self._outbox, refusal)
         self._revisions = RevisionKeeper(self._outbox, self._report, revision)
         self._witnesses = WitnessKeeper(self._outbox)
+        self._coordinators = CoordinatorList(self._outbox, config.coordinators)
         self._leader: str | None = None
         self._disk_stage: int | None = None
         self._claim_time = self._broadcast_time = -math.inf
@@ -92,8 +95,7 @@ class WorkerMachine:
         self._disk_stage = disk_stage
         if damage is not None:
             self._report.record_corruption(damage)
-        for coordinator in self._config.coordinators:
-            self._outbox.add_action(actions.SetAddress(coordinator.name, coordinator.address))
+        self._coordinators.adopt_set(CoordinatorSet())
         return self._outbox.take_actions()
 
     def handle_event(self, event: Event, now: float) -> list[Action]:
@@ -106,6 +108,8 @@ class WorkerMachine:
                     self._witnesses.store_witness(message.witness, sender if message.is_awaited else None)
                 elif isinstance(message, DiscardWitness):
                     self._leave_history(sender, message)
+                elif isinstance(message, AnnounceCoordinators):
+                    self._handle_announcement(sender, message)
                 elif self.session is not None:
                     self.session.handle_message(sender, message)
                 elif isinstance(message, ReadRequest):
@@ -141,6 +145,13 @@ class WorkerMachine:
             self.view = None
             if request.is_state_abandoned:
                 self._disk_stage = None
+
+    def _handle_announcement(self, sender: str, announcement: AnnounceCoordinators) -> None:
+        """The leader's set also replaces one with a higher version, which can be of an abandoned history."""
+        if sender == self._leader or announcement.coordinator_set.version > self._coordinators.version:
+            self._coordinators.adopt_set(announcement.coordinator_set)
+        if announcement.is_heartbeat_requested:
+            self._outbox.send(sender, self._create_heartbeat())
 
     def _handle_view(self, sender: str, view: View) -> None:
         old, outbox = self.view, self._outbox
@@ -204,7 +215,14 @@ class WorkerMachine:
                 return
             self._report.clear_write_errors(FileKind.DIRECTORY)
             self._outbox.add_action(actions.OpenExecutor(event.task.stage))
-            context = StageContext(self._outbox, self._report, self._manifest, self._config, event.task.stage)
+            context = StageContext(
+                self._outbox,
+                self._report,
+                self._manifest,
+                self._config,
+                event.task.stage,
+                self._coordinators.names,
+            )
             self.phase, self.session = WorkerPhase.MEMBER, StageSession(context, self.view, event.result)
 
     def _handle_tick(self) -> None:
@@ -257,9 +275,9 @@ class WorkerMachine:
             heartbeat or self._create_heartbeat(), skipped_tick_count=self._skipped_tick_count
         )
         self._skipped_tick_count = 0
-        for coordinator in self._config.coordinators:
-            if is_broadcast or coordinator.name == self._leader:
-                self._outbox.send(coordinator.name, heartbeat)
+        for name in dict.fromkeys([*(self._coordinators.names if is_broadcast else ()), self._leader]):
+            if name is not None:
+                self._outbox.send(name, heartbeat)
 
     def _create_heartbeat(self) -> Heartbeat:
         view, session, report, config = self.view, self.session, self._report, self._config
@@ -296,4 +314,5 @@ class WorkerMachine:
             counters=report.counters,
             proposal_result=self._revisions.proposal_result,
             witness=self._witnesses.durable_witness,
+            coordinator_set_version=self._coordinators.version,
         )

@@ -54,9 +54,7 @@ class StepInputs:
         self._context = context
         self._reader = reader
         self._gradients = GradientFetcher(context)
-        self._batch_fetcher = BatchFetcher(
-            context.outbox, [item.name for item in context.config.coordinators]
-        )
+        self._batch_fetcher = BatchFetcher(context.outbox, context.coordinator_names)
         self._batches: dict[int, tuple[bytes, memoryview]] = {}
         """Step to digest and payload."""
         self._progress: object = None

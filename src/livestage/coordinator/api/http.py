@@ -11,8 +11,8 @@ from livestage.coordinator import errors
 from livestage.protocol import api
 from livestage.protocol.api import ErrorCode, ErrorResponse
 from livestage.protocol.config_files import convert_document, format_value, split_validation_error
+from livestage.protocol.coordinator_set import CoordinatorSet
 from livestage.protocol.errors import InvalidInputError, LivestageError
-from livestage.protocol.nodes import CoordinatorConfig
 
 T = TypeVar("T")
 
@@ -53,11 +53,11 @@ def create_msgpack_response(value: object) -> web.Response:
     return web.Response(body=msgspec.msgpack.encode(value), content_type=api.MSGPACK_CONTENT_TYPE)
 
 
-def create_error_response(error: LivestageError, config: CoordinatorConfig) -> web.Response:
+def create_error_response(error: LivestageError, coordinator_set: CoordinatorSet) -> web.Response:
     codes = (code for error_type, code in _ERROR_CODES.items() if isinstance(error, error_type))
     code = error.code if isinstance(error, ApiError) else next(codes, ErrorCode.UNAVAILABLE)
     leader = error.leader if isinstance(error, errors.NotLeaderError) else None
-    address = next((peer.api_address for peer in config.coordinators if peer.name == leader), None)
+    address = None if (endpoint := coordinator_set.find_endpoint(leader)) is None else endpoint.api_address
     response = create_json_response(ErrorResponse(code, str(error), leader, address), _HTTP_STATUSES[code])
     if code in (ErrorCode.BACKPRESSURE, ErrorCode.UNAVAILABLE):
         response.headers["Retry-After"] = "1"

@@ -3,10 +3,14 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Iterable
+from collections.abc import Sequence
+
+from msgspec.structs import replace
 
 from livestage.coordinator.machine import Coordinator
 from livestage.coordinator.stores import AsyncioStore
+from livestage.coordinator.stores.etcd import EtcdStore
+from livestage.coordinator.stores.etcd_gateway import validate_endpoints
 from livestage.coordinator.stores.etcd_members import EtcdMemberProber
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.nodes import CoordinatorConfig
@@ -18,7 +22,7 @@ PROBE_INTERVAL_S = 1.0
 
 class Probes:
     def __init__(
-        self, coordinator: Coordinator, config: CoordinatorConfig, stores: Iterable[AsyncioStore]
+        self, coordinator: Coordinator, config: CoordinatorConfig, stores: Sequence[AsyncioStore]
     ) -> None:
         self._coordinator = coordinator
         self._config = config
@@ -29,6 +33,9 @@ class Probes:
         self._started_count = 0
         self._full_probe_deadline = 0.0
         self._is_valid_for_leader = False
+        self._etcd_stores = [store for store in stores if isinstance(store, EtcdStore)]
+        self._store_endpoints = config.store.endpoints
+        coordinator.add_leadership_listener(self._update_store_endpoints)
 
     async def close(self) -> None:
         if self._etcd is not None:
@@ -60,7 +67,21 @@ class Probes:
             was_leader = self._coordinator.is_leader
             with contextlib.suppress(InvalidInputError):  # A renewal is replacing the files.
                 self._expiry_time = await asyncio.to_thread(read_expiry_time, self._config)
+            if self._etcd is not None:
+                self._etcd.set_endpoints(self._list_store_endpoints())
             members = () if self._etcd is None else await self._etcd.probe_members(is_full)
             self._coordinator.record_probes(members, self._expiry_time)
             has_majority = not members or any(member.state is StoreMemberState.HEALTHY for member in members)
             self._is_valid_for_leader = was_leader or has_majority
+
+    def _list_store_endpoints(self) -> list[str]:
+        """The first configured one is the nearest, and stays first."""
+        urls = validate_endpoints(replace(self._config.store, endpoints=self._store_endpoints))
+        return sorted(urls, key=lambda url: url != self._config.store.endpoints[0])
+
+    def _update_store_endpoints(self) -> None:
+        endpoints = self._coordinator.coordinator_set.store_endpoints or self._config.store.endpoints
+        if endpoints != self._store_endpoints:
+            self._store_endpoints = endpoints
+            for store in self._etcd_stores:
+                store.set_endpoints(self._list_store_endpoints())

@@ -7,6 +7,7 @@ from typing import Annotated
 
 from aiohttp import web
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from livestage.coordinator.api.http import (
     ApiError,
@@ -26,11 +27,13 @@ from livestage.coordinator.context import TICK_INTERVAL_S
 from livestage.coordinator.errors import BackpressureError, NotLeaderError, UnavailableError
 from livestage.coordinator.machine import Coordinator
 from livestage.coordinator.stop_safety import assess_stop
+from livestage.coordinator.stores.etcd_gateway import validate_endpoints
 from livestage.coordinator.stores.etcd_members import MAX_PROBE_DURATION_S
 from livestage.coordinator.stores.event_history import ValidationHistory
 from livestage.protocol import api
 from livestage.protocol.batches import MAX_BATCH_BYTES, validate_batch
 from livestage.protocol.commands import CommandOrder
+from livestage.protocol.coordinator_set import CoordinatorChangeRequest
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.health import Severity
 from livestage.protocol.inheritance import Inheritance
@@ -115,6 +118,7 @@ class ClusterRoutes:
             web.post("/v1/controls", self._apply_control),
             web.post("/v1/recover", self._recover_stages),
             web.post("/v1/revoke", self._revoke_name),
+            web.post("/v1/coordinators", self._change_coordinators),
         ]
 
     def _check_leadership(self) -> None:
@@ -128,8 +132,25 @@ class ClusterRoutes:
         critical = [c for c in self._coordinator.list_own_conditions() if c.severity is Severity.CRITICAL]
         sentences = [text for condition in critical for text in (condition.message, condition.advice) if text]
         problem = "opening its log" if node is None else " ".join(sentences) or None
+        leader, coordinators = self._coordinator.get_leader(), self._coordinator.coordinator_set
         return create_json_response(
-            api.LeaderResponse(self._config.name, term, self._coordinator.get_leader(), problem)
+            api.LeaderResponse(self._config.name, term, leader, problem, coordinators)
+        )
+
+    async def _change_coordinators(self, request: web.Request) -> web.Response:
+        body = await parse_json_body(request, CoordinatorChangeRequest)
+        if body.store_endpoints:
+            validate_endpoints(replace(self._config.store, endpoints=body.store_endpoints))
+            current = self._coordinator.coordinator_set.store_endpoints or self._config.store.endpoints
+            if self._coordinator.is_leader and 2 * len(set(current) & set(body.store_endpoints)) < len(
+                body.store_endpoints
+            ):
+                raise InvalidInputError(
+                    f"store_endpoints = {list(body.store_endpoints)}: expected at least half of them in "
+                    f"{list(current)}"
+                )
+        return create_json_response(
+            await await_callback(partial(self._coordinator.change_coordinators, body))
         )
 
     async def _get_manifest(self, request: web.Request) -> web.Response:
@@ -185,13 +206,14 @@ class ClusterRoutes:
         except (NotLeaderError, UnavailableError):
             status = None
         conditions = self._coordinator.list_own_conditions() if status is None else status.conditions
+        config = replace(self._config, coordinators=self._coordinator.coordinator_set.endpoints)
         validations: list[ValidationResult] = []
         if status is not None:
             with contextlib.suppress(TimeoutError):  # The other metrics must report a store that is down.
                 async with asyncio.timeout(TIMEOUTS.retry_s):
                     validations = (await self._validations.read_head()).observation
         body = await asyncio.to_thread(
-            format_metrics, status, conditions, self._config, self._coordinator.manifest.config, validations
+            format_metrics, status, conditions, config, self._coordinator.manifest.config, validations
         )
         return web.Response(body=body, headers={"Content-Type": "text/plain; version=0.0.4; charset=utf-8"})
 

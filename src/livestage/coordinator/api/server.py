@@ -76,7 +76,7 @@ class _RequestGuard:
                 self._check_revocations_known()
             return await handler(request)
         except LivestageError as error:
-            return create_error_response(error, self._config)
+            return create_error_response(error, self._coordinator.coordinator_set)
         except InvariantError as error:
             # aiohttp would answer 500 and continue. The loop's handler stops the process.
             asyncio.get_running_loop().call_exception_handler({"message": str(error), "exception": error})

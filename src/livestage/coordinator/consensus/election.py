@@ -249,13 +249,17 @@ class Election:
         return peer.copy_position > self._copy.position and not peer.is_copy_blocked
 
     def _get_candidate_delay(self) -> float:
-        """Let a coordinator go first that hears more workers, has more of the log or did not just resign."""
-        is_unfit = (
+        """Let a coordinator go first that hears more workers, has more of the log or did not just resign.
+
+        A non-voter is a candidate too, since only its copy may have the write that made it one.
+        """
+        is_deferred = (
             2 * self._peers.count_workers() < self._peers.get_highest_worker_count()
             or self._get_log_step() < self._copy.get_state().archived_step - MAX_CANDIDATE_LOG_LAG
             or self.released_term == self.term
+            or self._context.name not in self._context.coordinator_set.voters
         )
-        return TIMEOUTS.demotion_s if is_unfit and self.term > 0 else 0.0
+        return TIMEOUTS.demotion_s if is_deferred and self.term > 0 else 0.0
 
     def _take_over(self, values: dict[str, bytes]) -> None:
         context = self._context

@@ -13,6 +13,7 @@ class Peers:
         self._context = context
         self.heartbeats: dict[str, CoordinatorHeartbeat] = {}
         """The last heartbeat of each peer, however old."""
+        self.own_heartbeat: CoordinatorHeartbeat | None = None
         self._heard_times: dict[str, float] = {}
         self._worker_heard_times: dict[str, float] = {}
 
@@ -35,15 +36,30 @@ class Peers:
             if self._heard_times[name] > limit_time
         }
 
+    def get_live_coordinators(self) -> dict[str, CoordinatorHeartbeat]:
+        """Like `get_live_peers`, with this coordinator."""
+        own = {} if self.own_heartbeat is None else {self._context.name: self.own_heartbeat}
+        return own | self.get_live_peers()
+
+    def is_listed(self, name: str, heartbeat: CoordinatorHeartbeat) -> bool:
+        """Until the first change, each coordinator's configuration can have another address for `name`."""
+        coordinator_set = self._context.coordinator_set
+        endpoint = coordinator_set.find_endpoint(name)
+        return endpoint is not None and (
+            coordinator_set.version == 0 or endpoint.address == heartbeat.address
+        )
+
+    def discard_unlisted_peers(self) -> None:
+        self.heartbeats = {name: item for name, item in self.heartbeats.items() if self.is_listed(name, item)}
+
     def list_absent_peers(self) -> list[str]:
         return sorted(set(self._context.peer_names) - self.get_live_peers().keys())
 
     def has_majority(self) -> bool:
         """Return whether messages flow both ways between this coordinator and a majority."""
-        peers = self.get_live_peers().values()
-        return (
-            1 + sum(self._context.name in peer.heard_coordinators for peer in peers) >= self._context.majority
-        )
+        context, peers = self._context, self.get_live_peers()
+        names = [name for name, peer in peers.items() if context.name in peer.heard_coordinators]
+        return context.is_listed and context.coordinator_set.is_majority([context.name, *names])
 
     def record_worker(self, name: str) -> None:
         self._worker_heard_times.pop(name, None)  # Keeps the dictionary in order of time.

@@ -76,8 +76,8 @@ class ReplicatedStore:
         else:
             self._positions.pop(sender, None)
         self._check_lag(sender, heartbeat)
-        copy_count = list(self._positions.values()).count(self._lineage.position)
-        if self._on_majority is not None and copy_count >= self._context.majority:
+        names = (name for name, position in self._positions.items() if position == self._lineage.position)
+        if self._on_majority is not None and self._context.coordinator_set.is_majority(names):
             on_majority, self._on_majority = self._on_majority, None
             on_majority()
 

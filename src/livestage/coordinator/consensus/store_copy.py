@@ -17,6 +17,7 @@ from livestage.coordinator import schema
 from livestage.coordinator.consensus.lineage import AbandonedTerm, Lineage
 from livestage.coordinator.context import Context
 from livestage.coordinator.schema import StoredState
+from livestage.protocol.coordinator_set import CoordinatorSet
 from livestage.protocol.environment import FileSystem, Lane
 from livestage.protocol.errors import check_invariant
 from livestage.protocol.replication import StoreUpdate
@@ -48,10 +49,12 @@ class StoreCopy:
         file_system: FileSystem,
         contents: CopyContents,
         on_durable: Callable[[], None],
+        on_coordinators_changed: Callable[[], None],
     ) -> None:
         self._context = context
         self._writer = StoreCopyWriter(file_system, contents.generation)
         self._on_durable = on_durable
+        self._on_coordinators_changed = on_coordinators_changed
         self.values = contents.values
         """Every key but the lease. It is replaced, and never changed in place."""
         self.leadership = schema.decode_leadership(self.values)
@@ -73,6 +76,7 @@ class StoreCopy:
         self._durable: CopyContents | None = None
         self._is_writing = False
         self._rewrite_time = 0.0
+        context.set_coordinators(self._decode_coordinators())
         for witness in contents.witnesses:
             self.add_witness(witness)
 
@@ -210,8 +214,15 @@ class StoreCopy:
             )
             self.is_abandoned = False
             self._review_missing_witness()
+            if (coordinator_set := self._decode_coordinators()) != self._context.coordinator_set:
+                self._context.set_coordinators(coordinator_set)
+                self._on_coordinators_changed()
             self._start_write()
         return True
+
+    def _decode_coordinators(self) -> CoordinatorSet:
+        default = self._context.configured_set
+        return schema.decode_value(self.values, schema.COORDINATORS_KEY, CoordinatorSet, default)
 
     def _start_write(self) -> None:
         if self._is_writing:
@@ -220,7 +231,7 @@ class StoreCopy:
         is_rewrite = context.get_time() >= self._rewrite_time
         contents = CopyContents(
             coordinator=context.name,
-            coordinator_count=1 + len(context.peer_names),
+            coordinator_count=len(context.coordinator_set.voters),
             values=self.values,
             witnesses=self.get_witnesses(),
         )

@@ -31,7 +31,7 @@ class TermConfirmer:
         if confirmation.request in self._requests:
             names, callback = self._requests[confirmation.request]
             names.add(sender)
-            if len(names) >= self._context.majority:
+            if self._context.coordinator_set.is_majority(names):
                 del self._requests[confirmation.request]
                 callback(True)
 

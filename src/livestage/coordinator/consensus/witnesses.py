@@ -4,6 +4,7 @@ Two majorities may share only one coordinator, and its disk can be restored from
 include more than a majority:
 
 - A transaction takes effect when every coordinator has it, or a majority has it and a worker its witness.
+  Non-voters are included, so this holds for both the old and the new voters of a change.
 - A coordinator that has started counts when it has heard the workers (see `StartGate`), and lacks nothing
   that they witnessed.
 

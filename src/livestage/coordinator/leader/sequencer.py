@@ -2,6 +2,7 @@
 
 import itertools
 import math
+import statistics
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -147,8 +148,8 @@ class Sequencer:
             self._add_inheritance(draft, *self._inheritances[0])
         for step in range(self._state.tail + 1, self._last_step + 1)[:MAX_BATCHES_PER_TRANSACTION]:
             batch = self._batches[step]
-            copies = [copy for copy in batch.stored_by.items() if copy[1] == self._get_incarnation(copy[0])]
-            if len(copies) < self._context.majority:
+            names = [name for name in batch.stored_by if batch.stored_by[name] == self._get_incarnation(name)]
+            if not self._context.coordinator_set.is_majority(names):
                 return
             draft.counters[schema.TAIL_KEY] = step
             value = encode_value(batch.record)
@@ -158,11 +159,11 @@ class Sequencer:
 
     def add_archived_records(self, draft: Draft) -> None:
         """Delete the commit records that a majority has in its logs, except the newest of them."""
-        peer_steps = [peer.status.last_log_step for peer in self._peers.get_live_peers().values()]
-        log_steps = sorted([self._log.last_step, *peer_steps], reverse=True)
-        if len(log_steps) < self._context.majority:
-            return
-        previous_step, majority_step = self._state.archived_step, log_steps[self._context.majority - 1]
+        last_steps = {name: peer.status.last_log_step for name, peer in self._peers.get_live_peers().items()}
+        last_steps[self._context.name] = self._log.last_step
+        voters = self._context.coordinator_set.voters
+        majority_step = statistics.median_low(last_steps.get(name, 0) for name in voters)
+        previous_step = self._state.archived_step
         step = min(majority_step, self._state.head, previous_step + MAX_ARCHIVED_PER_TRANSACTION)
         if step <= previous_step:
             return

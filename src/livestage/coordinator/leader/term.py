@@ -17,6 +17,7 @@ from livestage.coordinator.leader.assignments import Assignments
 from livestage.coordinator.leader.commands import TicketIssuer
 from livestage.coordinator.leader.committer import Committer, VoteCheck, VotePhase
 from livestage.coordinator.leader.controls import PIPELINE_DEPTH, Controls, get_last_runnable_step
+from livestage.coordinator.leader.coordinator_changes import CoordinatorChanges
 from livestage.coordinator.leader.extra_holders import ExtraHolders
 from livestage.coordinator.leader.fleet import Fleet
 from livestage.coordinator.leader.health import Health
@@ -79,6 +80,7 @@ class Leader:
         self.controls = Controls(context, state, self.committer.discard_votes)
         self.revisions = Revisions(context, state, self.fleet)
         self.rollbacks = Rollbacks(context, state, self.sequencer)
+        self.coordinator_changes = CoordinatorChanges(context, state, peers)
         self.migrations = Migrations(context, state, self.fleet)
         self.health = Health(context, state, peers, self.fleet, self.clock, self.committer)
         self.assignments = Assignments(context, state, self.fleet, self.clock, self.committer, self.health)
@@ -234,8 +236,10 @@ class Leader:
             for propose in (self._add_new_plans, self.controls.add_command, *proposers, self._add_floor)
         )
         self._was_commit_last = schema.HEAD_KEY in draft.counters
-        self.sequencer.add_accepted_batches(draft)
         self.tickets.add_tickets(draft)
+        if self.coordinator_changes.add_change(draft):
+            return
+        self.sequencer.add_accepted_batches(draft)
         # Archiving joins another write. Confirmations of the term do not count, or polling would prevent it.
         if draft.counters or self.context.get_time() - self._write_time > TIMEOUTS.retry_s:
             self.sequencer.add_archived_records(draft)

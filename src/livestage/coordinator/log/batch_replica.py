@@ -27,8 +27,11 @@ class BatchReplica:
         """The accepted batches that were not on disk at the last tick, in step order."""
 
     def has_batches(self, last_step: int) -> bool:
-        """Return whether every accepted batch up to `last_step` was on disk at the last tick."""
-        return not self._accepted or self._accepted[0][0] > last_step
+        return self.find_last_stored_step(last_step) == last_step
+
+    def find_last_stored_step(self, max_step: int) -> int:
+        """Return the step, at most `max_step`, up to which every batch was on disk at the last tick."""
+        return min(max_step, self._accepted[0][0] - 1) if self._accepted else max_step
 
     def handle_tick(self, accepted_batches: Sequence[BatchRecord]) -> None:
         now_time = self._context.get_time()

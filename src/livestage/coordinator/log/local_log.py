@@ -72,6 +72,7 @@ class LocalLog:
         self.replica = LogReplica(context, peers, self.access, self.pending, self._reader, self.base_snapshot)
         self._batches = BatchReplica(context, self.pending, self.replica.append_ready_entries)
         self.server = ObjectServer(context, file_system, copy, self.access, self.pending)
+        self.last_batch_step = 0
         self._target = _Target(-math.inf, 0, 0)
         """The oldest that this disk is not known to have reached."""
         self._unreachable_holders: tuple[str, ...] = ()
@@ -127,6 +128,7 @@ class LocalLog:
         commits = (log.records | state.commits).values()
         batches = [record.batch for record in commits if record.step > last_logged_step]
         self._batches.handle_tick([*batches, *state.batches.values()])
+        self.last_batch_step = self._batches.find_last_stored_step(self._copy.confirmed.tail)
         if has_caught_up:
             self.base_snapshot.handle_tick(head, state.settings.base_step, self._peers.get_live_peers())
             self._update_target()

@@ -10,6 +10,7 @@ test therefore makes every kind of guard fail.
 import asyncio
 import contextlib
 import time
+from collections.abc import Sequence
 
 from msgspec import Struct
 
@@ -60,6 +61,11 @@ class EtcdStore(AsyncioStore):
         self._timeout_s = MIN_TIMEOUT_S
         self._compaction_revision: str | None = None
         self._compaction_time = time.monotonic()
+
+    def set_endpoints(self, endpoints: Sequence[str]) -> None:
+        self._gateway.endpoints = list(endpoints)
+        if self._endpoint not in endpoints:
+            self._endpoint = None
 
     def discard_endpoint(self, endpoint: str | None) -> None:
         """If `endpoint` is in use, compare the members again before the next attempt."""

@@ -21,7 +21,7 @@ class ResponseHeader(msgspec.Struct):
 
 class EtcdGateway:
     def __init__(self, config: StoreConfig) -> None:
-        self.endpoints = _validate_endpoints(config)
+        self.endpoints = validate_endpoints(config)
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=create_client_context(config.tls) if config.tls else True),
             timeout=aiohttp.ClientTimeout(total=None),
@@ -71,7 +71,7 @@ class EtcdGateway:
             raise StoreUnavailableError(f"{endpoint}: {error}") from None
 
 
-def _validate_endpoints(config: StoreConfig) -> list[str]:
+def validate_endpoints(config: StoreConfig) -> list[str]:
     if not config.endpoints:
         raise InvalidInputError("store.endpoints = []: etcd needs at least one client URL")
     for endpoint in config.endpoints:

@@ -12,7 +12,7 @@ import contextlib
 import math
 import re
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import TypeVar
 
@@ -47,19 +47,26 @@ class _Status(Struct):
     """With the alarms of all members."""
 
 
-class _Member(Struct):
+class EtcdMember(Struct):
     member_id: str = field(name="ID")
     name: str = ""
     """Empty until a new member has started."""
     peer_urls: list[str] = field(name="peerURLs", default_factory=list)
     client_urls: list[str] = field(name="clientURLs", default_factory=list)
+    is_learner: bool = field(name="isLearner", default=False)
 
     def get_name(self) -> str:
         return self.name or ",".join(self.peer_urls)
 
 
 class _MemberList(Struct):
-    members: list[_Member]
+    members: list[EtcdMember]
+
+
+async def list_members(gateway: EtcdGateway, endpoint: str) -> list[EtcdMember]:
+    return (
+        await gateway.post_request(endpoint, "cluster/member/list", {}, _MemberList, PROBE_TIMEOUT_S)
+    ).members
 
 
 @dataclass
@@ -79,11 +86,17 @@ class EtcdMemberProber:
         self._stores = [store for store in stores if isinstance(store, EtcdStore)]
         self._gateway = EtcdGateway(config)
         self._endpoints = [_Endpoint(url) for url in self._gateway.endpoints]
-        self._members: list[_Member] = []
+        self._members: list[EtcdMember] = []
         self._full_probe_time = -math.inf
 
     async def close(self) -> None:
         await self._gateway.close()
+
+    def set_endpoints(self, urls: Sequence[str]) -> None:
+        """Call it between probes."""
+        if list(urls) != self._gateway.endpoints:
+            self._gateway.endpoints = list(urls)
+            self._endpoints = [_Endpoint(url) for url in urls]
 
     async def probe_members(self, is_full: bool = True) -> tuple[StoreMemberStatus, ...]:
         """Without `is_full`, a recent probe that found no problem is only confirmed, if that succeeds."""
@@ -121,12 +134,12 @@ class EtcdMemberProber:
                 endpoint.alarms = tuple(_ALARM_PATTERN.findall(" ".join(status.errors)))
                 state = StoreMemberState.LAGGING
                 problem = "it serves no current read" if status.leader else "it has no leader"
-                self._members = self._members or await self._list_members(endpoint)
+                self._members = self._members or await list_members(self._gateway, endpoint.url)
                 await comparison.wait_for_read(endpoint.url)
                 problem = "no majority confirms its contents"
                 if await comparison.verify_member(endpoint.url):
                     state, problem = StoreMemberState.HEALTHY, None
-                    self._members = await self._list_members(endpoint)
+                    self._members = await list_members(self._gateway, endpoint.url)
                     endpoint.active_peer_ids = await self._read_active_peer_ids(endpoint)
                 else:
                     state, problem = StoreMemberState.DIVERGED, "its contents differ from the majority's"
@@ -147,9 +160,6 @@ class EtcdMemberProber:
             return ()
         reachable_ids = {endpoint.member_id, *endpoint.active_peer_ids}
         return tuple(sorted(item.get_name() for item in self._members if item.member_id not in reachable_ids))
-
-    async def _list_members(self, endpoint: _Endpoint) -> list[_Member]:
-        return (await self._post_request(endpoint, "cluster/member/list", {}, _MemberList)).members
 
     async def _post_request(
         self, endpoint: _Endpoint, path: str, request: object, response_type: type[T]

@@ -8,6 +8,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from livestage.protocol.config_files import format_value, load_config
+from livestage.protocol.coordinator_set import MAX_COORDINATOR_COUNT
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import (
     MAX_HOLDER_COUNT,
@@ -17,7 +18,7 @@ from livestage.protocol.job import (
     GradientBits,
     MatmulPrecision,
 )
-from livestage.provisioning.fleet_config import MAX_COORDINATOR_COUNT, MAX_WORKER_COUNT
+from livestage.provisioning.fleet_config import MAX_WORKER_COUNT
 from livestage.testbed.disks import DiskMode
 from livestage.testbed.network import DropDirection
 

@@ -1,0 +1,128 @@
+"""`livestage change-coordinators` on real processes, with etcd, while a producer submits batches."""
+
+import shutil
+import subprocess
+import sys
+from itertools import pairwise
+
+import pytest
+from msgspec.structs import replace
+
+from livestage.cli.main import main
+from livestage.client.errors import ConflictError, WaitTimeoutError
+from livestage.client.stopped_job import StoppedJob
+from livestage.protocol.config_files import load_config, save_config
+from livestage.protocol.errors import LivestageError
+from livestage.protocol.status import StoreMemberState
+from livestage.provisioning.coordinator_change import CoordinatorChange
+from livestage.provisioning.etcd_config import ETCD_JOIN_CONFIG_NAME
+from livestage.provisioning.fleet import FLEET_NAME, FleetConfig, FleetCoordinator
+from livestage.testbed.cluster import LocalCluster
+from tests.operations.helpers import Producer, commit_batches, create_job
+
+pytestmark = pytest.mark.cluster
+
+
+def edit_fleet(cluster, name, port=None):
+    """Give coordinator `name` the four ports from `port` on, or remove it."""
+    fleet = load_config(cluster.directory / FLEET_NAME, FleetConfig)
+    hosts = [host for host in fleet.coordinators if host.name != name]
+    if port is not None:
+        ports = {"port": port, "api_port": port + 1, "etcd_client_port": port + 2, "etcd_peer_port": port + 3}
+        hosts.append(FleetCoordinator(name=name, host=hosts[0].host, **ports))
+    save_config(path := cluster.directory / "edited.toml", replace(fleet, coordinators=tuple(hosts)))
+    with pytest.raises(SystemExit, match="0"):
+        main(["init", "--update", "--fleet", str(path), "--output", str(cluster.directory)])
+
+
+def change_coordinators(cluster, timeout_s=90):
+    CoordinatorChange(cluster.directory, timeout_s, print).apply_fleet_file(cluster.client)
+
+
+def add_with_interruption(cluster, name, port):
+    edit_fleet(cluster, name, port)
+    command = [sys.executable, "-m", "livestage", "change-coordinators", cluster.directory, "--timeout", "90"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        assert any(ETCD_JOIN_CONFIG_NAME in line for line in process.stdout)
+        process.kill()
+    if name in cluster.coordinator_names:
+        cluster.wait_for_exit(f"{name}-etcd")
+        cluster.kill_node(name)
+        shutil.rmtree(cluster.get_data_directory(name))
+        shutil.rmtree(f"{cluster.get_data_directory(name)}-etcd")
+    cluster.start_added_coordinator(name)
+    change_coordinators(cluster)
+
+
+def wait_for_coordinators(cluster, names):
+    def has_expected_members(status):
+        voters = {item.name for item in status.voters if item.has_complete_log}
+        members = {item.name for item in status.store_members if item.state is StoreMemberState.HEALTHY}
+        counts = {len(status.coordinators), len(status.store_members)}
+        return voters == members == names and counts == {len(names)}
+
+    cluster.wait_for_status(has_expected_members, description=f"the coordinators {names}")
+
+
+@pytest.mark.skipif(not shutil.which("etcd"), reason="needs etcd")
+def test_add_remove_the_leader_and_move_while_training(tmp_path):
+    with LocalCluster(tmp_path, create_job(holders_per_stage=3), 3, store="etcd") as cluster:
+        names = set(cluster.coordinator_names)
+        cluster.wait_for_holders()
+        cluster.kill_node("server-2")
+        first_step = commit_batches(cluster.client, 2)
+        with cluster.create_client() as client, Producer(client) as producer:
+            add_with_interruption(cluster, "coordinator-3", 17040)
+            wait_for_coordinators(cluster, names := names | {"coordinator-3"})
+
+            edit_fleet(cluster, removed_name := cluster.get_leader())
+            change_coordinators(cluster)
+            cluster.wait_for_exit(f"{removed_name}-etcd")
+            wait_for_coordinators(cluster, names := names - {removed_name})
+
+            add_with_interruption(cluster, moved_name := min(names), 17050)
+            wait_for_coordinators(cluster, names)
+            change_coordinators(cluster)
+            producer.wait_for_commits(3)
+            commits = [client.wait_for_commit(step) for step in range(first_step, producer.steps[-1] + 1)]
+            longest_interval_s = max(b.committed_unix_s - a.committed_unix_s for a, b in pairwise(commits))
+            print(f"{len(commits)} commits, longest interval {longest_interval_s:.2f} s")
+            assert longest_interval_s < 5
+
+            # Only the added and the moved host remain, which no running node has in its configuration.
+            cluster.kill_node(stopped_name := min(names - {moved_name}))
+            cluster.start_node("server-2")
+            producer.wait_for_commits(3)
+            cluster.wait_for_holders()
+        assert producer.steps == list(range(first_step + 1, producer.steps[-1] + 1))
+        with cluster.create_client() as client:
+            assert {endpoint.name for endpoint in client.config.coordinators} == names
+    for read_names, is_majority in ((names - {stopped_name}, True), ({removed_name, moved_name}, False)):
+        job = StoppedJob([cluster.get_data_directory(name) for name in read_names], 3)
+        assert (job.find_gap() is None) == is_majority
+
+
+def test_unsafe_change_is_refused_and_an_unfinished_one_can_be_undone(tmp_path):
+    with LocalCluster(tmp_path, create_job(), 2, coordinator_count=3) as cluster:
+        commit_batches(cluster.client, 2)
+        cluster.kill_node("coordinator-0")
+        cluster.wait_for_status(lambda status: len(status.live_coordinators) == 2)
+        edit_fleet(cluster, "coordinator-3", 17040)
+        with pytest.raises(WaitTimeoutError):
+            change_coordinators(cluster, timeout_s=0)
+
+        def interrupt(message):
+            raise LivestageError(message)
+
+        with pytest.raises(LivestageError, match="coordinator-3 does not answer"):
+            CoordinatorChange(tmp_path, 90, interrupt).apply_fleet_file(cluster.client)
+        messages = [condition.message for condition in cluster.client.get_status().conditions]
+        assert "coordinator-3 is being added or removed." in messages
+        commit_batches(cluster.client, 2)
+        edit_fleet(cluster, "coordinator-3")
+        change_coordinators(cluster)
+        edit_fleet(cluster, "coordinator-1")
+        with pytest.raises(ConflictError, match=r"no healthy majority .* coordinator-0 does not answer"):
+            change_coordinators(cluster)
+        status = cluster.client.get_status()
+        assert len(status.voters) == len(status.coordinators) == 3

@@ -1,0 +1,72 @@
+"""Member changes on real etcd members, without coordinators."""
+
+import asyncio
+import contextlib
+import json
+import shutil
+
+import pytest
+
+from livestage.coordinator.stores.base import StoreUnavailableError
+from livestage.protocol.errors import LivestageError
+from livestage.provisioning.etcd_config import ETCD_CONFIG_NAME, ETCD_JOIN_CONFIG_NAME
+from livestage.provisioning.etcd_membership import EtcdMembership
+from livestage.provisioning.fleet_config import FleetCoordinator
+from livestage.testbed.etcd import LocalEtcd, query_member, wait_until_ready
+
+pytestmark = [pytest.mark.cluster, pytest.mark.skipif(not shutil.which("etcd"), reason="needs etcd")]
+
+
+def read_host(member):
+    settings = json.loads((member.directory / ETCD_CONFIG_NAME).read_text())
+    client_port, peer_port = (
+        int(settings[f"listen-{kind}-urls"].split(":")[-1]) for kind in ("client", "peer")
+    )
+    return FleetCoordinator(
+        name=settings["name"], host="127.0.0.1", etcd_client_port=client_port, etcd_peer_port=peer_port
+    )
+
+
+async def repeat_until(call, predicate=lambda result: True):
+    async with asyncio.timeout(90):
+        while True:
+            with contextlib.suppress(StoreUnavailableError, OSError):
+                if predicate(result := await call()):
+                    return result
+            await asyncio.sleep(0.1)
+
+
+def test_member_with_a_corrupt_alarm_is_replaced_and_an_unsafe_removal_is_refused(tmp_path):
+    async def query(etcd, index, path, request):
+        url = etcd.members[index].client_url
+        return await repeat_until(
+            lambda: asyncio.to_thread(query_member, url, etcd.client_tls, path, request)
+        )
+
+    async def change_members(etcd):
+        hosts = [read_host(member) for member in etcd.members]
+        member_id = (await query(etcd, 2, "maintenance/status", {}))["header"]["member_id"]
+        await query(
+            etcd, 2, "maintenance/alarm", {"action": "ACTIVATE", "memberID": member_id, "alarm": "CORRUPT"}
+        )
+        async with contextlib.AsyncExitStack() as stack:
+            replacement = EtcdMembership(hosts, etcd.client_tls, "job")
+            stack.push_async_callback(replacement.close)
+            assert not await repeat_until(lambda: replacement.select_replaced_member("etcd-2"))
+            await repeat_until(replacement.advance_change, lambda message: ETCD_JOIN_CONFIG_NAME in message)
+            etcd.kill_member(2)
+            shutil.rmtree(etcd.members[2].directory / "data")
+            etcd.start_member(2, ETCD_JOIN_CONFIG_NAME)
+            await repeat_until(replacement.advance_change, lambda message: message is None)
+
+            etcd.kill_member(0)
+            wait_until_ready(etcd.store_config.endpoints[1:], etcd.client_tls)
+            removal = EtcdMembership(hosts[:2], etcd.client_tls, "job")
+            stack.push_async_callback(removal.close)
+            with pytest.raises(
+                LivestageError, match="no healthy majority of etcd members would remain: etcd-0"
+            ):
+                await repeat_until(removal.advance_change)
+
+    with LocalEtcd(tmp_path) as etcd:
+        asyncio.run(change_members(etcd))
