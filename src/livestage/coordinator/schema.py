@@ -163,7 +163,11 @@ def _decode_prefix(values: dict[str, bytes], prefix: str, value_type: type[T]) -
 
 @dataclass
 class StoredState:
-    """What the metadata store holds. The leader changes it only after a transaction has applied."""
+    """What the metadata store holds. The leader changes it only after a transaction has applied.
+
+    Each field has one writer: `TransactionWriter` for `counters`, `add_settings` for `settings`, `Leader`
+    for `members` and `progress`, and `Sequencer` for the records and `predecessor_job_ids`.
+    """
 
     leadership: Leadership
     counters: dict[str, int]

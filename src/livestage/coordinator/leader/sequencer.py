@@ -20,7 +20,7 @@ from livestage.coordinator.transactions import Draft, TransactionWriter
 from livestage.protocol.digests import compute_secure_digest
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.inheritance import Inheritance
-from livestage.protocol.records import BatchRecord
+from livestage.protocol.records import BatchRecord, CommitRecord
 from livestage.protocol.replication import BatchStored, FetchBatch, StoreBatch
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.transfer.batch_fetcher import MAX_PUSHED_BATCH_BYTES
@@ -125,10 +125,12 @@ class Sequencer:
             if message.step > self._state.tail:
                 self._writer.request_write()
 
+    def handle_commit(self, record: CommitRecord) -> None:
+        self._state.commits[record.step] = record
+        del self._state.batches[record.step], self._batches[record.step]
+
     def handle_tick(self) -> None:
         """Repeat the requests for the batches that wait. Each coordinator fetches accepted ones by itself."""
-        while self._batches and (step := next(iter(self._batches))) <= self._state.head:
-            del self._batches[step]
         now_time = self._context.get_time()
         waiting = [self._batches[step] for step in range(self._state.tail + 1, self._last_step + 1)]
         for name in self._get_live_coordinators():

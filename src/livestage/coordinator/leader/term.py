@@ -333,8 +333,7 @@ class Leader:
         draft.on_applied.append(partial(setattr, self.state, "progress", progress))
 
     def _handle_commit(self, record: CommitRecord) -> None:
-        self.state.commits[record.step] = record
-        del self.state.batches[record.step]
+        self.sequencer.handle_commit(record)
         self.clock.record_commit(self.context.get_time())
         self._replica.add_records([record])
         self._apply_vote_checks(self.committer.handle_commit(record))
