@@ -109,7 +109,7 @@ def create_client(network, tls, members, digests, state_bytes):
         head=STEP,
         summary="idle",
         throttle_s=0.0,
-        stages=[SimpleNamespace(holders=names) for names in members],
+        stages=[SimpleNamespace(holders=names, learners=()) for names in members],
         workers=[
             SimpleNamespace(name=name, address=f"{network.get_address(name)}:{PORT}", is_draining=False)
             for names in members

@@ -20,6 +20,9 @@ rollback, the follower with the oldest snapshot exports. Snapshots can be recomp
 The export runs in a child process, since one loop decrypts under 1 GB/s. The API still refuses coordinators' certificates: the parent
 answers the child's two questions from its own copy of the store. The check of a file used to rebuild a stage in memory, and now hashes it chunk by chunk.
 
+In one run with 2 x 300 MB and three holders a stage, on a host with a load average of 30, a snapshot took 1.9 to 2.4 s. The steps beside
+one took 0.25 to 0.39 s, and the others 0.23 to 0.38 s. An exporting coordinator's peak memory was 34 MB above the leader's.
+
 ## The period
 
 A fixed time wears out the disk for a large state, and a fixed number of steps starts a process every few seconds for a tiny one. So
@@ -35,6 +38,7 @@ The first plan let each coordinator trim behind its own snapshot. Then the newes
 So peers copy the base with the stored step, by the repair path. That also ended the need for all coordinators in `log trim`.
 
 Keeping every snapshot of the retention period would take 76 for a week at 24 GB. One is kept as the next base, so the log has N to 2N steps.
+Counting from a coordinator's own base was wrong: two followers then trimmed three steps apart, and each base was copied to all.
 
 ## The disk forecast
 

@@ -63,3 +63,9 @@ def test_replay_starts_at_the_newest_snapshot_that_reaches_its_last_step(last_st
     }
     status = assess_cluster(create_facts(coordinators=coordinators, rollbacks=((15, 40),)))
     assert [item.step for item in list_usable_snapshots(status, LogInfo(3, 100, 5), last_step)] == expected
+
+
+def test_next_base_follows_the_newest_trim_of_any_coordinator():
+    assert policy.find_next_base([15, 28], 12, 12, ()) == 28
+    assert policy.find_next_base([12, 24], 12, 12, ()) == 12  # The trim is stored, and was interrupted.
+    assert policy.rank_retained_steps([12, 24], 12, 12, ()) == [24]

@@ -1,4 +1,4 @@
-"""The process that exports a coordinator's automatic snapshot. It ends when standard input closes."""
+"""The process that exports a coordinator's automatic snapshot. It dies with that coordinator."""
 
 import contextlib
 import os
@@ -9,6 +9,7 @@ from typing import Any
 import msgspec
 
 from livestage.client.export import download_snapshot
+from livestage.executor.lifetime import exit_with_parent
 from livestage.protocol.errors import LivestageError
 from livestage.protocol.snapshots import DigestsQuery, ExportResult, ExportSources, ExportTask, SourcesQuery
 
@@ -38,6 +39,7 @@ class _ParentCluster:
 
 
 def run_export_process() -> None:
+    exit_with_parent(os.getppid())
     os.nice(NICENESS)
     with contextlib.suppress(BrokenPipeError):
         task: ExportTask = _receive_line(ExportTask)

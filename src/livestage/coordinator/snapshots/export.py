@@ -11,6 +11,7 @@ import msgspec
 
 from livestage.coordinator.api.http import await_callback
 from livestage.coordinator.machine import Coordinator
+from livestage.coordinator.members import Member
 from livestage.coordinator.node import Node
 from livestage.protocol.errors import LivestageError
 from livestage.protocol.messages import Role
@@ -66,9 +67,13 @@ async def run_export(coordinator: Coordinator, task: ExportTask) -> int:
         await asyncio.to_thread(process.communicate)
 
 
-def _collect_sources(node: Node, stage_count: int) -> ExportSources:
+def list_live_members(node: Node) -> list[Member]:
     live_names = set(node.peers.list_workers())
-    members = [member for member in node.copy.get_state().members if member.name in live_names]
+    return [member for member in node.copy.get_state().members if member.name in live_names]
+
+
+def _collect_sources(node: Node, stage_count: int) -> ExportSources:
+    members = list_live_members(node)
     names: dict[tuple[int | None, Role], list[str]] = {}
     for member in sorted(members, key=lambda member: (member.replica_index, member.name)):
         names.setdefault((member.stage, member.role), []).append(member.name)

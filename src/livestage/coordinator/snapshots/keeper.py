@@ -18,9 +18,10 @@ from livestage.coordinator.log.base_snapshot import RESERVED_DISK_BYTES, compute
 from livestage.coordinator.machine import Coordinator
 from livestage.coordinator.snapshots import policy
 from livestage.coordinator.snapshots.directory import SnapshotDirectory
-from livestage.coordinator.snapshots.export import read_record, run_export
+from livestage.coordinator.snapshots.export import list_live_members, read_record, run_export
 from livestage.protocol.environment import Lane
 from livestage.protocol.errors import CorruptDataError, InvalidInputError, LivestageError
+from livestage.protocol.messages import Role
 from livestage.protocol.records import Revision
 from livestage.protocol.replication import TrimRequest
 from livestage.protocol.revisions import apply_revision
@@ -72,7 +73,7 @@ class SnapshotKeeper:
             await asyncio.sleep(POLL_INTERVAL_S)
             node, leader = self._coordinator.node, self._coordinator.get_leader()
             is_ready = node is not None and node.has_caught_up and time.monotonic() >= self._retry_time
-            self._set_storage(can_take_snapshot=is_ready)
+            self._set_storage(can_take_snapshot=is_ready and self._has_all_stages())
             if not is_ready or leader is None:
                 continue
             try:
@@ -159,13 +160,19 @@ class SnapshotKeeper:
                     estimate_growth, segments, node.log.first_step, node.log.last_step, time.time()
                 )
 
+    def _has_all_stages(self) -> bool:
+        members = list_live_members(self._coordinator.get_node())
+        return len({member.stage for member in members if member.role is Role.HOLDER}) == len(
+            self._manifest.stages
+        )
+
     def _get_rollbacks(self) -> policy.Rollbacks:
         return self._coordinator.get_node().copy.get_state().progress.rollbacks
 
     def _find_next_base(self) -> int | None:
         return policy.find_next_base(
             self._context.storage.snapshot_steps,
-            self._coordinator.get_node().base_snapshot.step,
+            self._coordinator.get_node().copy.get_state().settings.base_step,
             self._manifest.config.log_retention_steps or None,
             self._get_rollbacks(),
         )
@@ -195,7 +202,9 @@ class SnapshotKeeper:
         if node.base_snapshot.step > state.settings.base_step:  # An earlier version has trimmed this log.
             await self._reserve_base_step(node.base_snapshot.step)
         retention_steps = self._manifest.config.log_retention_steps or math.inf
-        if step is not None and node.log.head - step >= retention_steps and await self._verify_snapshot(step):
+        if step is None or not node.base_snapshot.step < step <= node.log.head - retention_steps:
+            return
+        if await self._verify_snapshot(step):
             await self.trim_log(self.directory.get_path(step), step)
 
     async def _scrub_snapshot(self) -> None:
@@ -219,7 +228,7 @@ class SnapshotKeeper:
         return True
 
     async def _is_snapshot_due(self, leader: str) -> bool:
-        if self._manifest.config.snapshot_interval_steps == 0:
+        if self._manifest.config.snapshot_interval_steps == 0 or not self._context.storage.can_take_snapshot:
             return False
         node, rollbacks, name = self._coordinator.get_node(), self._get_rollbacks(), self._context.name
         statuses = node.get_coordinator_statuses()

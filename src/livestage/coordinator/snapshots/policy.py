@@ -48,13 +48,18 @@ def choose_exporter(
 
 
 def find_next_base(
-    steps: Sequence[int], base_step: int, retention_steps: int | None, rollbacks: Rollbacks
+    steps: Sequence[int], stored_base_step: int, retention_steps: int | None, rollbacks: Rollbacks
 ) -> int | None:
-    """Return the snapshot that becomes the log's base once `retention_steps` have followed it."""
+    """Return the snapshot that becomes the log's base once `retention_steps` have followed it.
+
+    `stored_base_step` is the newest of any coordinator, so that their trims do not follow each other closely.
+    """
     if retention_steps is None:
         return None
+    if stored_base_step in steps:
+        return stored_base_step
     usable = (step for step in steps if find_discarding_rollback(step, rollbacks) is None)
-    return min((step for step in usable if step >= base_step + retention_steps), default=None)
+    return min((step for step in usable if step >= stored_base_step + retention_steps), default=None)
 
 
 def rank_retained_steps(
@@ -65,4 +70,6 @@ def rank_retained_steps(
         (step for step in steps if step > base_step),
         key=lambda step: (find_discarding_rollback(step, rollbacks) is not None, -step),
     )[:KEEP_COUNT]
-    return ranked if next_base is None else list(dict.fromkeys([*ranked[:1], next_base, *ranked]))
+    if next_base is None or next_base <= base_step:
+        return ranked
+    return list(dict.fromkeys([*ranked[:1], next_base, *ranked]))
