@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 
 from livestage.cli.csv_options import DEFAULT_CSV_OPTIONS, add_csv_options
-from livestage.cli.options import JsonOption
+from livestage.cli.options import JsonOption, WindowJobOption
 from livestage.cli.output import print_json
 from livestage.feed.csv_reader.options import CsvOptions
 from livestage.feed.notices import Notices
@@ -19,7 +19,7 @@ app = typer.Typer()
 @app.command()
 @add_csv_options
 def evaluate_snapshot(
-    snapshot: Annotated[Path, typer.Argument(help="An export of the built-in forecaster.")],
+    snapshot: Annotated[Path, typer.Argument(help="An export of the built-in forecaster or a WindowModel.")],
     data: Annotated[
         Path | None,
         typer.Option(help="A CSV file or a directory of them. Default: synthetic traffic from --seed."),
@@ -28,6 +28,7 @@ def evaluate_snapshot(
         float, typer.Option(help="The share of each series before the scored part.")
     ] = 0.8,
     seed: Annotated[int, typer.Option(min=0, help="Seed of the synthetic traffic.")] = 0,
+    job: WindowJobOption = None,
     csv_options: CsvOptions = DEFAULT_CSV_OPTIONS,
     is_json: JsonOption = False,
 ) -> None:
@@ -40,7 +41,7 @@ def evaluate_snapshot(
     from livestage.forecasting.evaluation import evaluate_forecaster, load_forecaster
     from livestage.forecasting.synthetic import generate_traffic
 
-    forecaster = load_forecaster(snapshot)
+    forecaster = load_forecaster(snapshot, job)
     all_series = generate_traffic(seed) if data is None else load_series(data, csv_options)
     evaluation = evaluate_forecaster(forecaster, all_series, train_fraction)
     if is_json:

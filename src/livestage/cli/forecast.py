@@ -1,4 +1,4 @@
-"""`livestage forecast`: the built-in forecaster's next values for each series, as CSV."""
+"""`livestage forecast`: a forecaster's next values for each series, as CSV."""
 
 import csv
 import io
@@ -9,6 +9,7 @@ from typing import Annotated
 import typer
 
 from livestage.cli.csv_options import DEFAULT_CSV_OPTIONS, add_csv_options
+from livestage.cli.options import WindowJobOption
 from livestage.feed.csv_reader.options import CsvOptions
 from livestage.protocol.errors import InvalidInputError
 
@@ -18,11 +19,12 @@ app = typer.Typer()
 @app.command()
 @add_csv_options
 def write_forecast(
-    snapshot: Annotated[Path, typer.Argument(help="An export of the built-in forecaster.")],
+    snapshot: Annotated[Path, typer.Argument(help="An export of the built-in forecaster or a WindowModel.")],
     data: Annotated[Path, typer.Option(help="A CSV file, a directory of them, or - for standard input.")],
     output: Annotated[
         Path | None, typer.Option("--output", "-o", help="The file to write. Default: standard output.")
     ] = None,
+    job: WindowJobOption = None,
     csv_options: CsvOptions = DEFAULT_CSV_OPTIONS,
 ) -> None:
     """Write the values that follow each series, as CSV with the columns series, time and value."""
@@ -32,7 +34,7 @@ def write_forecast(
 
     if output is not None and output.exists() and data.exists() and output.samefile(data):
         raise InvalidInputError(f"--output is {str(output)!r}, which would overwrite --data")
-    rows = iterate_forecasts(load_forecaster(snapshot), load_series(data, csv_options))
+    rows = iterate_forecasts(load_forecaster(snapshot, job), load_series(data, csv_options))
     text = io.StringIO()
     csv.writer(text, lineterminator="\n").writerows([ForecastRow._fields, *rows])
     if output is None:

@@ -26,6 +26,10 @@ ConfigOption = Annotated[
     ),
 ]
 """Use as `config: ConfigOption = None`, and pass the value to `create_client`."""
+WindowJobOption = Annotated[
+    Path | None,
+    typer.Option("--job", metavar="JOB.toml", help="The job file, if its model is a WindowModel."),
+]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 
 

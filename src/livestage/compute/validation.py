@@ -82,7 +82,7 @@ class _ForwardPasses(StepPasses):
 def _compute_sums(model: PipelineModel, output: Any, batch: Mapping[str, torch.Tensor]) -> MetricSums:
     weight = float(model.compute_loss_weight(batch))
     normalize_loss_weights([weight])  # Refuses a negative weight.
-    compute_metrics = _compute_forecast_metrics if is_built_in_forecaster(model) else model.compute_metrics
+    compute_metrics = compute_forecast_metrics if is_built_in_forecaster(model) else model.compute_metrics
     metrics = compute_metrics(output, batch)  # Before the loss, which may write to its arguments.
     if not isinstance(metrics, Mapping) or len(metrics) > MAX_METRIC_COUNT:
         raise InvalidInputError(
@@ -111,7 +111,7 @@ def _convert_to_fraction(name: str, value: Any, weight: float) -> tuple[float, f
         ) from error
 
 
-def _compute_forecast_metrics(output: Any, batch: Mapping[str, torch.Tensor]) -> Metrics:
+def compute_forecast_metrics(output: Any, batch: Mapping[str, torch.Tensor]) -> Metrics:
     """It is no method of the forecaster, because the fingerprints of existing jobs cover that source.
 
     The targets are relative to the last value of the history, so the naive forecast is 0.

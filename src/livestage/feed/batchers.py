@@ -26,7 +26,6 @@ from livestage.feed.source_reader import read_all_rows
 from livestage.feed.sources import Source, SourceChangedError
 from livestage.protocol.batches import encode_batch
 from livestage.protocol.errors import InvalidInputError
-from livestage.protocol.job import JobConfig
 
 if TYPE_CHECKING:
     from livestage.compute.model import PipelineModel
@@ -222,17 +221,3 @@ class RowBatcher(Batcher):
                 f"{parts[0].source_name}, the {len(frame)} rows from line {parts[0].line_numbers[0]}: "
                 f"build_batch raised {error!r}. It received the columns {dict(frame.dtypes.astype(str))}"
             ) from error
-
-
-def create_row_batcher(
-    job: JobConfig, options: CsvOptions, rows_per_batch: int | None, notices: Notices
-) -> RowBatcher:
-    roles = (options.time_column, options.id_columns, options.value_columns, options.counter_columns)
-    if any(roles) or options.merge_files:
-        raise InvalidInputError(
-            "--time-column, --id-column, --value-column, --counter-column and --merge-files apply to the "
-            f"built-in forecaster, but the job's model is {job.model!r}, whose build_batch selects columns"
-        )
-    from livestage.compute.model import load_model  # Imports PyTorch, which the forecaster's feed avoids.
-
-    return RowBatcher(load_model(job), options, rows_per_batch, notices)

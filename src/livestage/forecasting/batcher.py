@@ -6,7 +6,7 @@ from functools import partial
 
 import msgspec
 
-from livestage.feed.batchers import BatchBuilder, Batcher, create_row_batcher
+from livestage.feed.batchers import BatchBuilder, Batcher, RowBatcher
 from livestage.feed.csv_reader.cells import Column
 from livestage.feed.csv_reader.options import CsvOptions
 from livestage.feed.csv_reader.records import Header
@@ -14,14 +14,15 @@ from livestage.feed.csv_reader.rows import Rows
 from livestage.feed.notices import Notices
 from livestage.feed.sources import Source
 from livestage.forecasting.dataset import SeriesDataset, StoredSeries
-from livestage.forecasting.options import FORECASTER_MODEL, ForecasterOptions, get_forecaster_options
+from livestage.forecasting.options import FORECASTER_MODEL, get_forecaster_options
 from livestage.forecasting.series import Series
 from livestage.forecasting.series_columns import Role
 from livestage.forecasting.series_columns_v1 import list_v1_layouts
 from livestage.forecasting.series_store import StoredObservations
-from livestage.forecasting.windows import sample_batch, select_training_series
+from livestage.forecasting.windows import AnyWindowOptions, sample_batch, select_training_series
 from livestage.protocol.api import MAX_INTEGER
 from livestage.protocol.batches import encode_batch
+from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig
 
 DEFAULT_VALIDATION_BATCH_COUNT = 16
@@ -40,7 +41,7 @@ class WindowBatcher(Batcher):
 
     def __init__(
         self,
-        model_options: ForecasterOptions,
+        model_options: AnyWindowOptions,
         options: CsvOptions,
         rows_per_batch: int | None,
         seed: int,
@@ -128,4 +129,18 @@ def create_batcher(
 ) -> Batcher:
     if job.model == FORECASTER_MODEL:
         return WindowBatcher(get_forecaster_options(job), options, rows_per_batch, seed, notices)
-    return create_row_batcher(job, options, rows_per_batch, notices)
+    # These import PyTorch, which the built-in forecaster's feed avoids.
+    from livestage.compute.model import load_model
+    from livestage.forecasting.window_model import WindowModel
+
+    model = load_model(job)
+    if isinstance(model, WindowModel):
+        return WindowBatcher(model.get_window_options(), options, rows_per_batch, seed, notices)
+    roles = (options.time_column, options.id_columns, options.value_columns, options.counter_columns)
+    if any(roles) or options.merge_files:
+        raise InvalidInputError(
+            "--time-column, --id-column, --value-column, --counter-column and --merge-files apply to the "
+            f"built-in forecaster and a WindowModel, but the job's model is {job.model!r}, whose build_batch "
+            "selects columns"
+        )
+    return RowBatcher(model, options, rows_per_batch, notices)

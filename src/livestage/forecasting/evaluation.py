@@ -12,14 +12,25 @@ import numpy as np
 import safetensors
 import torch
 from msgspec import Struct
+from msgspec.structs import replace
 from torch import nn
 
+from livestage.compute.check.trial import report_model_errors
+from livestage.compute.executor import TorchStageExecutor
+from livestage.compute.model import ModuleModel, StageSequential, load_model
+from livestage.compute.numerics import activate_profile, get_core_count
+from livestage.compute.partition.building import build_partial_module
+from livestage.compute.partition.forward_run import call_module
 from livestage.forecasting.model import TrafficForecaster
-from livestage.forecasting.options import ForecasterOptions
+from livestage.forecasting.options import FORECASTER_MODEL
 from livestage.forecasting.series import FloatArray, IndexArray, Series
 from livestage.forecasting.series_store import SECONDS_PER_DAY
-from livestage.forecasting.windows import build_history_batch, compute_normalization
+from livestage.forecasting.window_model import WindowModel, check_forecast
+from livestage.forecasting.windows import AnyWindowOptions, build_history_batch, compute_normalization
+from livestage.protocol.config_files import load_config
 from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.job import JobConfig
+from livestage.protocol.text import format_names
 
 ORIGINS_PER_PASS = 256
 
@@ -48,8 +59,10 @@ class Evaluation(Struct, frozen=True):
 class Forecaster:
     """The unsplit model, on values in a series' own units (after the logarithm, if `options.log_scale`)."""
 
-    def __init__(self, model: TrafficForecaster, module: nn.Module) -> None:
-        self.options = model.options
+    def __init__(self, model: TrafficForecaster | WindowModel, module: nn.Module) -> None:
+        self.options: AnyWindowOptions = (
+            model.get_window_options() if isinstance(model, WindowModel) else model.options
+        )
         self._model = model
         self._module = module
 
@@ -59,22 +72,27 @@ class Forecaster:
         Only a row with a negative value can have a negative forecast.
         """
         batch = build_history_batch(history, self.options)
-        inputs = self._model.get_inputs({name: torch.from_numpy(array) for name, array in batch.items()})
-        with torch.no_grad():
-            output = self._module(*inputs) if isinstance(inputs, tuple) else self._module(inputs)
+        with torch.no_grad(), report_model_errors("the forecast"):
+            inputs = self._model.get_inputs({name: torch.from_numpy(array) for name, array in batch.items()})
+            output = call_module(self._module, inputs if isinstance(inputs, tuple) else (inputs,))
+            if isinstance(self._model, WindowModel):
+                output = check_forecast(self._model.get_forecast(output), len(history), self.options.horizon)
         offset, scale = compute_normalization(history)
         lower_bound = np.where(history.min(axis=1, keepdims=True) < 0, -np.inf, 0.0)
-        return np.asarray(np.maximum(offset + scale * output.numpy(), lower_bound), np.float64)
+        return np.asarray(np.maximum(offset + scale * output.double().numpy(), lower_bound), np.float64)
 
 
-def load_forecaster(snapshot: Path) -> Forecaster:
-    """Rebuild the model from a snapshot alone. Its dimensions follow from the tensors' shapes."""
+def load_forecaster(snapshot: Path, job_path: Path | None = None) -> Forecaster:
+    """A `WindowModel` needs its job file. The built-in model's dimensions follow from the tensors' shapes."""
     try:
         with safetensors.safe_open(snapshot, framework="pt") as file:
             names = [name for name in list(file.keys()) if not name.startswith("livestage/")]
             weights = {name: file.get_tensor(name) for name in names}
     except (OSError, safetensors.SafetensorError) as error:
         raise InvalidInputError(f"snapshot {str(snapshot)!r} cannot be read: {error}") from error
+    job = None if job_path is None else load_config(job_path, JobConfig)
+    if job is not None and job.model != FORECASTER_MODEL:
+        return _load_window_model(job, weights, snapshot)
     try:
         model = TrafficForecaster(**_infer_options(weights))
         with torch.device("meta"):
@@ -82,9 +100,35 @@ def load_forecaster(snapshot: Path) -> Forecaster:
         module.load_state_dict(weights, assign=True)
     except (KeyError, IndexError, RuntimeError, InvalidInputError) as error:
         raise InvalidInputError(
-            f"snapshot {str(snapshot)!r} is not of the built-in forecaster; loading it raised {error!r}"
+            f"snapshot {str(snapshot)!r} is not of the built-in forecaster; loading it raised {error!r}. "
+            "For a WindowModel, pass --job"
         ) from error
     return Forecaster(model, module.eval())
+
+
+def _load_window_model(job: JobConfig, weights: dict[str, torch.Tensor], snapshot: Path) -> Forecaster:
+    activate_profile(get_core_count())
+    model = load_model(job)
+    if not isinstance(model, WindowModel):
+        raise InvalidInputError(f"model is {job.model!r}, expected a subclass of WindowModel")
+    with report_model_errors(f"loading snapshot {str(snapshot)!r} into {job.model!r}"):
+        # The job's seeds give the random constants that a snapshot lacks, such as non-persistent buffers.
+        if isinstance(model, ModuleModel):
+            parts = [build_partial_module(model.build_module, job.seed, lambda name: True)]
+        else:
+            parts = [_build_stage(job, stage) for stage in range(job.stage_count)]
+        if different := weights.keys() ^ {name for part in parts for name in part.state_dict()}:
+            raise InvalidInputError(f"only one of them has {format_names(sorted(different))}")
+        for part in parts:
+            part.load_state_dict(weights, strict=False, assign=True)
+    return Forecaster(model, (parts[0] if len(parts) == 1 else StageSequential(*parts)).eval())
+
+
+def _build_stage(job: JobConfig, stage: int) -> nn.Module:
+    config = replace(job, initial_snapshot=None, matmul_precision="float32")
+    executor = TorchStageExecutor(config, stage, expects_pins=False)
+    executor.initialize()
+    return executor.module
 
 
 def evaluate_forecaster(
@@ -145,7 +189,7 @@ def _has_day_before(series: Series, split_slot: int, day_slots: int) -> bool:
     return bool(slots[0] >= 0 and series.get_values(slots)[1].mean() >= 0.5)
 
 
-def _list_origins(series: Series, split_slot: int, options: ForecasterOptions) -> IndexArray:
+def _list_origins(series: Series, split_slot: int, options: AnyWindowOptions) -> IndexArray:
     """Return the last history slot of each forecast that has an observed target."""
     targets = series.slots[series.slots >= split_slot]
     origins = np.unique(targets[:, None] - np.arange(1, options.horizon + 1))

@@ -8,9 +8,10 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 import numpy as np
+from msgspec import Struct
 from numpy.typing import NDArray
 
-from livestage.forecasting.options import ForecasterOptions
+from livestage.forecasting.options import ForecasterOptions, Size
 from livestage.forecasting.series import FloatArray, Series
 from livestage.protocol.errors import InvalidInputError
 
@@ -21,6 +22,18 @@ MIN_RELATIVE_SCALE = 1e-3
 MIN_SCALE = 1e-30
 
 
+class WindowOptions(Struct, frozen=True):
+    """Those of a `WindowModel`. `ForecasterOptions` has the same attributes."""
+
+    context_length: Size
+    horizon: Size
+    batch_rows: Size
+    log_scale: bool
+
+
+AnyWindowOptions = WindowOptions | ForecasterOptions
+
+
 def compute_normalization(history: FloatArray) -> tuple[FloatArray, FloatArray]:
     """Return the offset and scale of each row, such that value = offset + scale * normalized value."""
     mean = history.mean(axis=1, keepdims=True)
@@ -28,17 +41,17 @@ def compute_normalization(history: FloatArray) -> tuple[FloatArray, FloatArray]:
     return history[:, -1:], np.maximum(deviation, MIN_RELATIVE_SCALE * np.abs(mean) + MIN_SCALE)
 
 
-def build_history_batch(history: FloatArray, options: ForecasterOptions) -> dict[str, NDArray[Any]]:
+def build_history_batch(history: FloatArray, options: AnyWindowOptions) -> dict[str, NDArray[Any]]:
     """Return the model's inputs for `history`, which has `context_length` values per row."""
     batch: dict[str, NDArray[Any]] = {"history": _normalize_values(history, history)}
-    if options.expert_count > 1:
+    if isinstance(options, ForecasterOptions) and options.expert_count > 1:
         # Round-robin routing gives every expert the same share of every batch.
         batch["expert"] = np.arange(len(history), dtype=np.int64) % options.expert_count
     return batch
 
 
 def build_window_batch(
-    windows: FloatArray, is_observed: NDArray[np.bool_], options: ForecasterOptions
+    windows: FloatArray, is_observed: NDArray[np.bool_], options: AnyWindowOptions
 ) -> dict[str, NDArray[Any]]:
     """Return the inputs and targets of `windows`, which has one window per row."""
     history, target = np.hsplit(windows, [options.context_length])
@@ -50,7 +63,7 @@ def build_window_batch(
 
 
 def select_training_series(
-    all_series: Sequence[Series], options: ForecasterOptions, train_fraction: float = 1.0
+    all_series: Sequence[Series], options: AnyWindowOptions, train_fraction: float = 1.0
 ) -> list[Series]:
     """Return the first `train_fraction` of each series that is long enough, on the model's scale."""
     if not 0 < train_fraction <= 1:
@@ -68,7 +81,7 @@ def select_training_series(
 def sample_batch(
     get_series: Callable[[int], Series],
     series_count: int,
-    options: ForecasterOptions,
+    options: AnyWindowOptions,
     seed: int,
     draw: int,
     skipped_fraction: float = 0.0,

@@ -1,0 +1,109 @@
+"""A user's forecasting model gets the built-in forecaster's windows, `evaluate` and `forecast`."""
+
+import itertools
+from pathlib import Path
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+
+from livestage.compute.manifest import build_manifest
+from livestage.compute.model import split_sequential
+from livestage.feed.sources import FileSource
+from livestage.forecasting.evaluation import load_forecaster
+from livestage.forecasting.jobs import create_forecaster_job
+from livestage.forecasting.window_model import WindowModel
+from livestage.forecasting.windows import build_window_batch, compute_normalization
+from livestage.protocol.batches import decode_batch
+from livestage.protocol.config_files import load_config, save_config
+from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.job import JobConfig
+from tests.commands import read_json, run_command
+from tests.compute.composed import start_pipeline
+from tests.feed.receivers import create_test_batcher
+
+ROOT = Path(__file__).parents[2]
+EXAMPLE_DIRECTORY = ROOT / "examples" / "patchtst"
+
+
+class RandomFeatures(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("projection", torch.randn(16, 16), persistent=False)
+
+    def forward(self, inputs):
+        return inputs @ self.projection
+
+
+class FeatureForecaster(WindowModel):
+    source_modules = (__name__,)
+    context_length = 24
+
+    def __init__(self, horizon=4, output_width=4):
+        self.horizon, self.output_width = horizon, output_width
+
+    def build_stage(self, stage, stage_count):
+        layers = [lambda: nn.Linear(24, 16), RandomFeatures, lambda: nn.Linear(16, self.output_width)]
+        return split_sequential(layers, stage, stage_count)
+
+
+def create_job(**options):
+    return JobConfig(name="test", model=f"{__name__}:FeatureForecaster", stage_count=2, options=options)
+
+
+@pytest.fixture
+def data_path(tmp_path):
+    rows = (f"{index},{100 + 30 * np.sin(index / 4):.3f}\n" for index in range(1000))
+    (path := tmp_path / "load.csv").write_text("time,load\n" + "".join(rows))
+    return path
+
+
+def list_batches(job, data_path, count):
+    builders = create_test_batcher(job, time_column="time").iterate_fixed_batches(FileSource(data_path), 0.8)
+    return [build() for build in itertools.islice(builders, count)]
+
+
+def test_patchtst_trains_on_the_built_in_windows_and_beats_the_naive_forecast(
+    tmp_path, data_path, monkeypatch
+):
+    monkeypatch.syspath_prepend(EXAMPLE_DIRECTORY)
+    monkeypatch.setenv("PYTHONPATH", str(EXAMPLE_DIRECTORY), prepend=":")
+    source = (EXAMPLE_DIRECTORY / "patchtst_forecaster.py").read_text()
+    assert source.partition("\n\n")[2] in (ROOT / "docs" / "forecaster.md").read_text()
+    job = load_config(job_path := EXAMPLE_DIRECTORY / "forecaster.toml", JobConfig)
+    batches, pipeline = list_batches(job, data_path, 40), start_pipeline(job)
+    assert batches == list_batches(create_forecaster_job(), data_path, 40)
+    for batch in batches:
+        pipeline.run_step(decode_batch(batch))
+    pipeline.export(snapshot := tmp_path / "snapshot")
+    assert read_json("evaluate", snapshot, "--job", job_path, "--data", data_path)["improvement"] > 0.5
+
+
+def test_forecast_has_the_trained_model_with_its_random_constants(tmp_path, data_path):
+    save_config(job_path := tmp_path / "job.toml", create_job())
+    pipeline = start_pipeline(create_job())
+    pipeline.run_step(decode_batch(list_batches(create_job(), data_path, 1)[0]))
+    pipeline.export(snapshot := tmp_path / "snapshot")
+    forecaster, windows = load_forecaster(snapshot, job_path), np.random.default_rng(0).normal(size=(32, 28))
+    history, targets = np.hsplit(windows, [24])
+    errors = np.abs(forecaster.predict_values(history) - targets) / compute_normalization(history)[1]
+    batch = build_window_batch(windows, np.ones(windows.shape, bool), forecaster.options)
+    assert errors.mean() == pytest.approx(pipeline.run_step(batch).loss, rel=1e-4)
+
+    lines = run_command("forecast", snapshot, "--job", job_path, "--data", data_path).stdout.splitlines()
+    assert [line.split(",")[1] for line in lines] == ["time", "1000", "1001", "1002", "1003"]
+    with pytest.raises(InvalidInputError, match="pass --job"):
+        load_forecaster(snapshot)
+    save_config(job_path := tmp_path / "other.toml", create_job(output_width=5))
+    with pytest.raises(InvalidInputError, match="size mismatch"):
+        load_forecaster(snapshot, job_path)
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [({"output_width": 1}, r"returned shape \[32, 1\], expected .* \[32, 4\]"), ({"horizon": 0}, "horizon")],
+)
+def test_invalid_dimensions_are_refused(options, message):
+    with pytest.raises(InvalidInputError, match=message):
+        build_manifest(create_job(**options))
