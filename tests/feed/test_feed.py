@@ -13,6 +13,7 @@ import pytest
 
 from livestage.client.errors import BackpressureError, UnavailableError
 from livestage.feed import read_log, source_reader, sources
+from livestage.feed.csv_reader.options import DecimalMark
 from livestage.feed.csv_reader.tables import TableReader
 from livestage.feed.read_log import ReadLog
 from livestage.feed.sources import FileSource, SourceChangedError, StreamSource
@@ -389,6 +390,58 @@ def test_rotation_that_overwrites_the_oldest_file_feeds_each_row_once(
         path.write_text(HEADER + format_rows(start, start + 10))
         run_feed(tmp_path, FileSource(path.parent), cluster)
     assert cluster.list_values() == list(range(1000, 1080))
+
+
+def copy_and_truncate(path, name_format="a.csv.{}"):
+    """As logrotate's `copytruncate` does with `rotate 2`. `path` keeps its inode."""
+    newer, older = (path.with_name(name_format.format(index)) for index in (1, 2))
+    if newer.exists():
+        newer.replace(older)
+    shutil.copyfile(path, newer)
+    os.truncate(path, 0)
+
+
+@pytest.mark.parametrize("mode", ["a", "w"])
+@pytest.mark.parametrize("name_format", ["a.csv.{}", "a.{}.csv"])
+@pytest.mark.parametrize("seed", range(4))
+def test_copytruncate_feeds_each_row_once_after_the_header_is_deleted(tmp_path, seed, name_format, mode):
+    (spool := tmp_path / "spool").mkdir()
+    generator, cluster = random.Random(seed), FakeCluster(0.1, seed)
+    with (spool / "a.csv").open(mode, buffering=1) as writer:
+
+        def write_and_rotate(start):
+            middle = start + generator.choice([0, 1, 7, 19])
+            writer.write(format_rows(start, middle))
+            copy_and_truncate(spool / "a.csv", name_format)
+            writer.write(format_rows(middle, start + 20))
+
+        writer.write(HEADER + format_rows(0, 20))
+        actions = [lambda start=start: write_and_rotate(start) for start in range(20, 160, 20)]
+        follow_through_crashes(tmp_path, spool, actions, cluster)
+        writer.write(format_rows(160, 180))
+    # Another option makes the feed parse every file from its start.
+    run_feed(tmp_path, FileSource(spool), cluster, decimal_mark=DecimalMark.POINT)
+    assert cluster.list_values() == list(range(1000, 1180))
+
+
+def test_copytruncate_within_a_row_is_refused_until_the_row_is_whole(tmp_path, fed_file):
+    path, cluster = fed_file
+    append_text(path, "1")
+    copy_and_truncate(path)
+    append_text(path, "0,1010\n" + format_rows(11, 20))
+    with pytest.raises(InvalidInputError, match=r"a\.csv\.1 ends within a row"):
+        run_feed(tmp_path, FileSource(path.parent), cluster)
+    append_text(path.with_name("a.csv.1"), "0,1010\n")
+    path.write_text(format_rows(11, 20))
+    run_feed(tmp_path, FileSource(path.parent), cluster)
+    assert cluster.list_values() == list(range(1000, 1020))
+
+
+def test_file_without_a_header_takes_none_from_an_unrelated_file(tmp_path, fed_file):
+    path, cluster = fed_file
+    path.with_name("b.csv").write_text(format_rows(10, 20))
+    with pytest.raises(InvalidInputError, match="found no line of column names"):
+        run_feed(tmp_path, FileSource(path.parent), cluster)
 
 
 def test_rotation_while_the_feed_waits_for_the_cluster_repeats_no_row(tmp_path):

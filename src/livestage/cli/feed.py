@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import functools
+import gc
 import os
 import re
 import time
@@ -27,6 +28,8 @@ if TYPE_CHECKING:
     from livestage.protocol.job import JobManifest
 
 PROGRESS_INTERVAL_S = 2.0
+GC_THRESHOLD = 200_000
+"""Above the number of containers of one read, which have no cycles. See journal/feed-speed.md."""
 
 app = typer.Typer()
 
@@ -161,6 +164,7 @@ def feed_batches(
         raise InvalidInputError(f"--producer is {producer!r}, expected a match of {PRODUCER_PATTERN}")
     csv_options = msgspec.structs.replace(csv_options, text_columns=tuple(text_column or ()))
     opened_source = open_source(path)
+    gc.set_threshold(GC_THRESHOLD)
 
     with contextlib.ExitStack() as resources:
         receiver: BatchReceiver

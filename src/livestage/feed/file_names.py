@@ -1,6 +1,7 @@
 """Which files are CSV input, and how their names select a decompressor."""
 
 import bz2
+import functools
 import gzip
 import lzma
 import math
@@ -27,6 +28,7 @@ DECOMPRESSORS: dict[str, Callable[[IO[bytes]], Any]] = {
 COMPRESSION_SUFFIX = re.compile(rf"\.({'|'.join(DECOMPRESSORS)})$", re.IGNORECASE)
 _CSV_SUFFIX = re.compile(rf"\.[ct]sv([-._]\d[-_\d]*)?({COMPRESSION_SUFFIX.pattern})?$", re.IGNORECASE)
 """Log rotation appends a number or a date, and then compresses."""
+_STEM_NUMBER = r"(\.\d+|-[-\d]{8,})"
 
 
 def is_csv_name(name: str) -> bool:
@@ -45,8 +47,14 @@ def get_stem(name: str) -> str:
 
 def may_be_copy(name: str, original_name: str) -> bool:
     """Whether rotation or compression may have derived `name`. A rotation can also number the stem."""
-    pattern = rf"{re.escape(get_stem(original_name))}(\.\d+|-[-\d]{{8,}})?"
+    pattern = f"{re.escape(get_stem(original_name))}{_STEM_NUMBER}?"
     return re.fullmatch(pattern, get_stem(name)) is not None
+
+
+@functools.lru_cache(maxsize=1 << 16)
+def get_unrotated_stem(name: str) -> str:
+    """Return what the names of a file and of all its rotated parts have in common."""
+    return re.sub(f"{_STEM_NUMBER}$", "", get_stem(name))
 
 
 def get_sort_key(name: str, modification_time_ns: int) -> tuple[str, float, str]:

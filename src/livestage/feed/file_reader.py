@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterator
 
 from msgspec import Struct, structs
 
+from livestage.feed.csv_reader.records import Header
 from livestage.feed.csv_reader.rows import RowPrefix, Rows
 from livestage.feed.csv_reader.tables import TableReader, TableReaderState
 from livestage.feed.notices import Notices
@@ -42,6 +43,16 @@ class Position(Struct, frozen=True, array_like=True):
     head: RowPrefix = RowPrefix()
     """The first `MIN_IDENTIFYING_ROWS` rows, which identify a truncated or edited copy."""
 
+    def get_header(self) -> Header | None:
+        records = self.anchor.reader_state.records if self.anchor else None
+        return records.header if records else None
+
+    def invalidate_anchor(self) -> "Position":
+        """Make the next reader start at offset 0. The header stays, since the file itself may have none."""
+        return structs.replace(
+            self, anchor=self.anchor and structs.replace(self.anchor, cursor=Cursor(0, b""))
+        )
+
     def append_rows(self, rows: Rows) -> "Position":
         first_row = self.first_row if self.prefix.row_count else RowPrefix().append_rows(rows[:1])
         head = self.head.append_rows(rows[: max(0, MIN_IDENTIFYING_ROWS - self.prefix.row_count)])
@@ -65,21 +76,21 @@ class FileReader:
         self._is_following = is_following
         self.position = structs.replace(start, is_complete=False, is_removed=False)
         """After the rows that `read_rows` has returned."""
-        self._rows = self._iterate_rows()
+        self._rows = self._iterate_rows(start.anchor)
         try:
             next(self._rows)
         except StaleCursorError:
-            self.position = structs.replace(self.position, anchor=None)
-            self._rows = self._iterate_rows()
+            self.position = self.position.invalidate_anchor()
+            self._rows = self._iterate_rows(None)
             next(self._rows)
 
     def read_rows(self) -> Rows | None:
         """Return `None` at the end of the available data. Raises `StaleCursorError`."""
         return next(self._rows, None)
 
-    def _iterate_rows(self) -> Iterator[Rows | None]:
+    def _iterate_rows(self, anchor: Anchor | None) -> Iterator[Rows | None]:
         """Yield `None` as soon as the rows before `position` are verified, and then the later rows."""
-        name, expected, anchor = self.position.name, self.position.prefix, self.position.anchor
+        name, expected = self.position.name, self.position.prefix
         table = self._create_table_reader(name, anchor.reader_state if anchor else None)
         skipped, is_verified = anchor.prefix if anchor else RowPrefix(), False
 

@@ -12,9 +12,15 @@ from typing import NamedTuple
 from msgspec import structs
 
 from livestage.feed.csv_reader.options import CsvOptions
+from livestage.feed.csv_reader.records import Header
 from livestage.feed.csv_reader.rows import RowPrefix, Rows
 from livestage.feed.csv_reader.tables import ColumnSelector, TableReader, TableReaderState
-from livestage.feed.file_names import get_sort_key, get_stem, has_rotation_suffix, may_be_copy
+from livestage.feed.file_names import (
+    get_sort_key,
+    get_unrotated_stem,
+    has_rotation_suffix,
+    may_be_copy,
+)
 from livestage.feed.file_reader import MIN_IDENTIFYING_ROWS, FileReader, Position
 from livestage.feed.notices import Notices
 from livestage.feed.sources import Signature, Source, SourceChangedError, StaleCursorError
@@ -235,6 +241,8 @@ class SourceReader:
                     f"{name} is not read while {position.name} exists, of which it is a copy"
                 )
                 return None
+        if rows.line_numbers[0] == 1:
+            self._check_row_boundary(name)
         while len(self._removed_ids) > MAX_REMOVED_FILES:
             self._delete_position(next(iter(self._removed_ids)))
         file_id = self._next_file_id
@@ -269,7 +277,7 @@ class SourceReader:
         if not (
             position.prefix.row_count >= MIN_IDENTIFYING_ROWS
             or position.signature.modification_time_ns == self._signatures[name].modification_time_ns
-            or get_stem(position.name) == get_stem(name)
+            or may_be_copy(name, position.name)
         ):
             return None
         try:
@@ -308,15 +316,49 @@ class SourceReader:
         if position is not None:
             # A modification that keeps the size is an edit, which the anchor's digest may not cover.
             is_edited = signature != position.signature and signature.size == position.signature.size
-            anchor = None if is_edited else position.anchor
-            start = structs.replace(position, name=name, signature=signature, anchor=anchor)
-        return FileReader(
-            self.source, start, self._create_table_reader, self.notices, lambda: self._should_follow
-        )
+            start = structs.replace(position, name=name, signature=signature)
+            start = start.invalidate_anchor() if is_edited else start
 
-    def _create_table_reader(self, name: str, state: TableReaderState | None) -> TableReader:
-        # The indirection applies a later assignment of `select_columns` to open readers too.
-        return TableReader(name, self.options, lambda *item: self.select_columns(*item), self.notices, state)
+        def find_header() -> Header | None:
+            return start.get_header() or self._find_earlier_header(name)
+
+        def create_table_reader(name: str, state: TableReaderState | None) -> TableReader:
+            # The indirection applies a later assignment of `select_columns` to open readers too.
+            return TableReader(
+                name, self.options, lambda *item: self.select_columns(*item), self.notices, state, find_header
+            )
+
+        return FileReader(self.source, start, create_table_reader, self.notices, lambda: self._should_follow)
+
+    def _find_earlier_part(self, name: str) -> Position | None:
+        """Return the rotated part of the same file that was written last before `name`."""
+        stem, time_ns = get_unrotated_stem(name), self._signatures[name].modification_time_ns
+        parts = [
+            (part_time_ns <= time_ns, part_time_ns, file_id)
+            for file_id, position in self.positions.items()
+            if get_unrotated_stem(position.name) == stem and position.anchor
+            for part_time_ns in [position.signature.modification_time_ns]
+        ]
+        return self.positions[max(parts)[-1]] if parts else None
+
+    def _find_earlier_header(self, name: str) -> Header | None:
+        earlier = self._find_earlier_part(name)
+        return earlier.get_header() if earlier else None
+
+    def _check_row_boundary(self, name: str) -> None:
+        """Refuse a file without a header if its first line is the rest of the earlier part's last row."""
+        earlier = self._find_earlier_part(name)
+        if earlier is None or earlier.is_removed or earlier.anchor is None:
+            return
+        inode, cursor = earlier.signature.inode, earlier.anchor.cursor
+        if any(
+            item.is_end and item.data
+            for item in self.source.read_extents(earlier.name, inode, cursor, lambda: False)
+        ):
+            raise InvalidInputError(
+                f"{earlier.name} ends within a row, and {name} continues it. Move the first line of {name} "
+                f"to the end of {earlier.name}, and let the writer flush whole lines"
+            )
 
 
 def _get_inodes(signatures: Mapping[str, Signature]) -> dict[str, int]:

@@ -180,7 +180,7 @@ class StreamFeed:
         if may_parse_differently:
             for file_id, position in list(reader.positions.items()):
                 reader.set_positions(
-                    {file_id: structs.replace(position, anchor=None, signature=_UNKNOWN_SIGNATURE)}
+                    {file_id: structs.replace(position.invalidate_anchor(), signature=_UNKNOWN_SIGNATURE)}
                 )
         if is_new_path and reader.source.is_seekable:
             reader.remove_replaced_files()  # A successor's new input may reuse the names of the old one.
@@ -219,8 +219,9 @@ class StreamFeed:
         self._queue = deque(entry for entry in self._queue if entry.file_id not in file_ids)
         for file_id, start, _ in reversed(rewound):
             end = self._reader.positions.get(file_id, start)
+            anchor = start.anchor or end.invalidate_anchor().anchor
             self._reader.set_positions(
-                {file_id: structs.replace(start, name=end.name, is_removed=end.is_removed)}
+                {file_id: structs.replace(start, name=end.name, anchor=anchor, is_removed=end.is_removed)}
             )
         return sum(len(entry.rows) for entry in rewound)
 

@@ -140,7 +140,7 @@ class SeriesDataset:
         self._classifier.restore_roles(stored.roles)
         self._initial_rows = None
         for observations in stored.observations:
-            self.store.append_observations(observations)
+            self.store.restore_series(observations)
 
     def _record_attributes(self, parts: Sequence[Rows]) -> None:
         for name in (name for rows in parts for name in rows.list_names(Role.ATTRIBUTE)):

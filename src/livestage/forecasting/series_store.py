@@ -2,6 +2,7 @@
 
 import array
 import bisect
+import itertools
 import zlib
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
@@ -87,42 +88,49 @@ class SeriesStore:
         names = rows.list_names(Role.VALUE, Role.ATTRIBUTE, Role.TEXT_LABEL, Role.OTHER_LABEL)
         is_value = [rows.roles[name] == Role.VALUE for name in names]
         matrix = np.array([_convert_labels(rows.columns[name]) for name in names])
-        is_present = ~np.isnan(matrix)
-        has_value = is_present[is_value].any(axis=0)
+        has_value = (~np.isnan(matrix[is_value])).any(axis=0)
         _check_rows(rows, np.isnan(times) & has_value, f"column {time_column!r} is empty")
         is_too_large = (np.abs(matrix[is_value]) > MAX_MAGNITUDE).any(axis=0)
         _check_rows(rows, is_too_large, f"a value exceeds the limit of {MAX_MAGNITUDE}")
         self._value_columns.update(rows.list_names(Role.VALUE))
         id_columns = sorted(rows.list_names(Role.ID, Role.TAG))
-        for identifier, indices in self._group_rows(rows, id_columns, has_value).items():
-            group_times = times[indices]
-            for name, values, mask in zip(names, matrix[:, indices], is_present[:, indices], strict=True):
-                if data := values[mask].tobytes():
-                    key, role = (*identifier, name), rows.roles[name]
-                    self.append_observations(
-                        StoredObservations(
-                            key, role, id_columns, time_column, group_times[mask].tobytes(), data
-                        )
-                    )
+        groups = self._group_rows(rows, id_columns, has_value)
+        order = np.fromiter(itertools.chain.from_iterable(groups.values()), np.intp)
+        bounds = [0, *itertools.accumulate(map(len, groups.values()))]
+        columns = [
+            (name, *_pack_column(times[order], values[order], bounds))
+            for name, values in zip(names, matrix, strict=True)
+        ]
+        for group_index, identifier in enumerate(groups):
+            group = self.groups.get(identifier, {})
+            for name, time_data, value_data, offsets in columns:
+                start, stop = offsets[group_index], offsets[group_index + 1]
+                if start < stop:
+                    key = (*identifier, name)
+                    item = group.get(name) or self._add_series(key, rows.roles[name], id_columns, time_column)
+                    self._extend_series(key, item, time_data[start:stop], value_data[start:stop])
 
-    def append_observations(self, added: StoredObservations) -> None:
-        group, is_value = self.groups.setdefault(added.key[:-1], {}), added.role == Role.VALUE
-        if (observations := group.get(added.key[-1])) is None:
-            self._series_count += is_value
-            if self._series_count > MAX_SERIES_COUNT:
-                raise InvalidInputError(
-                    f"series {'/'.join(added.key)} exceeds the limit of {MAX_SERIES_COUNT} series; "
-                    "see --id-column"
-                )
-            observations = group[added.key[-1]] = Observations(
-                added.role, added.id_columns, added.time_column
+    def restore_series(self, stored: StoredObservations) -> None:
+        observations = self._add_series(stored.key, stored.role, stored.id_columns, stored.time_column)
+        self._extend_series(stored.key, observations, stored.times, stored.values)
+
+    def _add_series(self, key: SeriesKey, role: str, id_columns: list[str], time_column: str) -> Observations:
+        self._series_count += role == Role.VALUE
+        if self._series_count > MAX_SERIES_COUNT:
+            raise InvalidInputError(
+                f"series {'/'.join(key)} exceeds the limit of {MAX_SERIES_COUNT} series; see --id-column"
             )
+        observations = Observations(role, id_columns, time_column)
+        self.groups.setdefault(key[:-1], {})[key[-1]] = observations
+        return observations
+
+    def _extend_series(self, key: SeriesKey, observations: Observations, times: bytes, values: bytes) -> None:
         old_count = len(observations.values)
-        observations.times.frombytes(added.times)
-        observations.values.frombytes(added.values)
+        observations.times.frombytes(times)
+        observations.values.frombytes(values)
         observations.series = None
-        if is_value and old_count < MIN_OBSERVATION_COUNT <= len(observations.values):
-            bisect.insort(self.trainable_keys, added.key)
+        if old_count < MIN_OBSERVATION_COUNT <= len(observations.values) and observations.role == Role.VALUE:
+            bisect.insort(self.trainable_keys, key)
         limit = self._max_observation_count
         if limit is not None and len(observations.values) > 2 * limit:
             del observations.times[:-limit], observations.values[:-limit]
@@ -236,14 +244,22 @@ class SeriesStore:
             if rows.roles[name] == Role.ID:
                 _check_rows(rows, (cells == "") & has_value, f"id column {name!r} is empty")
             # Spreadsheets and pandas write the id 7 as 7.0 once its column has held a missing value.
-            identifiers.append(
-                [cell[:-2] if cell[-2:] == ".0" and cell[:-2].isdigit() else cell for cell in cells]
-            )
+            ids = {
+                cell: cell[:-2] if cell[-2:] == ".0" and cell[:-2].isdigit() else cell for cell in set(cells)
+            }
+            identifiers.append(list(map(ids.__getitem__, cells)))
         keys = list(zip(*identifiers, strict=True))
         groups: dict[SeriesKey, list[int]] = {}
         for index in indices:
             groups.setdefault(keys[index], []).append(index)
         return groups
+
+
+def _pack_column(times: FloatArray, values: FloatArray, bounds: list[int]) -> tuple[bytes, bytes, list[int]]:
+    """Return the times and values without the missing ones, and the byte offset of each index in `bounds`."""
+    indices = np.flatnonzero(~np.isnan(values))
+    offsets = np.searchsorted(indices, bounds) * values.itemsize
+    return times[indices].tobytes(), values[indices].tobytes(), offsets.tolist()
 
 
 def _convert_times(times: NDArray[Any]) -> FloatArray:

@@ -6,7 +6,7 @@ import io
 import itertools
 import re
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -49,6 +49,10 @@ class Header(Struct, frozen=True, array_like=True):
         return [record.cells[index] for record in self.sample if index < len(record.cells)]
 
 
+HeaderFinder = Callable[[], Header | None]
+"""Returns the header of the file that this one continues, if there is such a file."""
+
+
 class RecordReaderState(Struct, frozen=True, array_like=True):
     header: Header
     block_titles: list[str] | None
@@ -62,8 +66,14 @@ class RecordReader:
     """Skips titles, units, empty rows, comments, repeated headers and totals, and refuses ragged rows."""
 
     def __init__(
-        self, source_name: str, options: CsvOptions, notices: Notices, state: RecordReaderState | None
+        self,
+        source_name: str,
+        options: CsvOptions,
+        notices: Notices,
+        state: RecordReaderState | None,
+        find_earlier_header: HeaderFinder,
     ) -> None:
+        self._find_earlier_header = find_earlier_header
         self.header: Header | None = None
         self._source_name = source_name
         self._options = options
@@ -115,6 +125,8 @@ class RecordReader:
                 f"{self._source_name} is not {self._options.encoding} text ({error}); pass --encoding. "
                 "A compressed file needs the suffix of its format, and a compressed stream a decompressor"
             ) from error
+        if not (self._consumed_line_count or self._lines or self._partial_line):
+            text = text.lstrip("\0")  # A writer without O_APPEND keeps its offset when the file is truncated.
         *lines, self._partial_line = (self._partial_line + text).split("\n")
         if is_end and self._partial_line:
             lines.append(self._partial_line)
@@ -125,6 +137,9 @@ class RecordReader:
             raise self._create_error(line_number, f"the line exceeds {MAX_RECORD_CHARACTERS} characters")
 
     def _find_header(self, is_end: bool) -> None:
+        if self._lines and not self._searched_line_count and (header := self._inherit_header()):
+            self.header = header
+            return
         max_line_count = MAX_PREAMBLE_LINES + (self._options.header_line or 0)
         sizes = itertools.accumulate(map(len, self._lines[:max_line_count]))
         oversized = (index for index, size in enumerate(sizes) if size > MAX_PREAMBLE_CHARACTERS)
@@ -155,6 +170,27 @@ class RecordReader:
                 f"with {[line[:80] for line in lines[:2]]}. Add a header, or pass --header-line. "
                 "The separator must be a comma, semicolon, tab or vertical bar"
             )
+
+    def _inherit_header(self) -> Header | None:
+        """Return the earlier file's header if the first line is a row of it, as after `copytruncate`."""
+        has_data = any(_is_data(cell.strip()) for cell in re.split(f'[{DELIMITERS}"]', self._lines[0]))
+        if not has_data or (header := self._find_earlier_header()) is None:
+            return None
+        try:
+            cells = next(csv.reader(self._lines[:1], delimiter=header.delimiter, skipinitialspace=True))
+        except csv.Error:
+            return None
+        matches = [
+            _is_data(cell.strip())
+            for index, (cell, title) in enumerate(zip(cells, header.titles, strict=False))
+            if not _is_data(title) and any(map(_is_data, header.list_sample_cells(index)))
+        ]
+        may_be_title = header.sample[0].line_number > 2 and not all(matches)
+        return (
+            header
+            if len(cells) == len(header.sample[0].cells) and any(matches) and not may_be_title
+            else None
+        )
 
     def _match_header(self, line_count: int, sample_count: int) -> Header | None:
         header_line = self._options.header_line

@@ -18,7 +18,7 @@ from livestage.feed.csv_reader.cells import (
     is_missing,
 )
 from livestage.feed.csv_reader.options import CsvOptions, DateOrder, DecimalMark, normalize_name
-from livestage.feed.csv_reader.records import Header, Record, RecordReader, RecordReaderState
+from livestage.feed.csv_reader.records import Header, HeaderFinder, Record, RecordReader, RecordReaderState
 from livestage.feed.csv_reader.rows import AUXILIARY_PREFIX, Rows
 from livestage.feed.notices import Notices
 from livestage.protocol.errors import InvalidInputError
@@ -86,6 +86,7 @@ class TableReader:
         select_columns: ColumnSelector,
         notices: Notices,
         state: TableReaderState | None = None,
+        find_earlier_header: HeaderFinder = lambda: None,
     ) -> None:
         self._source_name = source_name
         self._options = options
@@ -97,7 +98,9 @@ class TableReader:
             [options.date_order] if options.date_order else list(DateOrder),
             {},
         )
-        self._record_reader = RecordReader(source_name, options, notices, self._state.records)
+        self._record_reader = RecordReader(
+            source_name, options, notices, self._state.records, find_earlier_header
+        )
         self._records: list[Record] = []
         self._ambiguity: InvalidInputError | None = None
 
