@@ -6,7 +6,7 @@ import math
 
 import pytest
 
-from livestage.coordinator.api.curve import MAX_CURVE_POINTS, MAX_STEPS_PER_READ, Curve
+from livestage.coordinator.api.curve import MAX_CURVE_POINTS, MAX_STEPS_PER_READ, Curve, select_trimmed_points
 from livestage.protocol.records import BatchRecord, CommitRecord, Reduction, StepSpec
 
 
@@ -16,8 +16,10 @@ class SyntheticLog:
     def __init__(self, outlier_step):
         self.outlier_step = outlier_step
         self.read_count = 0
+        self.first_step = 1
 
     async def read_commits(self, first_step, last_step):
+        assert first_step >= self.first_step
         self.read_count += last_step - first_step + 1
         return [self.create_record(step) for step in range(first_step, last_step + 1)]
 
@@ -50,3 +52,24 @@ def test_complete_points_are_not_read_again_when_the_stride_doubles():
     for head in range(10, 2_001, 10):
         assert sum(point.step_count for point in asyncio.run(curve.read_points(1, head))) == head
     assert log.read_count == 2_000
+
+
+def test_curve_covers_the_whole_run_after_each_trim():
+    log, stored = SyntheticLog(outlier_step=100), []
+    curve = Curve(log.read_commits)
+    for snapshot_step, first_log_step, head in [
+        (2_400, 257, 2_500),
+        (5_001, 2_817, 9_000),
+        (9_003, 6_913, 70_000),
+    ]:
+        for _ in range(16):
+            stored = asyncio.run(curve.extend_summary(stored, log.first_step, snapshot_step))
+        log.first_step, trimmed = first_log_step, select_trimmed_points(stored, 1, first_log_step)
+        for _ in range(32):
+            points = asyncio.run(curve.read_points(1, head, trimmed))
+        assert max(len(stored), len(points)) <= MAX_CURVE_POINTS
+        assert [point.step for point in points] + [head + 1] == [1] + [p.step + p.step_count for p in points]
+        assert max((point.max_loss, point.max_interval_s) for point in points) == (40, 75)
+    # A trim beyond the summary leaves a gap, and the curve then starts with the log.
+    assert select_trimmed_points(stored, 1, 20_000) == []
+    assert asyncio.run(curve.extend_summary(stored, 20_000, 21_000))[0].step == 20_000

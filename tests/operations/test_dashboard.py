@@ -16,6 +16,7 @@ import pytest
 from selenium import webdriver
 from selenium.webdriver.support.ui import WebDriverWait
 
+from livestage.client.dashboard_proxy import derive_token
 from livestage.coordinator import dashboard
 from livestage.coordinator.api.curve import Curve
 from livestage.protocol.validation import ValidationResult
@@ -151,8 +152,8 @@ def test_phone_shows_lost_holders_and_a_drain_at_risk_and_keeps_the_selection(tm
     monkeypatch.setattr("livestage.testbed.cluster.get_worker_name", "milan-cabinet-{:02}".format)
     job = create_job(holders_per_stage=3)
     with LocalCluster(tmp_path, job, 4) as cluster, start_proxy(cluster) as url, start_browser() as browser:
-        crashed, leaver, selected = cluster.wait_for_holders().stages[0].holders
-        (spare,) = set(cluster.worker_names) - {crashed, leaver, selected}
+        crashed, draining, selected = cluster.wait_for_holders().stages[0].holders
+        (spare,) = set(cluster.worker_names) - {crashed, draining, selected}
         commit_batches(cluster.client, 300)
         screen = {"width": 390, "height": 844, "deviceScaleFactor": 1, "mobile": True}
         browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", screen)
@@ -167,9 +168,9 @@ def test_phone_shows_lost_holders_and_a_drain_at_risk_and_keeps_the_selection(tm
         wait_for_text(browser, "#live-workers", "2 of 4")
         assert get_texts(browser, ".stage[data-severity=warning] h3 span") == ["2/3"]
         assert get_texts(browser, "#state, #unassigned .spare") == ["warning"]
-        cluster.client.drain_worker(leaver, 100)
+        cluster.client.drain_worker(draining, 100)
         wait_for_text(browser, "#health", "no server can take over stage 0")
-        wait_for_text(browser, "#stages .draining", f"{leaver}deadline in")
+        wait_for_text(browser, "#stages .draining", f"{draining}deadline in")
         wait_for_text(browser, "#commit-age", "s ago")
         assert browser.execute_script("return getSelection().toString()") == selected
         script = """
@@ -239,6 +240,9 @@ def test_proxy_needs_its_token_and_a_loopback_host_and_only_reads(tmp_path):
     with LocalCluster(tmp_path, create_job(), 2) as cluster, start_proxy(cluster) as url:
         cluster.wait_for_status()
         parts = urlsplit(url)
+        # A restart on the same port gives the same URL.
+        tokens = [derive_token(cluster.client.config.tls, port) for port in (parts.port, parts.port + 1)]
+        assert [parts.path == f"/{token}/" for token in tokens] == [True, False]
 
         def get_http_status(method, path, host=parts.netloc):
             with contextlib.closing(http.client.HTTPConnection(parts.netloc, timeout=10)) as connection:

@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from livestage.coordinator.events import Observation, derive_events
 from livestage.coordinator.health import assess_cluster
@@ -13,7 +14,7 @@ from livestage.protocol.history import Event
 from livestage.protocol.nodes import StoreConfig
 from livestage.testbed.cluster import LocalCluster
 from tests.commands import read_json, run_command
-from tests.operations.facts import OFFLINE, UNIX_TIME, create_facts
+from tests.operations.facts import LOST_STAGE, OFFLINE, UNIX_TIME, create_facts
 from tests.operations.helpers import Producer, create_job
 
 
@@ -46,6 +47,30 @@ def list_events(facts_sequence):
         observation, derived = derive_events(observation, assess_cluster(facts), True)
         events += [event for event in derived if event.kind != "leader_elected"]
     return events
+
+
+def test_each_further_lost_stage_is_recorded_and_a_loading_one_is_not_called_lost():
+    halts = [((0,), (0,)), ((0,), ()), ((0, 1), ()), ((0, 1), (0,)), ((1,), (1,))]
+    events = list_events(
+        [
+            *(
+                replace(
+                    LOST_STAGE,
+                    halt=replace(LOST_STAGE.halt, stages=stages, loading_stages=loading),
+                    unix_time=UNIX_TIME + index,
+                )
+                for index, (stages, loading) in enumerate(halts)
+            ),
+            create_facts(unix_time=UNIX_TIME + 5),
+        ]
+    )
+    lost = "Halted after step 100: no live server has an up-to-date copy of"
+    assert [event.message for event in events if event.node is None] == [
+        "Loading step 100: restarted servers read stage 0 from disk.",
+        f"{lost} stage 0.",
+        f"{lost} stages 0, 1.",
+        f"Ended after 5.0 s: {lost} stages 0, 1.",
+    ]
 
 
 def test_feed_outage_is_recorded_with_its_end():

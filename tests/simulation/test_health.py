@@ -1,11 +1,14 @@
 """Health facts that several coordinators contribute: a waiting step, disks and links."""
 
+import itertools
+
 import pytest
 
 from livestage.coordinator.api.routes import LINK_DETECTION_S
 from livestage.coordinator.stop_safety import assess_stop
 from livestage.protocol.health import ConditionKind, Severity
 from livestage.protocol.records import ControlKind
+from livestage.protocol.timeouts import TIMEOUTS
 from tests.simulation.network import LinkFault
 from tests.simulation.scenarios import hold_votes, wait_for_setup
 from tests.simulation.simulation import Simulation, create_simulation
@@ -30,6 +33,41 @@ def test_stuck_step_is_reported_at_once_by_the_next_leader_too() -> None:
         cluster.network.remove_fault(fault)
         simulation.require_progress("faults")
         assert not is_stuck(simulation)
+
+
+def test_replacement_starts_when_the_reported_delay_ends() -> None:
+    with create_simulation() as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        cluster.kill_node(crashed := cluster.get_holders(0)[0])
+        simulation.scheduler.run_for(5)
+        status = cluster.get_status()
+        (delay_s,) = filter(None, (worker.replacement_delay_s for worker in status.workers))
+        assert f"s for {crashed.name}," in status.advice
+        simulation.scheduler.run_for(delay_s - 1)
+        assert not cluster.get_status().stages[0].learners and len(cluster.get_holders(0)) == 2
+        simulation.scheduler.run_for(2)
+        stage = cluster.get_status().stages[0]
+        assert len(stage.holders + stage.learners) == 3
+
+
+@pytest.mark.parametrize("disk", ["current", "old", "empty"])
+def test_stage_is_reported_as_loading_only_while_its_disks_may_suffice(disk: str) -> None:
+    with create_simulation() as simulation:
+        cluster, halts = simulation.cluster, []
+        simulation.warm_up()
+        old_disks = {node: node.disk.copy_durable() for node in cluster.get_holders(0)}
+        simulation.scheduler.run_for(15)
+        for node, old_disk in old_disks.items():
+            cluster.replace_disk(node, {"current": node.disk, "old": old_disk}.get(disk))
+            cluster.start_node(node)
+        for _ in range(100 * round(TIMEOUTS.restart_s + 5)):
+            simulation.scheduler.run_for(0.01)
+            halts.append((status := cluster.get_status()).halt)
+        phases = [stages for stages, _ in itertools.groupby(halt.loading_stages for halt in halts if halt)]
+        assert phases == {"current": [(0,)], "old": [(0,), ()], "empty": [()]}[disk]
+        assert ("no live server has" in status.summary) == (disk != "current")
+        assert all(migration.ended_unix_s for migration in status.migrations)
 
 
 def test_time_in_a_pause_does_not_make_a_step_stuck() -> None:

@@ -37,4 +37,4 @@ def test_failed_run_names_the_violated_promise_first():
     assert (
         page.index("P4: ") < page.index("Violated:") < page.index("every step committed") < page.index("P1: ")
     )
-    assert report["violations"][0]["message"] in page
+    assert report["violations"][0]["message"] in page and "as the scenario expects" not in page

@@ -1,13 +1,15 @@
 """A read-only view of the dashboard for a browser that has no client certificate.
 
 It serves the page itself, so that the page loads while no coordinator answers.
-It binds loopback only, and forwards a fixed list of GET paths. Its URL has a random token, which keeps
+It binds loopback only, and forwards a fixed list of GET paths. Its URL has a secret token, which keeps
 out other users of the host, and the Host check keeps out web pages that rebind a DNS name to loopback.
 """
 
+import hmac
 import secrets
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 from urllib.parse import parse_qsl, urlsplit
 
 import msgspec
@@ -19,6 +21,7 @@ from livestage.client.session import compute_deadline
 from livestage.coordinator.dashboard import read_assets
 from livestage.protocol.api import DASHBOARD_HEADERS, ErrorCode, ErrorResponse
 from livestage.protocol.errors import InvalidInputError, LivestageError
+from livestage.protocol.nodes import TlsConfig
 
 FORWARDED_PATHS = ("/v1/status", "/v1/events", "/v1/curve", "/v1/validations", "/v1/commits", "/v1/log")
 LOOPBACK_NAMES = ("127.0.0.1", "localhost")
@@ -26,15 +29,20 @@ FORWARD_TIMEOUT_S = 3.0
 IDLE_TIMEOUT_S = 30.0
 
 
+def derive_token(tls: TlsConfig, port: int) -> str:
+    """Return the same secret at every start, so that an open page continues after a restart."""
+    return hmac.digest(Path(tls.key).read_bytes(), b"dashboard:%d" % port, "sha256")[:16].hex()
+
+
 class DashboardProxy(ThreadingHTTPServer):
     def __init__(self, client: Client, port: int) -> None:
         self.client = client
         self.assets = read_assets()
-        self.token = secrets.token_urlsafe(16)
         try:
             super().__init__((LOOPBACK_NAMES[0], port), _RequestHandler)
         except OSError as error:
             raise InvalidInputError(f"port = {port}: cannot listen: {error.strerror}") from None
+        self.token = derive_token(client.config.tls, self.server_port)
 
     @property
     def url(self) -> str:
@@ -51,7 +59,7 @@ class _RequestHandler(BaseHTTPRequestHandler):
         is_loopback = self.headers.get("Host", "").partition(":")[0] in LOOPBACK_NAMES
         if not (is_loopback and secrets.compare_digest(token.encode(), self.server.token.encode())):
             self._send_error(
-                HTTPStatus.FORBIDDEN, ErrorCode.FORBIDDEN, "open the URL that `livestage dashboard` printed"
+                HTTPStatus.FORBIDDEN, ErrorCode.FORBIDDEN, "Open the URL that `livestage dashboard` printed."
             )
         elif separator + path in self.server.assets:
             self._send_body(HTTPStatus.OK, *self.server.assets[separator + path])
@@ -76,7 +84,10 @@ class _RequestHandler(BaseHTTPRequestHandler):
             self._send_body(HTTPStatus.OK, content_type, body)
 
     def _send_error(self, status: HTTPStatus, code: ErrorCode, message: str) -> None:
-        self._send_body(status, "application/json", msgspec.json.encode(ErrorResponse(code, message)))
+        if "text/html" in self.headers.get("Accept", ""):  # The browser displays the body.
+            self._send_body(status, "text/plain; charset=utf-8", message.encode())
+        else:
+            self._send_body(status, "application/json", msgspec.json.encode(ErrorResponse(code, message)))
 
     def _send_body(self, status: HTTPStatus, content_type: str, body: bytes) -> None:
         self.send_response(status)

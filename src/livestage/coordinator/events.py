@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from msgspec import Struct
 from msgspec.structs import replace
 
-from livestage.protocol.health import ConditionKind, Severity
+from livestage.protocol.health import Condition, ConditionKind, Severity
 from livestage.protocol.history import Event
 from livestage.protocol.messages import Role
 from livestage.protocol.status import ClusterStatus, Incident, MigrationStatus, WorkerStatus
@@ -39,9 +39,11 @@ class Observation(Struct, frozen=True):
     term: int = 0
     workers: dict[str, _WorkerObservation] = {}
     conditions: dict[str, Event] = {}
-    """By kind, the event with which each current condition began."""
+    """By kind, the last event of each current condition, with the time of the first."""
     leader_unix_time: float | None = None
     """When a leader last worked. Nothing can be stored during an outage, so the gap is its evidence."""
+    stages: dict[str, tuple[int, ...]] = {}
+    """By kind, the stages of each current condition. It gets another event for a further stage."""
 
 
 def derive_events(
@@ -63,25 +65,24 @@ def derive_events(
         is_live = worker.is_live and (is_settled or old is None or old.is_live)
         workers[worker.name] = _WorkerObservation(is_live, worker.role, worker.stage, worker.is_draining)
         if old is not None and worker.is_draining and worker.role is Role.SPARE:
-            # A leaver is a spare just before its release, whose event should still name the stage.
+            # A draining worker is a spare just before its release, whose event should still name the stage.
             workers[worker.name] = _WorkerObservation(is_live, old.role, old.stage, True)
         if workers[worker.name] != old and status.head > 0 and previous.workers:
             events += _describe_worker(
                 old or _WorkerObservation(), replace(worker, is_live=is_live), status.unix_time
             )
-    conditions = {} if is_settled else dict(previous.conditions)
-    for condition in status.conditions:
-        kind = condition.kind.value
-        is_fault = not condition.severity.is_healthy or condition.kind is ConditionKind.FEED_IDLE
-        if is_fault and condition.kind not in _UNRECORDED_CONDITIONS and kind not in conditions:
-            if kind not in previous.conditions:
-                events.append(Event(status.unix_time, kind, condition.severity, condition.message))
-            conditions[kind] = previous.conditions.get(kind) or events[-1]
+    conditions, stages = ({}, {}) if is_settled else (dict(previous.conditions), dict(previous.stages))
+    for kind, condition in _select_recorded_conditions(status).items():
+        event = previous.conditions.get(kind)
+        if event is None or not set(condition.stages) <= set(previous.stages.get(kind, ())):
+            events.append(Event(status.unix_time, kind, condition.severity, condition.message))
+            event = replace(events[-1], unix_time=(event or status).unix_time)
+        conditions[kind], stages[kind] = event, tuple(sorted({*condition.stages, *stages.get(kind, ())}))
     for kind, start in previous.conditions.items():
         if kind not in conditions:
             message = f"Ended after {format_duration(status.unix_time - start.unix_time)}: {start.message}"
             events.append(Event(status.unix_time, f"{kind}_ended", Severity.OK, message))
-    return Observation(status.term, workers, conditions, leader_unix_time), events
+    return Observation(status.term, workers, conditions, leader_unix_time, stages), events
 
 
 def describe_incident(incident: Incident) -> Event | None:
@@ -100,11 +101,22 @@ def describe_migration(migration: MigrationStatus) -> Event | None:
     amount = f"{format_size(migration.received_bytes)} in {duration}"
     if migration.is_completed:
         kind, severity = "migration_completed", Severity.OK
-        message = f"{name} became a holder of stage {stage}, after receiving {amount}."
+        origin = f"after receiving {amount}" if migration.received_bytes else f"from its disk in {duration}"
+        message = f"{name} became a holder of stage {stage}, {origin}."
     else:
         kind, severity = "migration_stopped", Severity.WARNING
         message = f"The copy of stage {stage} to {name} stopped after {amount}."
     return Event(migration.ended_unix_s, kind, severity, message, name, stage)
+
+
+def _select_recorded_conditions(status: ClusterStatus) -> dict[str, Condition]:
+    """Return the first condition of each kind that the history records."""
+    conditions: dict[str, Condition] = {}
+    for condition in status.conditions:
+        is_fault = not condition.severity.is_healthy or condition.kind is ConditionKind.FEED_IDLE
+        if is_fault and condition.kind not in _UNRECORDED_CONDITIONS:
+            conditions.setdefault(condition.kind.value, condition)
+    return conditions
 
 
 def _describe_election(status: ClusterStatus) -> Event:

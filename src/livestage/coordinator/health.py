@@ -223,15 +223,18 @@ def _check_links(facts: ClusterFacts) -> Iterator[Condition]:
 
 def _check_progress(facts: ClusterFacts) -> Iterator[Condition]:
     short_stages = [stage for stage in facts.stages if len(stage.holders) < QUORUM_SIZE]
-    short_names = format_stages([stage.stage for stage in short_stages])
+    indexes = tuple(stage.stage for stage in short_stages)
+    short_names = format_stages(indexes)
     if facts.halt is not None:
-        yield Condition(Kind.HALTED, CRITICAL, _describe_halt(facts.halt), _HALT_ADVICE[facts.halt.reason])
+        yield _describe_halt(facts.halt)
     elif facts.state is JobState.STARTING:
         message = f"Starting: waiting for two holders of {short_names}."
         yield Condition(Kind.STARTING, WARNING, message, _get_starting_advice(facts))
     elif facts.state is JobState.DEGRADED:
         message = f"Degraded: commits wait for a second holder of {short_names}."
-        yield Condition(Kind.DEGRADED, CRITICAL, message, _get_replacement_advice(facts, short_stages))
+        yield Condition(
+            Kind.DEGRADED, CRITICAL, message, _get_replacement_advice(facts, short_stages), indexes
+        )
     elif facts.state is JobState.PAUSED:
         message = f"Paused after step {facts.head}."
         yield Condition(Kind.PAUSED, NOTICE, message, "Run `livestage resume` to continue.")
@@ -254,22 +257,36 @@ def _get_stuck_timeout(facts: ClusterFacts) -> float:
     return facts.throttle_s + max(MIN_STUCK_S + facts.step_time_s, OVERDUE_FACTOR * facts.step_time_s)
 
 
-def _describe_halt(halt: Halt) -> str:
-    prefix = f"Halted after step {halt.last_committed_step}:"
-    if halt.reason is HaltReason.STAGE_LOST:
-        return f"{prefix} no live server has an up-to-date copy of {format_stages(halt.stages)}."
-    if halt.reason is HaltReason.MODEL_ERROR:
-        return f"{prefix} model code failed in {format_stages(halt.stages)}."
-    return f"{prefix} {halt.detail}."
+def _describe_halt(halt: Halt) -> Condition:
+    step, stages = halt.last_committed_step, tuple(s for s in halt.stages if s not in halt.loading_stages)
+    if halt.loading_stages and not stages:
+        message = f"Loading step {step}: restarted servers read {format_stages(halt.stages)} from disk."
+        return Condition(Kind.HALTED, CRITICAL, message, "Training resumes by itself.")
+    cause = {
+        HaltReason.STAGE_LOST: f"no live server has an up-to-date copy of {format_stages(stages)}",
+        HaltReason.MODEL_ERROR: f"model code failed in {format_stages(stages)}",
+    }.get(halt.reason, halt.detail)
+    message = f"Halted after step {step}: {cause}."
+    return Condition(Kind.HALTED, CRITICAL, message, _HALT_ADVICE[halt.reason], stages)
 
 
 def _get_replacement_advice(facts: ClusterFacts, stages: list[StageStatus]) -> str:
     spare_count = sum(
         w.role is Role.SPARE and w.is_live and not (w.is_draining or w.problem) for w in facts.workers
     )
-    if spare_count >= sum(not stage.learners for stage in stages):
-        return "Other servers take over by themselves. Do not stop the remaining holders."
-    return "Start or uncordon servers."
+    if spare_count < sum(not stage.learners for stage in stages):
+        return "Start or uncordon servers."
+    offline = {name for stage in stages for name in stage.offline}
+    delays_s = {
+        w.name: w.replacement_delay_s for w in facts.workers if w.replacement_delay_s and w.name in offline
+    }
+    plan = "Other servers take over by themselves."
+    if delays_s:
+        plan = (
+            f"Waiting another {format_duration(math.ceil(max(delays_s.values())))} for "
+            f"{format_names(list(delays_s))}, whose return needs no copy. Then a spare takes over."
+        )
+    return f"{plan} Do not stop the remaining holders."
 
 
 def _get_starting_advice(facts: ClusterFacts) -> str | None:
@@ -314,9 +331,12 @@ def _check_workers(facts: ClusterFacts) -> Iterator[Condition]:
     possible_count = min(configured_count, len(facts.workers) // len(facts.stages))
     reduced = [stage for stage in facts.stages if QUORUM_SIZE <= len(stage.holders) < possible_count]
     if reduced:
-        names = format_stages([stage.stage for stage in reduced])
+        indexes = tuple(stage.stage for stage in reduced)
+        names = format_stages(indexes)
         message = f"Fewer than the configured {configured_count} holders are live in {names}."
-        yield Condition(Kind.LOW_REDUNDANCY, WARNING, message, _get_replacement_advice(facts, reduced))
+        yield Condition(
+            Kind.LOW_REDUNDANCY, WARNING, message, _get_replacement_advice(facts, reduced), indexes
+        )
     if faulty := [worker for worker in facts.workers if worker.is_live and worker.problem]:
         others = f" {len(faulty) - 1} more have a problem." if len(faulty) > 1 else ""
         message = f"{faulty[0].name} has a problem: {faulty[0].problem}.{others}"

@@ -62,6 +62,8 @@ class Condition(Struct, frozen=True):
     message: str
     advice: str | None
     """What the operator should do, if anything."""
+    stages: tuple[int, ...] = ()
+    """Those that halt the job, or lack holders."""
 
 
 class StopAssessment(Struct, frozen=True):

@@ -41,6 +41,8 @@ class Halt(Struct, frozen=True, kw_only=True):
     last_holders: tuple[str, ...]
     detail: str
     """The traceback, for `MODEL_ERROR`."""
+    loading_stages: tuple[int, ...] = ()
+    """For `STAGE_LOST`, those of `stages` that a restarted holder is loading from its disk."""
 
 
 class WorkerStatus(Struct, frozen=True, kw_only=True):
@@ -59,6 +61,8 @@ class WorkerStatus(Struct, frozen=True, kw_only=True):
     counters: WorkerCounters
     drain_deadline: float | None = None
     """The Unix time at which a draining server will be taken."""
+    replacement_delay_s: float | None = None
+    """For how much longer the stage waits for this offline member, before another server gets a copy."""
 
 
 class StageStatus(Struct, frozen=True, kw_only=True):

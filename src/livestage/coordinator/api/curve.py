@@ -1,11 +1,13 @@
 """Summarizes the log as a bounded number of points, which keep the extremes of their steps."""
 
 import functools
-from collections.abc import Awaitable, Callable
+import itertools
+from collections.abc import Awaitable, Callable, Sequence
 
 from livestage.protocol.history import CurvePoint
 from livestage.protocol.records import CommitRecord
 from livestage.protocol.summaries import get_finite_loss
+from livestage.storage.log_format import STEPS_PER_SEGMENT
 
 MAX_CURVE_POINTS = 256
 MAX_STEPS_PER_READ = 16
@@ -20,16 +22,33 @@ class Curve:
         self._points: dict[tuple[int, int], CurvePoint] = {}
         """By first step and stride, the least recently used first."""
 
-    async def read_points(self, first_step: int, head: int) -> list[CurvePoint]:
-        # Points start at multiples of a power of two, so that they stay valid as the head advances.
-        stride = 1 << (max(0, head - first_step) // MAX_CURVE_POINTS).bit_length()
-        starts = range(first_step + (1 - first_step) % stride, head + 1, stride)
-        return [await self._extend_point(start, stride, head) for start in starts]
+    async def read_points(
+        self, first_step: int, head: int, trimmed: Sequence[CurvePoint] = ()
+    ) -> list[CurvePoint]:
+        """`trimmed` summarizes the steps from `first_step` on that the log no longer has."""
+        stride = _compute_stride(first_step, head)
+        start = _get_next_step(trimmed[-1]) if trimmed else _align_step(first_step, stride)
+        points = list(trimmed)
+        while start <= head:
+            points.append(await self._extend_point(start, stride, head))
+            start = _align_step(start + 1, stride)
+        return _merge_to_stride(points, stride)
+
+    async def extend_summary(
+        self, stored: Sequence[CurvePoint], first_log_step: int, head: int
+    ) -> list[CurvePoint]:
+        """Return `stored`, unless a gap follows it, with up to `STEPS_PER_SEGMENT` further steps."""
+        points = list(stored) if stored and _get_next_step(stored[-1]) >= first_log_step else []
+        step = _get_next_step(points[-1]) if points else first_log_step
+        if step > head:
+            return points
+        points += map(_create_point, await self._read_commits(step, min(head, step + STEPS_PER_SEGMENT - 1)))
+        return _merge_to_stride(points, _compute_stride(points[0].step, points[-1].step))
 
     async def _extend_point(self, start: int, stride: int, head: int) -> CurvePoint:
         parts = self._list_cached_parts(start, stride)
         next_step = start + sum(part.step_count for part in parts)
-        last_step = min(head, start + stride - 1, next_step + MAX_STEPS_PER_READ - 1)
+        last_step = min(head, _align_step(start + 1, stride) - 1, next_step + MAX_STEPS_PER_READ - 1)
         if next_step <= last_step:
             parts += map(_create_point, await self._read_commits(next_step, last_step))
         self._points.pop((start, stride), None)
@@ -43,8 +62,34 @@ class Curve:
         if point := self._points.get((start, stride)):
             return [point]
         first = self._points.get((start, stride // 2))
-        second = first and self._points.get((start + first.step_count, stride // 2))
-        return [point for point in (first, second) if point]
+        second = first and self._points.get((_get_next_step(first), stride // 2))
+        return [point for point in (first, second) if point and point.step < _align_step(start + 1, stride)]
+
+
+def select_trimmed_points(
+    stored: Sequence[CurvePoint], first_step: int, first_log_step: int
+) -> list[CurvePoint]:
+    """Return the points from `first_step` up to the start of the log, or none if a gap follows them."""
+    points = [point for point in stored if first_step <= point.step < first_log_step]
+    return points if points and _get_next_step(points[-1]) >= first_log_step else []
+
+
+def _compute_stride(first_step: int, last_step: int) -> int:
+    """Points start at multiples of a power of two, so that they stay valid as the head advances."""
+    return 1 << (max(0, last_step - first_step) // MAX_CURVE_POINTS).bit_length()
+
+
+def _align_step(step: int, stride: int) -> int:
+    return step + (1 - step) % stride
+
+
+def _get_next_step(point: CurvePoint) -> int:
+    return point.step + point.step_count
+
+
+def _merge_to_stride(points: Sequence[CurvePoint], stride: int) -> list[CurvePoint]:
+    groups = itertools.groupby(points, lambda point: (point.step - 1) // stride)
+    return [functools.reduce(_merge_points, group) for _, group in groups]
 
 
 def _create_point(record: CommitRecord) -> CurvePoint:

@@ -150,7 +150,8 @@ async def serve_api(
     application.add_routes(ClusterRoutes(coordinator, config, notifier, probes, validations).list_routes())
     application.add_routes(StartRoutes(coordinator).list_routes())
     application.add_routes(LogRoutes(coordinator, config, keeper).list_routes())
-    application.add_routes(HistoryRoutes(coordinator, history, validations).list_routes())
+    history_routes = HistoryRoutes(coordinator, history, validations)
+    application.add_routes(history_routes.list_routes())
     application.add_routes(web.get(path, _get_asset) for path in _ASSETS)
     runner = web.AppRunner(application, shutdown_timeout=SHUTDOWN_TIMEOUT_S)
     loop = asyncio.get_running_loop()
@@ -174,6 +175,7 @@ async def serve_api(
         for coroutine in (
             probes.repeat_probes(),
             recorder.record_events(),
+            history_routes.record_curve(),
             keeper.watch_disk(),
             keeper.maintain_snapshots(),
         ):

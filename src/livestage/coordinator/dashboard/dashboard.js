@@ -32,7 +32,9 @@ async function fetchJson(path) {
 function renderHealth() {
   const isIdle = status.conditions[0]?.kind === "feed_idle";
   const hasProblem = status.state === "running" && ["warning", "critical"].includes(status.severity);
-  const label = isIdle ? "idle" : hasProblem ? status.severity : status.state;
+  const halt = status.halt;
+  const isLoading = halt?.stages.length > 0 && halt.loading_stages.length === halt.stages.length;
+  const label = isIdle ? "idle" : isLoading ? "loading" : hasProblem ? status.severity : status.state;
   const headline = isIdle ? status.conditions[0] : { message: status.summary, advice: status.advice };
   const healthyMemberCount = status.store_members.filter((member) => member.state === "healthy").length;
   document.title = `${label} · ${status.job_name} · livestage`;
@@ -46,8 +48,7 @@ function renderHealth() {
   setContent("state", label);
   setContent("summary", headline.message);
   setContent("advice", ...createMessage(headline.advice));
-  const halt = status.halt;
-  setContent("halt", halt?.last_holders.length && `Last holders: ${halt.last_holders.join(", ")}.`);
+  setContent("halt", !isLoading && halt?.last_holders.length && `Last holders: ${halt.last_holders.join(", ")}.`);
   setContent("halt-detail", halt?.reason === "model_error" && halt.detail);
   setContent("conditions", ...status.conditions.filter(({ message }) => message !== headline.message).map(
     ({ severity, message, advice }) => createElement("li", { "data-severity": severity },
@@ -70,6 +71,19 @@ function renderFigures() {
     "Line: moving average. Shade: single steps.",
     status.learning_rate_scale !== 1 && `Learning rate ×${status.learning_rate_scale}.`,
     status.non_finite_step_count && `${formatCount(status.non_finite_step_count, "non-finite step")}.`,
+    status.spike_count
+      && `${formatCount(status.spike_count, "spike")} in loss or gradient norm, the last at step ${formatInteger(status.last_spike_step)}.`,
+  ].filter(Boolean).join(" "));
+}
+
+function renderRevision() {
+  const [restoredStep, rollbackStep] = status.rollbacks.at(-1)?.map(formatInteger) ?? [];
+  setContent("pending-rollback", status.pending_rollback_version !== null
+    && `Rolling back: steps wait while the holders load step ${formatInteger(status.pending_rollback_version)}.`);
+  setContent("revision", [
+    status.revision && `Revision ${status.revision} applies from step ${formatInteger(status.revision_step)}.`,
+    status.is_earlier_revision_needed && "Holders still need the earlier code.",
+    rollbackStep && `The last rollback restored step ${restoredStep} as step ${rollbackStep}.`,
   ].filter(Boolean).join(" "));
 }
 
@@ -89,6 +103,7 @@ async function refreshStatus() {
     [status, statusReceiveTime] = [received, Date.now()];
     renderHealth();
     renderFigures();
+    renderRevision();
     renderStages(status);
   } catch (error) {
     lines = [`No status${status ? ` since ${formatDateTime(status.unix_time)}` : ""}`, ...error.message.split("\n")];
@@ -136,6 +151,8 @@ async function refreshCurve() {
   const firstStep = (status?.head ?? 0) - Number(range) + 1;
   const curve = await fetchJson(`v1/curve?first_step=${Math.max(1, firstStep)}`);
   if (range === curveOptions.range.value) renderCharts(curve, curveOptions.logarithmic.checked, validations, firstStep);
+  setContent("curve-start", range === "Infinity" && curve[0]?.step > 1
+    && `The curve starts at step ${formatInteger(curve[0].step)}, because earlier steps were trimmed from the log.`);
 }
 
 // Each part polls by itself, so that a slow read of the log never delays the status.

@@ -34,7 +34,8 @@ function createWorker(worker, status, migration) {
   ].filter(Boolean).join("\n");
   const style = `--progress: ${migration ? getProgress(migration) : "0%"}`;
   return createElement("span", { class: `worker ${state}`, "data-key": worker.name, title, style }, worker.name,
-    worker.drain_deadline && createElement("small", {}, describeDeadline(worker.drain_deadline - status.unix_time)));
+    worker.drain_deadline && createElement("small", {}, describeDeadline(worker.drain_deadline - status.unix_time)),
+    worker.replacement_delay_s && createElement("small", {}, `awaited for ${formatDuration(Math.ceil(worker.replacement_delay_s))} more`));
 }
 
 export function renderStages(status) {

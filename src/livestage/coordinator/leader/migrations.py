@@ -46,6 +46,8 @@ class Migration:
     """The last that the learner named."""
     is_deferred: bool = False
     activity: object = None
+    activity_time: float = -math.inf
+    """When `activity` last changed. Unlike `active_time`, it does not advance while the learner waits."""
     lowest_remaining_bytes: float = math.inf
     unreachable_time: float = math.inf
     """Since when the learner has had a state, but no answer from an adjacent stage."""
@@ -95,6 +97,13 @@ class Migrations:
     def is_deferred(self, name: str) -> bool:
         return name in self.running and self.running[name].is_deferred
 
+    def is_loading(self, worker: WorkerState) -> bool:
+        """Return whether a learner is a restarted holder that makes progress with the state on its disk."""
+        member, heartbeat, migration = worker.member, worker.heartbeat, self.running[worker.member.name]
+        has_state = heartbeat is not None and heartbeat.disk_stage == migration.stage
+        idle_s = self._context.get_time() - migration.activity_time - self._estimate_load_time(migration)
+        return worker.is_live and member.has_unconfirmed_exit and has_state and idle_s < TIMEOUTS.restart_s
+
     def estimate_times_to_head(self, step_period_s: float) -> dict[str, float]:
         estimates = (
             (name, item.progress) for name, item in self.running.items() if item.progress.received_bytes
@@ -105,7 +114,7 @@ class Migrations:
         return {name: time_s for name, time_s in times_s if time_s < math.inf}
 
     def get_statuses(self) -> tuple[MigrationStatus, ...]:
-        running = (migration for migration in self.running.values() if migration.is_reported)
+        running = (item for item in self.running.values() if item.is_reported and self._has_source(item))
         return (*self._ended, *(self._create_status(migration, None, False) for migration in running))
 
     def handle_member(self, member: Member) -> None:
@@ -119,7 +128,9 @@ class Migrations:
             self._end_migration(self.running.pop(name), member)
         if member.role is Role.LEARNER and member.stage is not None:
             now = self._context.get_time()
-            self.running[name] = Migration(member, member.stage, self._state.head == 0, now, now)
+            self.running[name] = Migration(
+                member, member.stage, self._state.head == 0, now, now, activity_time=now
+            )
 
     def record_progress(self, worker: WorkerState) -> None:
         migration, report = self.running.get(worker.member.name), worker.report
@@ -130,7 +141,7 @@ class Migrations:
         migration.sources = progress.sources or migration.sources
         activity = (progress.chunk_bytes, report.durable_version, report.counters.step_count)
         if activity != migration.activity and report.disk_error is None:
-            migration.activity, migration.active_time = activity, now
+            migration.activity, migration.activity_time, migration.active_time = activity, now, now
         if progress.remaining_bytes < migration.lowest_remaining_bytes:
             migration.lowest_remaining_bytes, migration.converging_time = progress.remaining_bytes, now
 
@@ -147,6 +158,14 @@ class Migrations:
         learners = {worker.member.name for stage in self._fleet.stages for worker in stage.learners}
         check_invariant(learners == self.running.keys(), "exactly the learners have migrations")
 
+    def _has_source(self, migration: Migration) -> bool:
+        """Without a live holder, a source is another learner or a client that recovers the stage."""
+        return bool(migration.progress.sources or self._fleet.stages[migration.stage].get_live_holders())
+
+    def _estimate_load_time(self, migration: Migration) -> float:
+        """Building, loading and syncing a state shows no progress, and takes about as long as a fast copy."""
+        return self._context.manifest.stages[migration.stage].state_bytes / ASSUMED_LINK_BYTES_PER_S
+
     def _find_phase(self, migration: Migration, worker: WorkerState) -> MigrationPhase:
         """No time counts while the learner is offline, deferred, without a source, or waits at the head."""
         head, now = self._state.head, self._context.get_time()
@@ -156,8 +175,7 @@ class Migrations:
             migration.active_time = migration.converging_time = now
             migration.lowest_remaining_bytes = math.inf
             return MigrationPhase.CONVERGING
-        # Building, loading and syncing a state shows no progress, and takes about as long as a fast copy.
-        load_s = self._context.manifest.stages[migration.stage].state_bytes / ASSUMED_LINK_BYTES_PER_S
+        load_s = self._estimate_load_time(migration)
         idle_s = 0.0 if head == 0 else now - migration.active_time
         unproductive_s = max(idle_s, (now - migration.converging_time) / DIVERGENCE_FACTOR) - load_s
         if unproductive_s > TIMEOUTS.absence_s or migration.progress.is_abandoned:

@@ -11,6 +11,7 @@ from livestage.coordinator.leader.controls import get_learning_rate_scale
 from livestage.coordinator.leader.fleet import WorkerState
 from livestage.coordinator.leader.term import Leader
 from livestage.coordinator.members import DrainKind
+from livestage.coordinator.placement.planner import find_replacement_delays
 from livestage.protocol.messages import Role, WorkerCounters
 from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.protocol.status import (
@@ -32,12 +33,15 @@ def collect_facts(
     halt = _find_halt(leader)
     head_record = state.commits.get(state.head)
     loss = None if head_record is None or head_record.spec.is_skipped else head_record.reduction.loss
+    stages = tuple(_create_stage_status(leader, index) for index in range(len(fleet.stages)))
+    delays_s = _find_replacement_delays(leader) if any(stage.offline for stage in stages) else {}
     workers = tuple(
-        _create_worker_status(fleet.workers[name], state.term, leader.migrations.get_problem(name))
+        _create_worker_status(
+            fleet.workers[name], state.term, leader.migrations.get_problem(name), delays_s.get(name)
+        )
         for name in sorted(fleet.workers)
     )
     usable_count = sum(w.is_live and not w.is_draining and w.role is not Role.RELEASED for w in workers)
-    stages = tuple(_create_stage_status(leader, index) for index in range(len(fleet.stages)))
     return ClusterFacts(
         **asdict(common),
         job_name=context.job.name,
@@ -106,6 +110,11 @@ def _create_stage_status(leader: Leader, index: int) -> StageStatus:
     )
 
 
+def _find_replacement_delays(leader: Leader) -> dict[str, float]:
+    roster = leader.membership.create_roster()
+    return dict(item for stage in roster.stages for item in find_replacement_delays(roster, stage).items())
+
+
 def _compute_useful_share(
     stages: tuple[StageStatus, ...], workers: tuple[WorkerStatus, ...], shard_count: int
 ) -> float:
@@ -128,13 +137,17 @@ def _find_halt(leader: Leader) -> Halt | None:
         and heartbeat.disk_stage in halt.stages
     }
     if not refusals:
-        return halt
+        stages, is_loading = leader.fleet.stages, leader.migrations.is_loading
+        loading = tuple(index for index in halt.stages if any(map(is_loading, stages[index].learners)))
+        return replace(halt, loading_stages=loading)
     names = tuple(sorted(refusals))
     detail = f"the servers with the state refuse the job ({names[0]}: {refusals[names[0]]})"
     return replace(halt, reason=HaltReason.INSTALLATION_DIFFERS, last_holders=names, detail=detail)
 
 
-def _create_worker_status(worker: WorkerState, term: int, problem: str | None) -> WorkerStatus:
+def _create_worker_status(
+    worker: WorkerState, term: int, problem: str | None, replacement_delay_s: float | None
+) -> WorkerStatus:
     member, heartbeat = worker.member, worker.heartbeat
     if heartbeat is not None:
         problem = heartbeat.refusal or heartbeat.disk_error or problem
@@ -154,6 +167,7 @@ def _create_worker_status(worker: WorkerState, term: int, problem: str | None) -
         problem=problem,
         counters=WorkerCounters() if heartbeat is None else heartbeat.counters,
         drain_deadline=None if member.role is Role.RELEASED else member.drain_deadline,
+        replacement_delay_s=None if worker.is_live else replacement_delay_s,
     )
 
 

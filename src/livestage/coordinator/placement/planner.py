@@ -6,7 +6,7 @@ import math
 from collections import Counter
 
 from livestage.coordinator.members import DrainKind
-from livestage.coordinator.placement.roster import Roster, Server
+from livestage.coordinator.placement.roster import Roster, Server, StageServers
 from livestage.protocol.messages import Role
 from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.protocol.timeouts import TIMEOUTS
@@ -32,17 +32,7 @@ class _StagePlan:
         """A stuck stage takes any server up to this count. With shards, `target` does not limit that."""
         if roster.is_sharded:
             self.essential_count = QUORUM_SIZE + min(2, roster.extra_holders.get(index, 0))
-        absent = [
-            server
-            for server in stage.holders + stage.learners + stage.former_members
-            if server.member.drain is DrainKind.SIGNAL
-            or (not server.is_live and server.has_state and server.member.drain is None)
-        ]
-        grace_s = _get_grace_period(len(self.holders), len(absent), roster.leading_count)
-        self.awaited_count = sum(
-            server.silent_s < (min(grace_s, TIMEOUTS.restart_s) if server.member.drain else grace_s)
-            for server in absent
-        )
+        self.awaited_count = len(find_replacement_delays(roster, stage))
         self.copy_capacity = math.inf
         if roster.head > 0:
             # One copy for each source. A recovery's source is a client.
@@ -65,6 +55,24 @@ class _StagePlan:
         self.count += 1
         self.copy_capacity -= 1
         self.zones[server.member.zone] += 1
+
+
+def find_replacement_delays(roster: Roster, stage: StageServers) -> dict[str, float]:
+    """Return the rest of the grace period of each absent member that `stage` still waits for."""
+    absent = [
+        server
+        for server in stage.holders + stage.learners + stage.former_members
+        if server.member.drain is DrainKind.SIGNAL
+        or (not server.is_live and server.has_state and server.member.drain is None)
+    ]
+    if not absent:
+        return {}
+    grace_s = _get_grace_period(len(stage.get_staying_holders()), len(absent), roster.leading_count)
+    delays_s = {
+        s.member.name: (min(grace_s, TIMEOUTS.restart_s) if s.member.drain else grace_s) - s.silent_s
+        for s in absent
+    }
+    return {name: delay_s for name, delay_s in delays_s.items() if delay_s > 0}
 
 
 def _get_grace_period(holder_count: int, absent_count: int, leading_count: int) -> float:

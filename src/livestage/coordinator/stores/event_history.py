@@ -3,17 +3,27 @@
 from msgspec.structs import replace
 
 from livestage.coordinator.events import Observation
+from livestage.coordinator.schema import decode_value, encode_value
 from livestage.coordinator.stores.base import AsyncioStore
 from livestage.coordinator.stores.paged_history import PagedHistory
-from livestage.protocol.history import Event
+from livestage.protocol.history import CurvePoint, Event
+from livestage.protocol.metadata import Transaction
 from livestage.protocol.validation import ValidationResult
 
 MAX_LATEST_RESULT_COUNT = 16
+_CURVE_KEY = "events/curve"
 
 
 class EventHistory(PagedHistory[Event, Observation]):
     def __init__(self, store: AsyncioStore, writer: str) -> None:
         super().__init__(store, writer, "events", list[Event], Observation)
+
+    async def read_curve(self) -> list[CurvePoint]:
+        values = (await self._execute(Transaction(reads=(_CURVE_KEY,)))).values
+        return decode_value(values, _CURVE_KEY, list[CurvePoint], [])
+
+    async def write_curve(self, points: list[CurvePoint]) -> None:
+        await self._execute(Transaction(puts={_CURVE_KEY: encode_value(points)}))
 
 
 class ValidationHistory(PagedHistory[ValidationResult, list[ValidationResult]]):

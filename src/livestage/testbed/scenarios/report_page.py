@@ -130,9 +130,9 @@ def _find_longest_stop(timeline: Timeline) -> tuple[StepTiming | None, float]:
 
 def _summarize_run(report: dict[str, Any], timeline: Timeline) -> Iterator[str]:
     outcome, expected = _OUTCOMES[report["outcome"]], _OUTCOMES[report["expected_outcome"]]
-    comparison = (
-        ", as the scenario expects" if outcome == expected else f", but the scenario expects that {expected}"
-    )
+    comparison = ", as the scenario expects" if report["passed"] else ""
+    if outcome != expected:
+        comparison = f", but the scenario expects that {expected}"
     step_count = report["committed_step_count"]
     yield f"In {timeline.history.end_s:.0f} s and {step_count:,} steps, {outcome}{comparison}."
     slowest, stopped_s = _find_longest_stop(timeline)
