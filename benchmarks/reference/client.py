@@ -62,6 +62,7 @@ def run_client(options: Namespace) -> int:
             run.schedule_call(outage.restart_s, run.client.uncordon_workers, [name])
     if options.export_at is not None:
         run.schedule_call(options.export_at, run.export_snapshot, EXPORT_NAME, options.replay_steps > 0)
+    run.schedule_call(0.0, print_steps, run.recorder)
     trace_step = partial(save_trace, directory / "fleet", options.output)
     if options.trace_stall is not None:
         run.schedule_call(0.0, trace_stalls, run.recorder, options.trace_stall, trace_step)
@@ -103,6 +104,17 @@ def replay_from_export(run: RecordedRun, directory: Path, step_count: int) -> in
     return subprocess.run(
         [sys.executable, "-m", "livestage", "replay", directory / "log", *arguments]
     ).returncode
+
+
+def print_steps(recorder: Recorder) -> None:
+    """Print each step as it commits, so that an interrupted run leaves its step times."""
+    printed_count = 0
+    while not recorder.has_fed_all.wait(1.0):
+        head = recorder.head
+        for timing in Timeline(recorder.history).steps[printed_count:head]:
+            times = f"due at {timing.due_s:.2f} s, committed at {timing.end_s:.2f} s"
+            print(f"step {timing.step}: {times}", flush=True)
+        printed_count = head
 
 
 def trace_stalls(recorder: Recorder, min_stall_s: float, trace_step: Callable[[str, int], None]) -> None:

@@ -106,7 +106,7 @@ def compute_commit_rate(timeline: Timeline) -> float:
 def compute_link_bound(manifest: JobManifest, link_mbps: float) -> float:
     """Return the time for one shard's microbatches to cross all boundaries and return, without latency."""
     job = manifest.config
-    sizes = [stage.activation_bytes * job.boundary_bits / 32 for stage in manifest.stages[:-1]]
+    sizes = [stage.activation_bytes for stage in manifest.stages[:-1]]
     times_s = [8 * size / job.microbatch_count / (link_mbps * 1e6) for size in sizes]
     return 2 * sum(times_s) + (job.microbatch_count / job.data_parallel_size - 1) * max(times_s, default=0.0)
 
