@@ -66,3 +66,6 @@ the separate machines ran those. The peer also keeps freed memory, and runs four
 The all-reduce took at least 3.6 s, against a wire time of 2.3 s. The 13.7 s is unexplained: its warm-up step took 6.9 s. The time
 limit ended the run before zero-bubble with other microbatch sizes, 1F1B, oneDNN and autocast, so the peer may have a faster setting.
 The targets of 3 and 6 times were set when the peer's only figure was 124 tokens a second, with autocast.
+
+torchft runs as a data-parallel peer, with the same losses. On 2 x 8 machines with 12,288 tokens, it took 9.64 s a step against 9.55 s.
+Its one ring needed at least 5.9 s for the all-reduce, and the four rings 4.6 s.

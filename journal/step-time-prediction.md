@@ -33,6 +33,23 @@ VMs said 1.27, 1.53 and 1.92 s. Its update of stage 0 took 0.28 to 0.62 s, again
 timed updates wrote to new pages. `check` now runs two more steps, which took that update from 0.85 to 0.19 s on the loaded host. With stage 1's update
 time in place of stage 0's, the three profiles give 1.01, 1.13 and 1.29 s: -23%, -14% and -2% against the median. The fixed `check` has not run on those VMs.
 
+## After the fused passes
+
+Two stages, one run each. `check` ran on an idle machine of the same size, with a model that predated the runs.
+
+| Cores, shards, tokens, Gbps | Measured, s | Error with the exchange hidden behind the weight gradients | With the two added (chosen) |
+|---|---|---|---|
+| 4, 1, 3,072, 1 and 10 | 1.47, 1.50 | -4%, -6% | The same |
+| 4, 4, 12,288, 10 | 1.85 | -11% | -11% |
+| 4, 4, 12,288, 1 | 2.55 | -35% | -22% |
+| 4, 4, 3,072, 1; paced at 1.25 s, with fleet changes | 1.20 | -25% | -15% |
+| 1, one to eight shards, 2,048 each, 1 | 1.89, 3.18, 2.88, 3.31 | -39%, -41%, -51%, -53% | -39%, -38%, -47%, -49% |
+| 1, 2, 4,096, 10; with 32, 8 and 4 bits | 4.33, 2.41, 2.67 | -53%, -18%, -47% | The same |
+
+The old model gave 1 and 10 Gbps the same step, and the same machines differed by 0.3 to 0.7 s, which is at least the wire time.
+The last column is therefore fitted. Predictions from like machines differ by a third, which no model removes. On a host at a load
+average of 100, `check` predicted 3.4 and 7.8 s for one job.
+
 ## What the first comparison found
 
 Sharded steps at 100 Mbps took twice the prediction (2.79 against 1.33 s). I suspected the model, but holders sent 14 to 26 MB where 13.4

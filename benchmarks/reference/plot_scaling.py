@@ -15,16 +15,18 @@ def main() -> None:
     parser.add_argument("--results", type=Path, default=Path(__file__).with_name("scaling.csv"))
     options = parser.parse_args()
     results = pd.read_csv(options.results).sort_values(["link_gbps", "server_count"])
-    figure = Figure(figsize=(6, 3.4), layout="constrained")
-    axes = figure.subplots()
-    counts, first = sorted(set(results.server_count)), results.iloc[0]
-    linear_rates = [count * first.tokens_per_s / first.server_count for count in counts]
-    axes.plot(counts, linear_rates, "--", color="gray", label="Linear")
-    for link_gbps, rows in results.groupby("link_gbps"):
-        axes.plot(rows.server_count, rows.tokens_per_s, "o-", label=f"{link_gbps} Gbps")
-    axes.set(xlabel="Servers", ylabel="Tokens a second", xticks=counts, xlim=0, ylim=0)
-    axes.yaxis.set_major_formatter(StrMethodFormatter("{x:,.0f}"))
-    axes.legend()
+    figure = Figure(figsize=(8, 3.2), layout="constrained")
+    fleets = results.groupby("core_count")
+    for index, (core_count, fleet) in enumerate(fleets, start=1):
+        axes = figure.add_subplot(1, len(fleets), index, title=f"{core_count}-core servers")
+        counts, first = sorted(set(fleet.server_count)), fleet.iloc[0]
+        linear_rates = [count * first.tokens_per_s / first.server_count for count in counts]
+        axes.plot(counts, linear_rates, "--", color="gray", label="Linear")
+        for link_gbps, rows in fleet.groupby("link_gbps"):
+            axes.plot(rows.server_count, rows.tokens_per_s, "o-", label=f"{link_gbps} Gbps")
+        axes.set(xlabel="Servers", ylabel="Tokens a second", xticks=counts, xlim=0, ylim=0)
+        axes.yaxis.set_major_formatter(StrMethodFormatter("{x:,.0f}"))
+        axes.legend()
     with matplotlib.rc_context({"svg.fonttype": "none"}):
         figure.savefig(options.output, metadata={"Date": None})
 

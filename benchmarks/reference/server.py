@@ -26,12 +26,17 @@ def run_server(options: Namespace) -> None:
         node.start_processes()
         start = observation.wait_for_value(observer, plan.START_KEY, plan.RunStart)
         end = pool.submit(observation.wait_for_value, observer, plan.END_KEY, bool)
+        outage = plan.plan_outages(options, start).get(name)
 
         def wait_for_end(time_s: float | None) -> bool:
             return bool(wait([end], None if time_s is None else start.unix_s + time_s - time.time()).done)
 
         def run_node_until(time_s: float | None, initial_usage: ResourceUsage) -> None:
             start_s = time.monotonic()
+            if outage is not None and outage.kind == "freeze":
+                wait_for_end(outage.stop_s)
+                with node.freeze_processes():
+                    wait_for_end(outage.restart_s)
             wait_for_end(time_s)
             usage = node.read_usage()
             report = {
@@ -45,15 +50,8 @@ def run_server(options: Namespace) -> None:
             }
             observation.send_report(observer, report)
 
-        outage = plan.plan_outages(options, start).get(name)
-        if outage is None or time.time() > start.unix_s + outage.restart_s:
+        if outage is None or outage.kind == "freeze" or time.time() > start.unix_s + outage.restart_s:
             run_node_until(None, node.read_usage())
-        elif outage.kind == "freeze":
-            initial_usage = node.read_usage()
-            wait_for_end(outage.stop_s)
-            with node.freeze_processes():
-                wait_for_end(outage.restart_s)
-            run_node_until(None, initial_usage)
         else:
             run_node_until(outage.stop_s, node.read_usage())
             if not wait_for_end(outage.restart_s):

@@ -96,13 +96,9 @@ def _estimate_exchange_s(config: JobConfig, stage: "StageCosts", link: Link) -> 
     spare_ratio = config.target_holder_count / config.leading_holder_count - 1
     spare_s = max(0, link.estimate_transfer_s(spare_ratio * stage.sum_bytes) - stage.update_s)
     size = _compute_exchanged_bytes(config, stage)
-    compute_s = stage.pieces_s + stage.sums_s + size / TRANSPORT_BYTES_PER_S
-    first_piece_s = stage.pieces_s / config.data_parallel_size
-    return (
-        max(compute_s, first_piece_s + link.estimate_transfer_s(size) / EXCHANGE_EFFICIENCY)
-        + link.round_trip_s
-        + spare_s
-    )
+    # Between machines of unequal speeds, the measured transfer adds its whole duration to the compute time.
+    transfer_s = max(size / TRANSPORT_BYTES_PER_S, link.estimate_transfer_s(size) / EXCHANGE_EFFICIENCY)
+    return stage.pieces_s + stage.sums_s + transfer_s + link.round_trip_s + spare_s
 
 
 def _list_received_bytes(workload: Workload) -> list[float]:
