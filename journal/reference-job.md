@@ -69,8 +69,8 @@ the best, median and worst of 16 machines, and 7.4 ms on the median of 20 others
 
 ## Open
 
-- Four shards with 12,288 tokens take 1.85 s at 10 Gbps and 2.55 s at 1 Gbps, where the wire adds only 0.3 s. At 1 Gbps, some holder
-  replaced its gradient sources in most steps. No trace covers that.
+- Four shards with 12,288 tokens take 1.85 s at 10 Gbps and 2.55 s at 1 Gbps, where the wire adds only 0.3 s. After step 2, twelve
+  holders replaced their gradient sources 33 times at 1 Gbps, and 4 times at 10. No trace covers that.
 - The first step takes 5 to 9 s on two stages. Each stage packs its int8 weights and faults in its buffers during that step.
 - All three 1,024-token runs stalled 2.5 s in step 33, four or five steps after the drains and the export made 107 to 155 holders write
   a checkpoint within 8 s. That was a coincidence: `export-stall.md` has the cause and the fix.
