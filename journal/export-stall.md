@@ -46,10 +46,17 @@ The host's load average was 50 to 130, and steps without a copy varied as much a
 each, the hold was worse: a stall of 1.49 against 0.57 s, migrations of 20 against 11 s, and an export of 29 against 13 s. There, four
 processes wrote 3 GiB in 1.5 s with `O_DIRECT`, and in 0.7 s without.
 
+## Why exports took 56 to 109 s
+
+The receiving machine was the limit, in the one trace that covers a download: ten seconds of the 56 s export. The sources whose requests and responses could be paired answered in a
+median of 0.1 to 0.3 ms, and one in 1.7 ms, so a slow holder was a wrong guess. Most sent 10 to 25 MB/s. Their sum stayed between 174 and
+233 MB/s for eight seconds, while several stages finished. At 200 MB/s, 7.9 GB take 40 s. That machine had four cores for eight download
+processes, the feed, the recorder and its network's tunnels.
+
 ## Open
 
-- The exports of 56 to 109 s. With 24 sources on one host, each download process spent 4.9 of 7 s in `pwrite`, with 0.6 s of CPU.
-  The fleet's disks showed no such limit. Two sources that also computed shards gave 80 MB/s a stage. A slow last holder remains a candidate.
+- Whether that machine's cores or its tunnels gave the 200 MB/s, and why other exports took twice as long. With 24 sources on one host,
+  each download process spent 4.9 of 7 s in `pwrite`, but the fleet's disks showed no such limit.
 - The 0.57 s above was a new holder's first step with a shard, whose forward passes took 738 ms against 327. Its leaver had retired
   0.5 s after the promotion. Keeping the leaver for that step was not tried. The steps during the copies and the export stalled up to 0.35 s.
 - The migrations of 61 and 82 s were both to one machine. It received 19 MB/s in both, from the holders of different stages, and in
