@@ -36,14 +36,18 @@ class ValidationExecutor(TorchStageExecutor):
         super().__init__(config, stage, revision_number=manifest.revision or 0)
 
     def prepare(self) -> None:
+        """Also fault in the memory for `load`, so that the pin lasts only as long as a plain copy."""
         self._build()
+        for parameter in self.module.parameters():
+            parameter.data = torch.zeros(parameter.shape, dtype=parameter.dtype)
 
     def load(self, image: StateImage) -> None:
         """Copy the weights, so that training can reuse the memory of `image`."""
-        super().load(image)
         module = self.module
-        for parameter in module.parameters():
-            parameter.data = parameter.data.clone()
+        own_tensors = {parameter: parameter.data for parameter in module.parameters()}
+        super().load(image)
+        for parameter, tensor in own_tensors.items():
+            parameter.data = tensor.copy_(parameter.data)
         (module.get_root() if isinstance(module, ModuleStage) else module).eval()
 
     def begin_step(self, spec: StepSpec, batch: Buffer) -> None:

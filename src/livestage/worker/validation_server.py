@@ -22,6 +22,8 @@ from livestage.protocol.validation import (
 from livestage.transfer.pins import PIN_LEASE_S
 from livestage.worker.machine import WorkerMachine
 
+_NO_SESSION_ERROR = "it has restarted, changed its stage or revision, or needed the memory of the pin"
+
 
 @dataclass(eq=False)
 class _Session:
@@ -48,7 +50,7 @@ class ValidationServer:
         if session is not None and session.peer != peer:
             send_response(ValidationOutcome.BUSY, f"it runs the validation of {session.peer}")
         elif session is None:
-            send_response(ValidationOutcome.INTERRUPTED, "it has restarted, or changed its stage or revision")
+            send_response(ValidationOutcome.INTERRUPTED, _NO_SESSION_ERROR)
         elif request.call is ValidationCall.CLOSE:
             self._close_session()
             send_response(ValidationOutcome.SUCCESS)
@@ -109,10 +111,10 @@ class ValidationServer:
 
         def handle_error(error: Exception) -> None:
             session.running_request = None
-            is_final = type(error) is ModelError
-            send_response(
-                ValidationOutcome.MODEL_ERROR if is_final else ValidationOutcome.INTERRUPTED, str(error)
+            outcome = (
+                ValidationOutcome.MODEL_ERROR if type(error) is ModelError else ValidationOutcome.INTERRUPTED
             )
+            send_response(outcome, str(error) if session is self._session else _NO_SESSION_ERROR)
             error.__traceback__ = error.__context__ = None  # The frames can refer to an image.
 
         session.running_request = request
