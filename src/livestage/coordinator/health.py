@@ -331,12 +331,9 @@ def _check_workers(facts: ClusterFacts) -> Iterator[Condition]:
     possible_count = min(configured_count, len(facts.workers) // len(facts.stages))
     reduced = [stage for stage in facts.stages if QUORUM_SIZE <= len(stage.holders) < possible_count]
     if reduced:
-        indexes = tuple(stage.stage for stage in reduced)
-        names = format_stages(indexes)
+        names = format_stages([stage.stage for stage in reduced])
         message = f"Fewer than the configured {configured_count} holders are live in {names}."
-        yield Condition(
-            Kind.LOW_REDUNDANCY, WARNING, message, _get_replacement_advice(facts, reduced), indexes
-        )
+        yield Condition(Kind.LOW_REDUNDANCY, WARNING, message, _get_replacement_advice(facts, reduced))
     if faulty := [worker for worker in facts.workers if worker.is_live and worker.problem]:
         others = f" {len(faulty) - 1} more have a problem." if len(faulty) > 1 else ""
         message = f"{faulty[0].name} has a problem: {faulty[0].problem}.{others}"

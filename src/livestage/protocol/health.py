@@ -63,7 +63,7 @@ class Condition(Struct, frozen=True):
     advice: str | None
     """What the operator should do, if anything."""
     stages: tuple[int, ...] = ()
-    """Those that halt the job, or lack holders."""
+    """Those for which the job is halted or degraded."""
 
 
 class StopAssessment(Struct, frozen=True):
