@@ -24,12 +24,20 @@ def count_stuck_incidents(run):
 
 def test_slow_and_flapping_holders_cause_no_stall_and_no_repeated_copy(tmp_path):
     def run_body(run):
+        def count_demotions():
+            return sum(event["role"] == "learner" for event in run.read_events(owner, "role_changed"))
+
         owner = run.get_holders(1)[0]
         with run.require_no_stall():
             for duration_s, direction in [(0.5, "both"), (2, "in"), (4, "both"), (2, "out"), (4, "in")] * 2:
                 run.inject_event("drop_packets", [owner], duration_s=duration_s, direction=direction)
                 time.sleep(1)
-        assert len([e for e in run.read_events(owner, "role_changed") if e["role"] == "learner"]) >= 3
+            # On a loaded host, the next drop can precede a promotion, and then causes no demotion.
+            for _ in range(3 - count_demotions()):
+                run.wait_until(lambda: owner in run.get_holders(1), "the promotion", PLANNED_STALL_LIMIT_S)
+                run.inject_event("drop_packets", [owner], duration_s=4, direction="both")
+                time.sleep(1)
+        run.wait_until(lambda: count_demotions() >= 3, "three demotions")
         assert run.read_events(owner, "copy_started") == []
         assert count_copies(run) <= 1
         run.wait_for_steady_state()
