@@ -4,6 +4,7 @@ The first write to a page costs several times as much as copying it, so a step a
 """
 
 import functools
+import warnings
 import weakref
 
 import numpy as np
@@ -31,8 +32,9 @@ class ImageBuffer:
         self.layout = layout
         self.capacity = len(region) // torch.float32.itemsize * torch.float32.itemsize
         self._region = region
-        # Unlike from_numpy, DLPack accepts read-only memory. A published image is never written.
-        self._storage = torch.utils.dlpack.from_dlpack(np.frombuffer(region, np.uint8, self.capacity))
+        # A published image is read-only, and never written. DLPack would need NumPy 2.1 for that.
+        with warnings.catch_warnings(action="ignore", category=UserWarning):
+            self._storage = torch.from_numpy(np.frombuffer(region, np.uint8, self.capacity))
         self.floats = self._storage.view(torch.float32)
         self._tensors: dict[TensorEntry, torch.Tensor] = {}
         self._export: weakref.ref[object] | None = None
