@@ -34,7 +34,9 @@ class LayerModel(PipelineModel):
 
 def create_step_function(family: str) -> Callable[[], object]:
     """The step has one stage and the default microbatch count, and includes the guards and the digest."""
-    config = JobConfig(name="layers", model=f"{__name__}:LayerModel", stage_count=1, options={"family": family})
+    config = JobConfig(
+        name="layers", model=f"{__name__}:LayerModel", stage_count=1, options={"family": family}
+    )
     executor = TorchStageExecutor(config, 0)
     executor.initialize()
     example = ExampleStep.create(LayerModel(family).create_example_batch(), config.microbatch_count)

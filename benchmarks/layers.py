@@ -99,7 +99,10 @@ def main() -> None:
                 for _ in range(arguments.rounds)
             ]
             stock_passes, stock_step, passes, step = map(min, zip(*rounds, strict=True))
-            print(f"{family:<18}{stock_passes:>14.1f}{passes:>16.1f}{stock_step:>12.1f}{step:>16.1f}", flush=True)
+            print(
+                f"{family:<18}{stock_passes:>14.1f}{passes:>16.1f}{stock_step:>12.1f}{step:>16.1f}",
+                flush=True,
+            )
 
 
 if __name__ == "__main__":

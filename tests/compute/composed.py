@@ -111,7 +111,8 @@ def assert_restarts_keep_the_bits(job, batches, directory):
         images = [executor.capture() for executor in disturbed.executors]
         path = disturbed.export(directory / "state.safetensors", full_state=True)
         disturbed.run_step(batches[index - 1])
-        disturbed.run_passes(disturbed.create_spec(batch), batch)
+        if job.data_parallel_size == 1:
+            disturbed.run_passes(disturbed.create_spec(batch), batch)
         disturbed.step -= 1
         for executor, image in zip(disturbed.executors, images, strict=True):
             assert describe_state(image.data) == image.descriptor

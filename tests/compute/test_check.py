@@ -17,6 +17,8 @@ def test_command_reports_shapes_sizes_and_estimates(tmp_path, capsys):
     report = json.loads(capsys.readouterr().out)
     assert report["stages"][0]["output_shapes"][1:4] == ["F32[3, 5, 12]", "I64[3, 5]", "BOOL[3, 5, 1]"]
     assert report["estimate"]["period_s"] == 60
+    for stage in report["stages"]:
+        assert stage["peak_memory_bytes"] > stage["peak_disk_bytes"] > 2 * stage["state_bytes"]
     with pytest.raises(SystemExit, match="0"):
         main(["check", str(tmp_path / "job.toml")])
     assert "features: F32[rows, any, 4]" in capsys.readouterr().out

@@ -122,7 +122,7 @@ def test_split_builds_only_the_requested_stage():
 def test_job_starts_from_plain_pytorch_weights(tmp_path):
     job = replace(create_job("Stochastic"), initial_snapshot=str(tmp_path / "initial.safetensors"))
     weights = dict(load_model(job).build_unsplit().state_dict())
-    safetensors.torch.save_file(weights, job.initial_snapshot)
+    safetensors.torch.save_file(weights | {"3.attention.mask": torch.ones(2, 2)}, job.initial_snapshot)
     manifest, pipeline = build_manifest(job), LocalPipeline(job)
     torch.testing.assert_close(pipeline.load_weights(tmp_path), weights, rtol=0, atol=0)
     assert create_initial_image(manifest, 1).data == pipeline.executors[1].capture().data
@@ -132,7 +132,7 @@ def test_job_starts_from_plain_pytorch_weights(tmp_path):
     with pytest.raises(InvalidInputError, match="version 0 of stage 1"):
         create_initial_image(manifest, 1, other_path)
     for changed, message in [
-        (weights | {"extra": torch.ones(1)}, r"tensors that the model lacks: \['extra'\]"),
+        (weights | {"99.bias": torch.ones(1)}, r"tensors that the model lacks: \['99.bias'\]"),
         (weights | {"3.bias": torch.ones(2)}, r"'3.bias' is F32 \[2\], expected F32 \[12\]"),
         ({name: tensor for name, tensor in weights.items() if name != "3.bias"}, "no tensor '3.bias'"),
     ]:

@@ -7,7 +7,13 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 from msgspec.structs import asdict, replace
 
-from livestage.cli.fleet_estimate import FleetEstimate, Link, Workload, estimate_fleet
+from livestage.cli.fleet_estimate import (
+    FleetEstimate,
+    Link,
+    Workload,
+    estimate_fleet,
+    estimate_peak_disk_bytes,
+)
 from livestage.cli.options import JsonOption
 from livestage.cli.output import create_progress_bar, print_json
 from livestage.protocol.errors import InvalidInputError
@@ -54,7 +60,7 @@ def check_job(
             advice = create_advice(profile, link, step_period_s, server_range, lambda: progress.advance(task))
     config = replace(config, microbatch_count=profile.microbatch_count)
     workload = Workload(config, profile.row_count, profile.batch_bytes, profile.stages)
-    estimate = estimate_fleet(workload, link, step_period_s)
+    estimate, disk_sizes = estimate_fleet(workload, link, step_period_s), estimate_peak_disk_bytes(workload)
     if is_json:
         reason = profile.manifest.single_microbatch_reason
         print_json(
@@ -64,13 +70,16 @@ def check_job(
                 "single_microbatch_reason": reason if isinstance(reason, str) else None,
                 "microbatch_effect": profile.microbatch_effect,
                 "stage_layers": profile.manifest.config.stage_layers or None,
-                "stages": profile.stages,
+                "stages": [
+                    asdict(stage) | {"peak_disk_bytes": size}
+                    for stage, size in zip(profile.stages, disk_sizes, strict=True)
+                ],
                 "estimate": estimate,
                 **asdict(advice),
             }
         )
     else:
-        _print_report(profile, estimate, link)
+        _print_report(profile, estimate, disk_sizes, link)
         if step_period_s:
             _print_largest_batch(advice, step_period_s)
         if server_range is not None:
@@ -96,7 +105,7 @@ def _resolve_server_range(
     return min_servers, servers
 
 
-def _print_report(profile: "JobProfile", estimate: FleetEstimate, link: Link) -> None:
+def _print_report(profile: "JobProfile", estimate: FleetEstimate, disk_sizes: list[int], link: Link) -> None:
     from rich.filesize import decimal
 
     print(f"{profile.manifest.config.name}: the model runs, is deterministic and uses portable operators.\n")
@@ -106,10 +115,11 @@ def _print_report(profile: "JobProfile", estimate: FleetEstimate, link: Link) ->
     for name, schema in profile.manifest.batch_schema.items():
         sizes = ["rows", *("any" if size is None else str(size) for size in schema.row_shape)]
         print(f"  {name}: {schema.dtype}[{', '.join(sizes)}]")
-    print(f"\n{'stage':>5}  {'state':>10}  {'activations':>11}  {'compute':>10}  output per microbatch")
+    print("\nstage       state  peak memory   peak disk  activations     compute  output per microbatch")
     for index, stage in enumerate(profile.stages):
         print(
-            f"{index:>5}  {decimal(stage.state_bytes):>10}  {decimal(stage.activation_bytes):>11}  "
+            f"{index:>5}  {decimal(stage.state_bytes):>10}  {decimal(stage.peak_memory_bytes):>11}  "
+            f"{decimal(disk_sizes[index]):>10}  {decimal(stage.activation_bytes):>11}  "
             f"{stage.compute_s * 1000:>7.1f} ms  {', '.join(stage.output_shapes) or 'loss'}"
         )
     if stage_layers := profile.manifest.config.stage_layers:

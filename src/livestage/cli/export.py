@@ -23,6 +23,9 @@ def export_snapshot(
     full_state: Annotated[
         bool, typer.Option("--full-state", help="Add the optimizer state, to recover or continue from.")
     ] = False,
+    is_pretrained: Annotated[
+        bool, typer.Option("--pretrained", help="Write a new directory for from_pretrained of transformers.")
+    ] = False,
     every_s: Annotated[
         float | None,
         typer.Option("--every", min=1, metavar="SECONDS", help="Keep taking full-state snapshots."),
@@ -43,6 +46,9 @@ def export_snapshot(
 
     from livestage.client import export
 
+    if is_pretrained and (full_state or every_s or keep_count):
+        raise typer.BadParameter("--pretrained excludes --full-state, --every and --keep")
+
     def export_once() -> None:
         with create_progress_bar(DownloadColumn(), TransferSpeedColumn()) as progress:
             task = progress.add_task("Exporting", total=None)
@@ -50,11 +56,17 @@ def export_snapshot(
             def show_progress(received_bytes: int, total_bytes: int) -> None:
                 progress.update(task, completed=received_bytes, total=total_bytes)
 
-            if every_s is None and keep_count is None:
-                path = output
-                step = export.export_snapshot(
-                    client, output, full_state=full_state, timeout_s=timeout_s, on_progress=show_progress
+            def export_file(path: Path) -> int:
+                return export.export_snapshot(
+                    client, path, full_state=full_state, timeout_s=timeout_s, on_progress=show_progress
                 )
+
+            if is_pretrained:
+                from livestage.compute.pretrained import export_pretrained
+
+                step, path = export_pretrained(client.get_current_manifest(), output, export_file), output
+            elif every_s is None and keep_count is None:
+                step, path = export_file(output), output
             else:
                 step, path = export.export_with_retention(
                     client,
@@ -63,10 +75,11 @@ def export_snapshot(
                     timeout_s=timeout_s,
                     on_progress=show_progress,
                 )
+        size = sum(item.stat().st_size for item in (path.iterdir() if is_pretrained else [path]))
         if is_json:
-            print_json({"step": step, "path": str(path), "bytes": path.stat().st_size})
+            print_json({"step": step, "path": str(path), "bytes": size})
         else:
-            print(f"Exported step {step} to {path} ({path.stat().st_size / 1e6:.1f} MB)", flush=True)
+            print(f"Exported step {step} to {path} ({size / 1e6:.1f} MB)", flush=True)
 
     with create_client(config) as client:
         run_periodically(export_once, every_s)

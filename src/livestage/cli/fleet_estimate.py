@@ -112,6 +112,25 @@ def _list_received_bytes(workload: Workload) -> list[float]:
     ]
 
 
+def _list_record_bytes(workload: Workload) -> list[float]:
+    """The record of a sharded step has the sums."""
+    if workload.config.data_parallel_size > 1:
+        return [max(1, stage.sum_bytes) for stage in workload.stages]
+    return [max(1, size) for size in _list_received_bytes(workload)]
+
+
+def estimate_peak_disk_bytes(workload: Workload) -> list[int]:
+    """By stage: two checkpoints, the step records that a holder keeps for a learner, and the newest ones."""
+    from livestage.worker.record_store import LEARNER_RETENTION_FACTOR, get_retained_bytes
+
+    return [
+        2 * stage.state_bytes
+        + LEARNER_RETENTION_FACTOR * get_retained_bytes(stage.state_bytes)
+        + round((workload.config.max_lag_steps + 1) * record_bytes)
+        for stage, record_bytes in zip(workload.stages, _list_record_bytes(workload), strict=True)
+    ]
+
+
 def estimate_fleet(workload: Workload, link: Link, step_period_s: float) -> FleetEstimate:
     from livestage.worker.checkpoint_schedule import MAX_REPLAY_STEPS, RECORD_BYTES_FACTOR, compute_interval_s
     from livestage.worker.record_store import MIN_RETAINED_BYTES
@@ -119,9 +138,8 @@ def estimate_fleet(workload: Workload, link: Link, step_period_s: float) -> Flee
     step_s, is_sharded = estimate_step_s(workload, link), workload.config.data_parallel_size > 1
     period_s = max(step_s, step_period_s)
     migrations_s, disk_bytes = [], []
-    for stage, received_bytes in zip(workload.stages, _list_received_bytes(workload), strict=True):
-        # The record of a sharded step has the sums, and its replay is only the update.
-        record_bytes = max(1, stage.sum_bytes if is_sharded else received_bytes)
+    for stage, record_bytes in zip(workload.stages, _list_record_bytes(workload), strict=True):
+        # The replay of a sharded step is only the update.
         replay_s = stage.update_s if is_sharded else stage.compute_s
         # The copy gets the link time that the records leave. Replay then gains on training in its idle time.
         link_share, utilization = link.estimate_transfer_s(record_bytes) / period_s, replay_s / period_s

@@ -47,6 +47,7 @@ _CLIPPING_HISTORY_STEPS = 7
 
 def construct_model(config: JobConfig) -> PipelineModel:
     """Like `load_model`, but a constructor that draws random numbers gets the same ones in every process."""
+    torch.compiler.set_stance("force_eager")  # The kernels of `torch.compile` depend on the CPU.
     with MODEL_CODE_LOCK:
         load_model(config)  # An import may draw random numbers too, but only the first time.
         with seed_generators(derive_seed(config, Phase.CONSTRUCT)):

@@ -16,11 +16,12 @@ from livestage.compute.guards.global_variables import GlobalVariables
 from livestage.compute.model import PipelineModel, load_model
 from livestage.compute.numerics import NUMERICS_PROFILE, activate_profile, compute_fingerprint, get_core_count
 from livestage.compute.partition.planning import resolve_stage_layers
-from livestage.compute.sources import compute_code_digest as compute_code_digest
 from livestage.compute.sources import (
+    MODEL_CODE_PROBE,
     describe_library,
     find_libraries,
 )
+from livestage.compute.sources import compute_code_digest as compute_code_digest
 from livestage.compute.step.losses import UnsplittableError
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.job import JobConfig, JobManifest
@@ -30,7 +31,6 @@ from livestage.storage.snapshots import SnapshotReader
 
 EXECUTOR_VERSION = "1"
 """Changes whenever the executor gives other bits for the same model, operators and `StepSpec`."""
-MODEL_CODE_PROBE = "model_code"
 LIBRARY_PROBE_PREFIX = "library "
 _MAX_REPORTED_DIFFERENCES = 8
 

@@ -3,6 +3,7 @@
 import abc
 import bisect
 import contextlib
+import functools
 import importlib
 import inspect
 from collections import OrderedDict
@@ -16,6 +17,7 @@ from torch import nn
 from livestage.compute.guards.global_flags import lock_profile
 from livestage.compute.guards.host_inputs import LoadingInputs
 from livestage.compute.guards.interception import rebind_imported_functions
+from livestage.compute.partition.outline import unsplit_builders
 from livestage.compute.partition.stage import build_module_stage
 from livestage.compute.partition.tied_parameters import ParameterUse, tie_parameters
 from livestage.protocol.errors import InvalidInputError
@@ -44,8 +46,11 @@ class PipelineModel(abc.ABC):
     """Batch tensor name to the dimensions, besides the rows in dimension 0, that may vary between batches."""
     source_modules: ClassVar[Sequence[str]] = ()
     """Modules and packages that the model code digest covers. Default: the class's top-level package."""
-    snapshot_names: ClassVar[Mapping[str, str]] = {}
-    """A `state_dict` key that `initial_snapshot` may lack, to the stored tensor that then replaces it."""
+    snapshot_names: ClassVar[Mapping[str, str | None]] = {}
+    """A `state_dict` key that `initial_snapshot` may lack, to the stored tensor that then replaces it.
+
+    With `None`, the tensor keeps the value with which it was built.
+    """
 
     @abc.abstractmethod
     def build_stage(self, stage: int, stage_count: int) -> nn.Module:
@@ -166,6 +171,7 @@ def split_sequential(
     )
     _check_no_shared_buffers(named_layers, modules)
     module = StageSequential(modules)
+    unsplit_builders[module] = functools.partial(_build_unsplit_sequence, dict(named_layers) | modules)
     module.unpacks_tuples = not isinstance(layers, nn.Sequential)
     uses = (
         ParameterUse(bisect.bisect_right(boundaries, index), name, owner, parameter)
@@ -189,6 +195,15 @@ def _check_no_shared_buffers(named_layers: list[tuple[str, Any]], modules: Mappi
             for name, tensor in layer.state_dict(prefix=f"{prefix}.", keep_vars=True).items():
                 if id(tensor) in own_names and not isinstance(tensor, nn.Parameter):
                     raise create_tied_weights_error(own_names[id(tensor)], name)
+
+
+def _build_unsplit_sequence(layers: Mapping[str, Any]) -> nn.Module:
+    with torch.device("meta"):
+        return StageSequential(
+            OrderedDict(
+                (name, item if isinstance(item, nn.Module) else item()) for name, item in layers.items()
+            )
+        )
 
 
 def create_tied_weights_error(first_name: str, second_name: str) -> InvalidInputError:

@@ -13,6 +13,8 @@ from livestage.compute.model import PipelineModel
 from livestage.protocol.digests import compute_secure_digest
 from livestage.protocol.errors import InvalidInputError
 
+MODEL_CODE_PROBE = "model_code"
+"""The key of the code digest in a manifest's fingerprint."""
 _UNLISTED_PACKAGES = frozenset({"torch", "livestage", "__main__", *sys.stdlib_module_names})
 """The fingerprint covers these with probes of its own."""
 

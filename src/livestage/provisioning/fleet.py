@@ -33,7 +33,7 @@ from livestage.provisioning.fleet_config import (
     validate_fleet,
 )
 from livestage.storage.files import LocalFileSystem, lock_directory, sync_paths
-from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE
+from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE, SnapshotReader
 from livestage.transport.certificates import CertificateAuthority, get_tls_paths
 
 __all__ = [
@@ -258,7 +258,8 @@ class _NodeWriter:
         name = coordinator.name
         directory = self._create_node_directory(name)
         if (initial_snapshot := self._manifest.config.initial_snapshot) is not None:
-            shutil.copyfile(initial_snapshot, directory / INITIAL_SNAPSHOT_FILE)  # Replay needs it.
+            with SnapshotReader(Path(initial_snapshot)) as reader:
+                reader.copy_to_file(directory / INITIAL_SNAPSHOT_FILE)  # Replay needs it.
         if self._fleet.has_own_etcd:
             members, data_directory = self._fleet.coordinators, f"{self._get_data_directory(name)}-etcd"
             store = write_etcd_config(directory, coordinator, members, self._manifest.job_id, data_directory)

@@ -6,6 +6,7 @@ is reused.
 
 import ctypes
 import os
+from pathlib import Path
 
 from livestage.protocol.digests import Buffer
 
@@ -60,6 +61,15 @@ def release_freed_memory() -> None:
     """Return the memory that `retain_freed_memory` keeps to the kernel."""
     if (malloc_trim := getattr(ctypes.CDLL(None), "malloc_trim", None)) is not None:
         malloc_trim(ctypes.c_size_t(0))
+
+
+def reset_peak_memory() -> None:
+    """Make the current resident size this process's peak."""
+    Path("/proc/self/clear_refs").write_text("5")
+
+
+def read_peak_memory_bytes() -> int:
+    return 1024 * int(Path("/proc/self/status").read_text().partition("VmHWM:")[2].split()[0])
 
 
 def copy_bytes(target: memoryview, source: Buffer) -> None:

@@ -7,9 +7,12 @@ The safetensors library cannot write a file piece by piece, and orders the metad
 module writes the header itself. The library validates every file that is read.
 """
 
+import io
 import json
+import mmap
 import os
 import secrets
+import shutil
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Annotated, Any, Self
@@ -102,15 +105,19 @@ def plan_snapshot(
             "data_offsets": [offset, offset + entry.size],
         }
         offset += entry.size
+    ranges = [(stage, trailers[stage].layout.ranges[entry]) for stage, entry, _ in tensors]
+    return _encode_header(header), ranges
+
+
+def _encode_header(header: dict[str, Any]) -> bytes:
     encoded = msgspec.json.encode(header)
     encoded += b" " * (-len(encoded) % _LENGTH_SIZE)
     if len(encoded) > MAX_HEADER_BYTES:
         raise InvalidInputError(
-            f"the snapshot's header has {len(encoded)} bytes for {len(tensors)} tensors, "
+            f"the snapshot's header has {len(encoded)} bytes for {len(header)} entries, "
             f"but safetensors reads at most {MAX_HEADER_BYTES}"
         )
-    ranges = [(stage, trailers[stage].layout.ranges[entry]) for stage, entry, _ in tensors]
-    return len(encoded).to_bytes(_LENGTH_SIZE, "little") + encoded, ranges
+    return len(encoded).to_bytes(_LENGTH_SIZE, "little") + encoded
 
 
 def _write_file(path: Path, parts: Sequence[Buffer]) -> None:
@@ -124,33 +131,71 @@ def _write_file(path: Path, parts: Sequence[Buffer]) -> None:
         file_system.delete(temporary_name)
 
 
+class _ShardIndex(Struct):
+    weight_map: Annotated[dict[str, str], Meta(min_length=1)]
+
+
+def _list_tensor_files(path: Path) -> list[Path]:
+    """A directory has the layout of `save_pretrained`."""
+    if not path.is_dir():
+        return [path]
+    single_path, index_path = path / "model.safetensors", path / "model.safetensors.index.json"
+    if single_path.exists():
+        return [single_path]
+    if not index_path.exists():
+        raise ValueError(f"it lacks {single_path.name} and {index_path.name}; write it with save_pretrained")
+    names = msgspec.json.decode(index_path.read_bytes(), type=_ShardIndex).weight_map.values()
+    return [path / name for name in sorted(set(names))]
+
+
 class SnapshotReader:
-    """Reads a snapshot, or any other safetensors file, one tensor or one stage at a time."""
+    """Reads a snapshot, or any other safetensors file or directory, one tensor or one stage at a time."""
 
     def __init__(self, path: Path) -> None:
         self.path = path
         try:
-            with safetensors.safe_open(path, framework="numpy") as validated:
-                metadata: dict[str, str] = validated.metadata() or {}
+            self.paths = _list_tensor_files(path)
+            for file_path in self.paths:
+                with safetensors.safe_open(file_path, framework="numpy") as validated:
+                    metadata: dict[str, str] = validated.metadata() or {}
             self.step = int(metadata["step"]) if _VERSION_KEY in metadata else None
             """`None` for a file that another program wrote."""
             version = metadata.get(_VERSION_KEY, str(SNAPSHOT_FORMAT_VERSION))
             if version != str(SNAPSHOT_FORMAT_VERSION):
                 raise ValueError(f"format version is {version}, expected {SNAPSHOT_FORMAT_VERSION}")
             self._stages = msgspec.json.decode(metadata.get(_STAGES_KEY, "[]"), type=list[_StageMetadata])
-            self._file = path.open("rb")
+            self._files = [file_path.open("rb") for file_path in self.paths]
         except (OSError, safetensors.SafetensorError, KeyError, ValueError, msgspec.DecodeError) as error:
             raise InvalidInputError(f"snapshot {str(path)!r} cannot be read: {error}") from error
-        header_length = int.from_bytes(self._file.read(_LENGTH_SIZE), "little")
-        self._tensors: dict[str, Any] = json.loads(self._file.read(header_length))
-        self._tensors.pop("__metadata__", None)
-        self._data_offset = _LENGTH_SIZE + header_length
+        self._tensors: dict[str, Any] = {}
+        self._sources: dict[str, tuple[io.BufferedReader, int]] = {}
+        """Each tensor's file, and the offset of that file's data."""
+        for file in self._files:
+            header = json.loads(file.read(int.from_bytes(file.read(_LENGTH_SIZE), "little")))
+            header.pop("__metadata__", None)
+            self._tensors |= header
+            self._sources |= dict.fromkeys(header, (file, file.tell()))
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *exception: object) -> None:
-        self._file.close()
+        for file in self._files:
+            file.close()
+
+    def copy_to_file(self, path: Path) -> None:
+        """Write one file with the tensors of all of `paths`."""
+        if len(self.paths) == 1:
+            shutil.copyfile(self.paths[0], path)
+            return
+        maps = {file: memoryview(mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)) for file in self._files}
+        header, parts, offset = {}, [], 0
+        for name, stored in self._tensors.items():
+            (file, data_offset), (start, stop) = self._sources[name], stored["data_offsets"]
+            header[name] = stored | {"data_offsets": [offset, offset + stop - start]}
+            parts.append(maps[file][data_offset + start : data_offset + stop])
+            offset += stop - start
+        _write_file(path, [_encode_header(header), *parts])
 
     @property
     def is_full_state(self) -> bool:
@@ -202,9 +247,10 @@ class SnapshotReader:
         if (stored["dtype"], tuple(stored["shape"])) != (entry.dtype, entry.shape):
             raise InvalidInputError(
                 f"snapshot {str(self.path)!r}: tensor {name!r} is {stored['dtype']} {stored['shape']}, "
-                f"expected {entry.dtype} {list(entry.shape)}"
+                f"expected {entry.dtype} {list(entry.shape)}; build the model with the stored sizes"
             )
-        self._file.seek(self._data_offset + stored["data_offsets"][0], os.SEEK_SET)
+        self._file, data_offset = self._sources[name]
+        self._file.seek(data_offset + stored["data_offsets"][0], os.SEEK_SET)
 
     def _read_exactly(self, entry: TensorEntry, target: memoryview) -> None:
         if self._file.readinto(target) != len(target):
@@ -260,7 +306,7 @@ class SnapshotReader:
         if any(entry.dtype not in DTYPE_SIZES for entry in metadata.tensors):
             raise CorruptDataError(f"snapshot {str(self.path)!r}: stage {stage} lists an unknown dtype")
         layout = StateLayout(metadata.tensors)
-        if sum(entry.size for entry in layout.entries) > os.fstat(self._file.fileno()).st_size:
+        if sum(entry.size for entry in layout.entries) > os.fstat(self._files[0].fileno()).st_size:
             raise CorruptDataError(f"snapshot {str(self.path)!r}: stage {stage} is larger than the file")
         return StateTrailer(layout, metadata.values)
 

@@ -23,9 +23,11 @@ from livestage.protocol.digests import Buffer, compute_stream_digest
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig, JobManifest
 from livestage.protocol.schedule import get_max_microbatch_count, get_microbatch_rows, get_shard_microbatches
-from livestage.storage.memory import release_freed_memory
+from livestage.storage.memory import read_peak_memory_bytes, release_freed_memory, reset_peak_memory
 
 _MAX_COMPARED_MICROBATCH_COUNT = 16
+_WORKER_PROCESS_BYTES = 100_000_000
+"""A worker without its executor."""
 
 
 def profile_job(config: JobConfig, on_progress: Callable[[], None] = lambda: None) -> JobProfile:
@@ -36,7 +38,8 @@ def profile_job(config: JobConfig, on_progress: Callable[[], None] = lambda: Non
     example = ExampleStep.create(model.create_example_batch(), microbatch_count).apply_config(
         config, max(stage.state_bytes for stage in manifest.stages)
     )
-    payloads: list[Buffer] = [b""] * example.spec.microbatch_count
+    count = example.spec.microbatch_count
+    payloads: list[list[Buffer]] = [[b""] * count, [b""] * count]
     stages = []
     for stage in range(config.stage_count):
         with report_model_errors(f"stage {stage}"):
@@ -46,24 +49,26 @@ def profile_job(config: JobConfig, on_progress: Callable[[], None] = lambda: Non
         release_freed_memory()
         on_progress()
     with report_model_errors("the whole example batch as one microbatch"):
-        compared_count = min(len(payloads), _MAX_COMPARED_MICROBATCH_COUNT)
+        compared_count = min(count, _MAX_COMPARED_MICROBATCH_COUNT)
         row_count = get_microbatch_rows(example.spec, compared_count - 1).stop
         rows = example.resize(max(2, row_count), min(microbatch_count, _MAX_COMPARED_MICROBATCH_COUNT))
         effect = find_microbatch_effect(manifest.config, rows)
-    return JobProfile(manifest, example.spec.row_count, len(example.batch), len(payloads), stages, effect)
+    return JobProfile(manifest, example.spec.row_count, len(example.batch), count, stages, effect)
 
 
 def _profile_stage(
-    manifest: JobManifest, stage: int, example: ExampleStep, inputs: list[Buffer]
-) -> tuple[StageProfile, list[Buffer]]:
+    manifest: JobManifest, stage: int, example: ExampleStep, payloads: list[list[Buffer]]
+) -> tuple[StageProfile, list[list[Buffer]]]:
     """Run two steps, then repeat the second in a new executor, as a server that takes over the stage does."""
+    first_inputs, inputs = payloads  # They differ if the first step fills a cache.
     executor = TorchStageExecutor(manifest.config, stage, expects_pins=False)
     executor.prepare()
     if executor.initialize() != manifest.stages[stage].initial_digest:
         raise InvalidInputError(
-            "two builds gave different initial weights; the model may read a file or a library's state"
+            "two builds gave different initial weights; the model may read a file or a library's state. "
+            "Draw them from the default generators, or use initial_snapshot"
         )
-    _run_step(executor, example, inputs)
+    first_outputs = _run_step(executor, example, first_inputs)[1]
     image = executor.capture()
     example = ExampleStep(replace(example.spec, step=2), example.batch)
     profile, outputs, digests = _run_step(executor, example, inputs)
@@ -74,13 +79,17 @@ def _profile_stage(
     if differences := [name for name in digests if digests[name] != repeated_digests.get(name)]:
         raise InvalidInputError(
             f"the model is not deterministic: a repeated step gave different {differences[0]}. It may "
-            "read a file, or keep state inside an object of another library"
+            "read a file, or keep state inside an object of another library. Keep that state in a module"
         )
     del image
+    release_freed_memory()
+    reset_peak_memory()
     # Only an executor's third update writes to memory that is already faulted in.
     profiles = [profile, repeated, *(_run_step(executor, example, inputs)[0] for _ in range(2))]
     durations_s = {name: min(getattr(item, name) for item in profiles) for name in DURATION_FIELDS}
-    return replace(profile, **durations_s), outputs
+    # This executor has two images, and a holder has one more for pins.
+    memory_bytes = read_peak_memory_bytes() + profile.state_bytes + _WORKER_PROCESS_BYTES
+    return replace(profile, peak_memory_bytes=memory_bytes, **durations_s), [first_outputs, outputs]
 
 
 def _run_step(
@@ -90,7 +99,10 @@ def _run_step(
     started = time.perf_counter()
     reduction = complete_gradients(executor, run)
     if not math.isfinite(reduction.loss + reduction.squared_norm):
-        raise InvalidInputError(f"the example batch gives {reduction}; expected finite values")
+        raise InvalidInputError(
+            f"the example batch gives {reduction}; expected finite values. Give create_example_batch "
+            "typical values, since zeros can make a normalization or a masked mean divide by zero"
+        )
     host_reads = executor.list_host_reads()
     state_digest = executor.apply(reduction)
     update_s = time.perf_counter() - started - run.sums_s

@@ -21,6 +21,8 @@ from livestage.compute.check.trial import (
 from livestage.compute.executor import TorchStageExecutor, construct_model
 from livestage.compute.guards.global_variables import list_user_classes
 from livestage.compute.numerics import find_unportable_operators
+from livestage.compute.pretrained import convert_checkpoint
+from livestage.compute.state.initial_weights import select_layer_tensors
 from livestage.compute.state.stage_state import StageState
 from livestage.compute.step.losses import UnsplittableError, declares_loss_weight, find_row_mismatch
 from livestage.compute.step.shard_limits import check_loss_weight_known, create_shard_dependence_error
@@ -53,6 +55,8 @@ class JobTrial:
         self.snapshot_digests: tuple[bytes, ...] = ()
         self._config = config
         self._registry = TensorRegistry()
+        self._stored_names: set[str] = set()
+        """The weights of `initial_snapshot`, without those that `transformers` has loaded."""
         self._example_row_count = example.spec.row_count
         self._example = example.resize(
             max(example.spec.row_count, min(2, microbatch_count)), microbatch_count
@@ -101,7 +105,8 @@ class JobTrial:
                 executor.abort_step()
         if unportable:
             raise InvalidInputError(
-                f"operators {sorted(unportable)} can give different bits on different CPUs"
+                f"operators {sorted(unportable)} can give different bits on different CPUs; "
+                "use float32 and the operators in livestage/compute/numerics/portable_operators.txt"
             )
         if describe_state(image.data) != image.descriptor:
             raise InvalidInputError(
@@ -114,6 +119,9 @@ class JobTrial:
             StageManifest(initial_digest, executor.capture().descriptor.size, activation_bytes)
         )
         self._record_modules(executor)
+        if stage == 0 and self._config.initial_snapshot is not None:
+            with SnapshotReader(Path(self._config.initial_snapshot)) as reader:
+                self._stored_names = set(convert_checkpoint(executor.module, reader)[1])
         executor.built.state.attributes.graph.restore_initial()  # The next stage uses the same model object.
         del image
         free_stage(executor)
@@ -162,15 +170,14 @@ class JobTrial:
     def _check_snapshot(self, path: Path) -> None:
         with SnapshotReader(path) as reader:
             self.snapshot_digests = tuple(reader.get_state_digests())
-            unused = sorted(
-                set(reader.list_weight_names())
-                - self._registry.stages_by_name.keys()
-                - set(self.model.snapshot_names.values())
-            )
+            model_names = self._registry.stages_by_name.keys()
+            unused = sorted(self._stored_names - model_names - set(self.model.snapshot_names.values()))
+            if reader.step is None:
+                unused = select_layer_tensors(unused, model_names)
         if unused:
             raise InvalidInputError(
                 f"initial_snapshot {str(path)!r} has {len(unused)} tensors that the model lacks: "
-                f"{unused[:_MAX_REPORTED_NAMES]}"
+                f"{unused[:_MAX_REPORTED_NAMES]}; build the model with those layers, or remove them from the file"
             )
 
 

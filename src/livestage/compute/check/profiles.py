@@ -41,6 +41,8 @@ class StageProfile(StageCosts, frozen=True, kw_only=True):
 
     output_shapes: list[str]
     """For the first microbatch."""
+    peak_memory_bytes: int = 0
+    """Of all processes of a holder, from the peak resident size of the trial's steps."""
     attributes: list[str] = []
     """The plain attributes that are part of the state."""
     host_reads: list[str] = []

@@ -3,20 +3,23 @@
 from torch import nn
 
 from livestage.compute.guards.step_guard import create_lost_tensor_error
-from livestage.compute.state.object_graph import Node
+from livestage.compute.partition.stage import ModuleStage
+from livestage.compute.state.object_graph import BufferNode
 from livestage.compute.step.passes import BuiltStage
 from livestage.protocol.errors import InvalidInputError
 
 
-def _name_by_class(node: Node, attribute: str | None) -> str:
+def _name_by_class(module: nn.Module, attribute: str | None) -> str:
     """A module's path differs between its own stage and one that merely refers to it."""
-    return f"{type(node.target).__qualname__}.{attribute}"
+    return f"{type(module).__qualname__}.{attribute}"
 
 
 class SideChannels:
     def __init__(self) -> None:
         self._writers: dict[str, int] = {}
         self._readers: dict[str, set[int]] = {}
+        self._outer_values: dict[tuple[str, str | None], object] = {}
+        """Every stage runs the code outside the layers, and so can fill its own copy of a cache alike."""
 
     def add_stage(self, stage: BuiltStage) -> None:
         """Record what the passes of the step in progress have read and written."""
@@ -27,20 +30,29 @@ class SideChannels:
         restored_paths = stored.get_carried_values().keys() - stage.state.attributes.compute_input_digests(
             stored
         )
+        root = stage.module.get_root() if isinstance(stage.module, ModuleStage) else stage.module
+        outer_paths = {module: path for path, module in root.named_modules() if module not in modules}
+        repeated_writes = set()
         for change in stage.state.attributes.graph.find_changes():
             if change.path in restored_paths:
                 continue
             if change.node in model_nodes:
                 self._writers.setdefault(change.path, stage.index)
-            if isinstance(change.node.target, nn.Module):
-                self._writers.setdefault(_name_by_class(change.node, change.name), stage.index)
+            owner = change.node.module if isinstance(change.node, BufferNode) else change.node.target
+            if isinstance(owner, nn.Module):
+                self._writers.setdefault(_name_by_class(owner, change.name), stage.index)
+                if owner in outer_paths:
+                    value = stage.state.attributes.describe_values([change.node])[change.path]
+                    if self._outer_values.setdefault((outer_paths[owner], change.name), value) == value:
+                        repeated_writes.add((owner, change.name))
             elif change.holds_graph and not stage.is_last:
                 raise create_lost_tensor_error(change)
         for node, attribute in stage.state.attributes.list_reads():
             if node in model_nodes:
                 self._readers.setdefault(f"{node.path}.{attribute}", set()).add(stage.index)
-            if isinstance(node.target, nn.Module) and node.target not in modules:
-                self._readers.setdefault(_name_by_class(node, attribute), set()).add(stage.index)
+            is_foreign = isinstance(node.target, nn.Module) and node.target not in modules
+            if is_foreign and (node.target, attribute) not in repeated_writes:
+                self._readers.setdefault(_name_by_class(node.target, attribute), set()).add(stage.index)
 
     def check_stages(self) -> None:
         for name, writer in self._writers.items():

@@ -35,7 +35,7 @@ _READ_INTERVAL_S = 0.137
 _MONOTONIC_OFFSET_S = -2e9
 """A stored substitute must precede the host's reading, also on a host that has just started."""
 _FORWARDING_PACKAGES = frozenset({"random", "secrets", "uuid"})
-_INFRASTRUCTURE_PACKAGES = frozenset({"torch", "numpy", "livestage", *sys.stdlib_module_names})
+_INFRASTRUCTURE_PACKAGES = {"torch", "numpy", "livestage", "loguru", "structlog", *sys.stdlib_module_names}
 """Their own reads, such as a log record's timestamp or a lock's timeout, always get the host's values."""
 
 

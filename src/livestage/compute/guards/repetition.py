@@ -1,8 +1,8 @@
 """Repeats a step that used something outside the state, to test that its result does not depend on that."""
 
 import contextlib
-import io
 import logging
+import sys
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import Self
@@ -57,13 +57,13 @@ def _perturb_payload(payload: Buffer) -> bytes:
 @contextlib.contextmanager
 def suppress_output() -> Iterator[None]:
     """The step's first run has already printed and logged its messages."""
-    level = logging.root.manager.disable
-    logging.disable()
-    try:
-        with contextlib.redirect_stdout(io.StringIO()), contextlib.redirect_stderr(io.StringIO()):
-            yield
-    finally:
-        logging.disable(level)
+    with contextlib.ExitStack() as stack:
+        stack.callback(logging.disable, logging.root.manager.disable)
+        logging.disable()
+        for stream in {sys.stdout, sys.stderr, sys.__stdout__, sys.__stderr__} - {None}:
+            vars(stream)["write"] = len  # A redirection would miss a logger that has bound the stream.
+            stack.callback(vars(stream).pop, "write", None)
+        yield
 
 
 def create_host_input_error(reads: list[str]) -> InvalidInputError:

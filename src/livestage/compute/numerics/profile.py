@@ -6,6 +6,7 @@ vector math). `audit` names the operators that reach any other.
 """
 
 import functools
+import os
 import warnings
 
 import torch
@@ -33,6 +34,9 @@ def activate_profile(core_count: int = 1) -> None:
 
     Starts no thread, so it is safe before a fork. It may be called again, with any `core_count`.
     """
+    # A CUDA build of PyTorch would initialize the driver in its first backward pass. That takes memory from
+    # the GPU's owner, does not survive a fork, and gives model code another branch on some servers.
+    os.environ["CUDA_VISIBLE_DEVICES"] = ""
     set_core_count(core_count)
     apply_settings()
     if core_count > 1:

@@ -47,8 +47,8 @@ def resolve_stage_layers(config: JobConfig) -> JobConfig:
         return config
     with MODEL_CODE_LOCK, seed_generators(0), isolate_from_host(config.model, 0), use_flags(read_flags()):
         with report_model_errors("the unsplit module"):
-            trace = _create_trace(model, config)
             for _ in range(_TRACE_COUNT):
+                trace = _create_trace(model, config)  # A filled cache would hide the tensors that fill it.
                 trace.record_forward(lambda root: call_module(root, _create_inputs(model)))
         stage_layers = _plan_layers(trace, config)
         with report_model_errors("the split module"):
@@ -235,7 +235,7 @@ def _group_layers(
     trace: ModuleTrace, used_stages: Mapping[str, set[int]], stage_count: int
 ) -> tuple[tuple[str, ...], ...]:
     """Name each tensor by the outermost called module that is wholly in one stage, if there is one."""
-    names = list(trace.tensors)
+    names, constants = list(trace.tensors), trace.list_constant_buffers()
     used_indices: dict[str, list[int]] = defaultdict(list)
     for index, name in enumerate(names):
         for prefix in ["", *list_prefixes(name)] if name in used_stages else ():
@@ -250,6 +250,8 @@ def _group_layers(
             # An unused module stays in one stage, since another batch may call it.
             unused_module = next(prefix for prefix in list_prefixes(name) if not used_indices[prefix])
             own_stages = {min(stages[unused_module] or used_stages.get(names[nearest], {0}))}
+            if unused_module == name and name in constants:  # A longer sequence may rebuild a cache from it.
+                own_stages = own_stages.union(*(used_stages.get(names[item], ()) for item in neighbors))
         for prefix in list_prefixes(name):
             stages[prefix] |= own_stages
     modules = trace.root.named_modules(remove_duplicate=False)

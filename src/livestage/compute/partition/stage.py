@@ -100,7 +100,10 @@ class ModuleStage(nn.Module):
     def forward(self, *inputs: Any) -> Any:
         # Both the executor and the original `forward` may assign other tensors to buffers.
         for original, source, name in self._outer_buffers:
-            original._buffers[name] = source._buffers[name] if isinstance(source, nn.Module) else source
+            if isinstance(source, nn.Module):
+                original._buffers[name] = source._buffers[name]
+            elif getattr(original._buffers[name], "shape", None) == source.shape:
+                original._buffers[name] = source  # Every stage keeps a resized cache, to branch alike.
         output = ForwardRun(inputs, self._is_first, self._is_last).run_module(self.get_root())
         for original, source, name in self._outer_buffers:
             if isinstance(source, nn.Module):

@@ -100,18 +100,17 @@ class ModuleTrace:
         return tensor
 
     def record_forward(self, run_module: Callable[[nn.Module], object]) -> None:
-        self._insert_placeholders()  # An earlier run may have assigned a buffer.
-        self.uses.clear()
-        self.call_positions.clear()
+        """Call this once."""
         self._start_time = time.perf_counter()
         run_module(self.root)
         self.total_s = time.perf_counter() - self._start_time
 
     def list_constant_buffers(self) -> set[str]:
-        """Return the non-persistent buffers that `forward` did not change. Each stage can build its own."""
+        """Return the non-persistent buffers that `forward` kept or resized. Each stage can build its own."""
         current = dict(iterate_tensors(self.root))
         return {
             name
             for name, version in self._versions.items()
-            if isinstance(current.get(name), _TracedTensor) and self.tensors[name]._version == version
+            if (isinstance(current.get(name), _TracedTensor) and self.tensors[name]._version == version)
+            or (name in current and current[name].shape != self.tensors[name].shape)
         }

@@ -1,11 +1,15 @@
-"""Reads a stage's initial weights from a safetensors file that any program may have written."""
+"""Reads a stage's initial weights from safetensors files that any program may have written."""
 
-from collections.abc import Mapping
+import re
+from collections.abc import Collection, Mapping
 
 import torch
 from msgspec.structs import replace
+from torch import nn
 
+from livestage.compute.pretrained import convert_checkpoint
 from livestage.compute.tensors import TORCH_DTYPES, read_tensor_bytes
+from livestage.protocol.errors import InvalidInputError
 from livestage.storage.snapshots import SnapshotReader
 from livestage.storage.state_layout import TensorEntry
 
@@ -13,14 +17,48 @@ _EXACT_CONVERSIONS = {"F32": ("BF16", "F16"), "F64": ("BF16", "F16", "F32")}
 """The model's dtype, to the stored dtypes whose values it can represent."""
 
 
-def read_weight(
-    reader: SnapshotReader, entry: TensorEntry, snapshot_names: Mapping[str, str], target: torch.Tensor
+def read_weights(
+    reader: SnapshotReader,
+    module: nn.Module,
+    snapshot_names: Mapping[str, str | None],
+    targets: Mapping[TensorEntry, torch.Tensor],
 ) -> None:
-    names = (entry.name, *entry.aliases)
-    entry = replace(entry, aliases=(*entry.aliases, *(snapshot_names.get(name, name) for name in names)))
+    """`targets` has the values with which the module was built."""
+    converted, stored_names = convert_checkpoint(module, reader)[0], set(reader.tensor_names)
+    for entry, target in targets.items():
+        names = (entry.name, *entry.aliases)
+        sources = [*names, *(snapshot_names.get(name, name) for name in names)]
+        source = next((name for name in sources if name in converted or name in stored_names), None)
+        if source in converted:
+            target.copy_(converted[source].view_as(target))
+        elif source is not None:
+            _read_tensor(reader, replace(entry, name=source, aliases=()), target)
+        elif None not in sources:
+            raise InvalidInputError(
+                f"snapshot {str(reader.path)!r} has no tensor {entry.name!r}; in the model's snapshot_names, "
+                "map it to a stored tensor, or to None to keep its initial value"
+            )
+
+
+def _read_tensor(reader: SnapshotReader, entry: TensorEntry, target: torch.Tensor) -> None:
     if (dtype := reader.get_dtype(entry)) in _EXACT_CONVERSIONS.get(entry.dtype, ()):
         stored = torch.empty(entry.shape, dtype=TORCH_DTYPES[dtype])
         reader.read_tensor(replace(entry, dtype=dtype), read_tensor_bytes(stored))
         target.copy_(stored)
     else:
         reader.read_tensor(entry, read_tensor_bytes(target))
+
+
+def select_layer_tensors(unused_names: list[str], model_names: Collection[str]) -> list[str]:
+    """Return the names that show another configuration, such as a further block or a layer's bias.
+
+    Apart from indices, they belong to a module that has tensors in the model. Obsolete masks and other
+    tasks' heads do not. A checkpoint of a base model lacks the start of each name.
+    """
+    paths = set(map(_get_layer_path, model_names))
+    suffixes = paths | {path[start:] for path in paths for start in range(len(path))}
+    return [name for name in unused_names if _get_layer_path(name) in suffixes]
+
+
+def _get_layer_path(name: str) -> tuple[str, ...]:
+    return tuple(re.sub(r"\d+", "0", name).split(".")[:-1])

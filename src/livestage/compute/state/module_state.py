@@ -1,7 +1,8 @@
 """A module's parameters and buffers as entries of a state image.
 
 Parameters are views of the current image, which `parameter_writes` copies before model code writes them.
-Buffers have their own memory and are copied to and from images.
+Buffers have their own memory and are copied to and from images. A non-persistent buffer that model code has
+replaced with a tensor of another shape or dtype is stored as an attribute.
 """
 
 import contextlib
@@ -11,6 +12,7 @@ import torch
 from torch import nn
 
 from livestage.compute.state.images import ImageBuffer
+from livestage.compute.state.object_graph import describe_buffer
 from livestage.compute.tensors import get_dtype_name
 from livestage.protocol.errors import InvalidInputError
 from livestage.storage.state_layout import TensorEntry, TensorKind
@@ -24,7 +26,7 @@ class ModuleState:
             if id(value) not in tensors or nn.parameter.is_lazy(value):
                 raise InvalidInputError(
                     f"state_dict entry {name!r} is not an initialized parameter or buffer; "
-                    "lazy modules, extra state and state_dict hooks are not supported"
+                    "give lazy modules their sizes, and use buffers for extra state and state_dict hooks"
                 )
             names[id(value)].append(name)
         entries: dict[int, TensorEntry] = {}
@@ -76,19 +78,31 @@ class ModuleState:
             # Model code may have assigned a view of some other tensor to `data`.
             buffer.data = self._buffer_memory[entry].copy_(values[entry])
         for owner, name, own_entry in self._attributes:
-            owner._buffers[name] = None if own_entry is None else self._buffers[own_entry]
+            if not self._is_attribute(owner._buffers.get(name), own_entry):
+                owner._buffers[name] = None if own_entry is None else self._buffers[own_entry]
+
+    def _is_attribute(self, value: torch.Tensor | None, entry: TensorEntry | None) -> bool:
+        built = None if entry is None else self._buffers[entry]
+        return (
+            value is not built
+            and (entry is None or entry.kind is TensorKind.BUFFER)
+            and describe_buffer(value) != describe_buffer(built)
+            and not (value is not None and value.requires_grad)
+        )
 
     def get_buffers(self) -> dict[TensorEntry, torch.Tensor]:
         """Return the buffers' current values. The forward pass may have assigned other tensors to them."""
         values = {}
         for owner, name, entry in self._attributes:
             value = owner._buffers[name]
+            if self._is_attribute(value, entry):
+                value = None if entry is None else self._buffers[entry]
             actual = None if value is None else (get_dtype_name(value, repr(name)), tuple(value.shape))
             expected = None if entry is None else (entry.dtype, entry.shape)
             if actual != expected:
                 raise InvalidInputError(
                     f"buffer {name!r} of {type(owner).__name__} changed from {expected} to {actual}; "
-                    "a buffer must keep its dtype and shape"
+                    "register it with persistent=False, and assign it a new, detached tensor"
                 )
             if entry is not None and value is not None:
                 values[entry] = value.detach()

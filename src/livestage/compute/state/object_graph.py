@@ -139,6 +139,28 @@ class NamespaceNode(Node):
         return ((f"{self.path}.{name}", value) for name, value in items if not name.startswith("__"))
 
 
+def describe_buffer(value: Any) -> tuple[torch.dtype, list[int]] | None:
+    return (value.dtype, list(value.shape)) if isinstance(value, torch.Tensor) else None
+
+
+class BufferNode(NamespaceNode):
+    """The buffers of `module` that are new or resized, such as caches. `ModuleState` stores the others."""
+
+    def __init__(self, path: str, module: nn.Module) -> None:
+        self.module, self._built = module, dict(module._buffers)
+        super().__init__(path, None, module._buffers)
+
+    def read_content(self) -> dict[str, Any]:
+        return {
+            name: value
+            for name, value in super().read_content().items()
+            if name not in self._built or describe_buffer(value) != describe_buffer(self._built[name])
+        }
+
+    def write_value(self, name: str | None, value: Any) -> None:
+        super().write_value(name, self._built.get(str(name), MISSING) if value is MISSING else value)
+
+
 class ContainerNode(Node):
     """A list, deque, set or dict. The content is a list, in which a dict's keys and values alternate."""
 
@@ -332,8 +354,7 @@ class ObjectGraph:
         if isinstance(value, nn.Module):
             for members in (value._modules, value._parameters, value._buffers):
                 yield from ((f"{path}.{name}", member) for name, member in members.items())
-            # The image has its own entries for the buffers that exist now.
-            self._add_node(NamespaceNode(f"{path}._buffers", None, value._buffers, value._buffers))
+            self._add_node(BufferNode(f"{path}._buffers", value))
             yield from self._add_node(NamespaceNode(path, value, vars(value), ["_buffers"]))
         else:
             yield from self._add_node(NamespaceNode(path, value, vars(value)))

@@ -1,6 +1,7 @@
 """A stage's optimizer and scheduler: their step, and their state as tensors and values."""
 
-from collections.abc import Mapping
+import itertools
+from collections.abc import Callable, Mapping
 from typing import Any
 
 import torch
@@ -8,6 +9,8 @@ from torch import nn
 from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
 from livestage.compute.model import PipelineModel
+from livestage.compute.partition.outline import create_outline, unsplit_builders
+from livestage.compute.partition.stage import ModuleStage
 from livestage.compute.state.object_graph import ObjectGraph, get_user_package
 from livestage.compute.tensors import get_dtype_name
 from livestage.protocol.errors import InvalidInputError
@@ -21,8 +24,11 @@ class StageOptimizer:
         self._names = names
         self.optimizer: torch.optim.Optimizer | None = None
         self.scheduler: LRScheduler | None = None
+        build_unsplit = (
+            module.get_root if isinstance(module, ModuleStage) else unsplit_builders.pop(module, None)
+        )
         if any(parameter.requires_grad for parameter in names):
-            self.optimizer = model.create_optimizer(module)
+            self.optimizer = self._create_optimizer(model, module, build_unsplit)
             if not callable(getattr(self.optimizer, "step", None)):
                 raise InvalidInputError(
                     f"create_optimizer returned {self.optimizer!r}; expected an optimizer"
@@ -30,12 +36,33 @@ class StageOptimizer:
             self.scheduler = model.create_scheduler(self.optimizer)
         for group in self.groups:
             if not all(parameter in names for parameter in group["params"]):
-                raise InvalidInputError("create_optimizer used a parameter that is not in its module")
+                raise InvalidInputError(
+                    "create_optimizer used a parameter that is not in its module; take all from its argument"
+                )
             if isinstance(self.scheduler, ReduceLROnPlateau):
                 group.setdefault("initial_lr", group["lr"])  # As other schedulers do. A successor needs it.
         packages = [package] if (package := get_user_package(type(self.scheduler))) else []
         roots = {"groups": self.groups, "scheduler": self.scheduler}
         self._settings = ObjectGraph(roots, packages, excluded=[self.optimizer, model, module])
+
+    def _create_optimizer(
+        self, model: PipelineModel, module: nn.Module, build_unsplit: Callable[[], nn.Module] | None
+    ) -> torch.optim.Optimizer:
+        """The stage is tried first, because the groups in released jobs' states were created from it."""
+        try:
+            return model.create_optimizer(module)
+        except (AttributeError, LookupError, TypeError) as error:
+            if build_unsplit is None:
+                error.add_note(
+                    "create_optimizer gets one stage; select groups from module.named_parameters()"
+                )
+                raise
+        optimizer = model.create_optimizer(create_outline(build_unsplit(), self._names))
+        for group in getattr(optimizer, "param_groups", ()):
+            are_own = [not parameter.is_meta for parameter in group["params"]]
+            for key in group.keys() & {"params", "param_names"}:
+                group[key][:] = list(itertools.compress(group[key], are_own))
+        return optimizer
 
     @property
     def groups(self) -> list[dict[str, Any]]:

@@ -21,7 +21,7 @@ from livestage.compute.state.adam import (
 )
 from livestage.compute.state.attributes import AttributeState, StoredAttributes
 from livestage.compute.state.images import MAX_POOLED_IMAGE_COUNT, ImageBuffer, ImagePool
-from livestage.compute.state.initial_weights import read_weight
+from livestage.compute.state.initial_weights import read_weights
 from livestage.compute.state.module_state import ModuleState
 from livestage.compute.state.object_graph import ObjectGraph
 from livestage.compute.state.optimizer import StageOptimizer
@@ -64,7 +64,7 @@ class StageState:
         self._entries = {parameter: entry for entry, parameter in self.module_state.parameters.items()}
         self._pool = image_pool or ImagePool()
         self.quantized_weights = QuantizedWeights()
-        self._snapshot_names = model.snapshot_names
+        self._module, self._snapshot_names = module, model.snapshot_names
         self._fills_pool = fills_pool
         self._reconfiguration = Reconfiguration(self.optimizer)
         self.global_variables = GlobalVariables(model, module)
@@ -140,9 +140,9 @@ class StageState:
             self.module_state.get_tensors(), self.optimizer.get_tensors(), attributes
         )
         if weights is not None:
-            for entry in self.module_state.entries:
-                if entry.kind is TensorKind.WEIGHT:
-                    read_weight(weights, entry, self._snapshot_names, target.get_tensor(entry))
+            entries = [entry for entry in self.module_state.entries if entry.kind is TensorKind.WEIGHT]
+            targets = {entry: target.get_tensor(entry) for entry in entries}
+            read_weights(weights, self._module, self._snapshot_names, targets)
         self._set_version(target, target.publish({}), attributes)
 
     def load(self, image: StateImage) -> None:

@@ -11,6 +11,7 @@ from torch import nn
 from livestage.compute.numerics import multiply_matrices
 from livestage.compute.numerics.int8 import WeightGradient, compute_parameter_gradients
 from livestage.compute.state.quantized_weights import QuantizedWeights
+from livestage.compute.step.losses import MIN_FREED_BYTES
 from livestage.storage.files import allocate_buffer
 
 MIN_INT8_FEATURE_COUNT = 32
@@ -85,7 +86,7 @@ class DeferredLinear:
                 self.output_gradients, self.inputs, self.weight.grad, accumulate
             )
         else:
-            inputs, output_gradients = map(_concatenate_rows, (self.inputs, self.output_gradients))
+            inputs, output_gradients = map(_move_rows, (self.inputs, self.output_gradients))
             multiply_matrices(output_gradients.T, inputs, out=self.weight.grad, accumulate=accumulate)
             gradient = None if self.bias is None else output_gradients.sum(0)
         self._finish_gradients(gradient)
@@ -141,6 +142,17 @@ class _LinearFunction(torch.autograd.Function):
         rows = _concatenate_rows([gradient])
         bias_gradient = rows.sum(0) if context.needs_input_grad[2] else None
         return input_gradient, rows.T @ _concatenate_rows([input]), bias_gradient, None
+
+
+def _move_rows(tensors: list[torch.Tensor]) -> torch.Tensor:
+    """Like `_concatenate_rows`, but large tensors leave the list one by one, which frees their memory."""
+    if tensors[0].nbytes < MIN_FREED_BYTES or not all(tensor.is_contiguous() for tensor in tensors):
+        return _concatenate_rows(tensors)
+    width, sizes = tensors[0].shape[-1], [tensor.numel() for tensor in tensors]
+    rows = tensors[0].new_empty(sum(sizes))
+    for part in rows.split_with_sizes(sizes):
+        part.copy_(tensors.pop(0).detach().view(-1))
+    return rows.view(-1, width)
 
 
 def _concatenate_rows(tensors: list[torch.Tensor]) -> torch.Tensor:

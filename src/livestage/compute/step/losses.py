@@ -11,6 +11,8 @@ from livestage.compute.model import PipelineModel
 from livestage.protocol.errors import InvalidInputError
 
 Tensors = list[torch.Tensor | None]
+MIN_FREED_BYTES = 8 << 20
+"""A microbatch's tensor of this size, such as its logits, is freed once it is copied. It changes no bits."""
 
 
 class UnsplittableError(InvalidInputError):
@@ -92,6 +94,15 @@ def join_outputs(outputs: Sequence[Any], row_counts: Sequence[int]) -> tuple[Any
         if identity not in joined:
             joined[identity] = None if column[0] is None else torch.cat(column)
     return tree_unflatten([joined[identity] for identity in identities], structure), leaves
+
+
+def free_joined_output(root: Any, leaf: torch.Tensor | None) -> Any:
+    """After `join_outputs`, free a large `leaf`. Return a tensor with only the graph of its `root`."""
+    if leaf is None or not leaf.requires_grad or not leaf.is_contiguous() or leaf.nbytes < MIN_FREED_BYTES:
+        return root
+    placeholder = root.clone()  # Model code or autograd may still refer to `root`.
+    placeholder.data = leaf.data = leaf.new_zeros(()).expand(leaf.shape)
+    return placeholder
 
 
 def _detach_leaf(leaf: Any) -> Any:

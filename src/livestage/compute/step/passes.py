@@ -33,6 +33,7 @@ from livestage.compute.step.losses import (
     compute_scalar_loss,
     declares_loss_weight,
     find_row_mismatch,
+    free_joined_output,
     join_outputs,
     may_be_time_major,
     normalize_loss_weights,
@@ -323,7 +324,11 @@ class StepPasses:
         except UnsplittableError as error:
             raise UnsplittableError("get_inputs puts a value without rows in the batch") from error
         batch = shared_rows or self._batch
+        if self.spec.loss_mode is LossMode.WHOLE_BATCH:  # The other mode may need the outputs again.
+            for microbatch, own_leaves in zip(microbatches, leaves, strict=True):
+                microbatch.output = list(map(free_joined_output, tree_leaves(microbatch.output), own_leaves))
         loss = compute_scalar_loss(self._stage.model, output, batch)
+        del output  # The backward pass of a cross-entropy does not need the logits.
         if self.spec.loss_mode is LossMode.WHOLE_BATCH_IF_JOINABLE and all(map(may_be_time_major, leaves)):
             self._check_row_order(loss, leaves)
         if loss.requires_grad:
