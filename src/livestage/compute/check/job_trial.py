@@ -177,7 +177,7 @@ class JobTrial:
         if unused:
             raise InvalidInputError(
                 f"initial_snapshot {str(path)!r} has {len(unused)} tensors that the model lacks: "
-                f"{unused[:_MAX_REPORTED_NAMES]}; build the model with those layers, or remove them from the file"
+                f"{unused[:_MAX_REPORTED_NAMES]}; build the model with those layers, or remove the tensors"
             )
 
 

@@ -116,3 +116,9 @@ def encode_int8_weight_gradient(
     operands: object, bits: int, seed: int, offset: int, start: int, count: int, shard: int, output: Buffer, /
 ) -> None:
     """See `GradientCodec.encode_product`."""
+
+def convolve(target: int, shape: tuple[int, ...], input: int, weight: int, output: int) -> None:
+    """Add to one operand of a convolution: `target` is 0 or 1 for the input's or weight's gradient, or 2.
+
+    `shape` has the fields of `Convolution` in `native/convolution_module.cpp`. The others are addresses.
+    """

@@ -12,6 +12,7 @@ import warnings
 import torch
 
 from livestage.compute.numerics import _native, fourier
+from livestage.compute.numerics.convolution import CONVOLUTION_KERNELS
 from livestage.compute.numerics.linear_algebra import decompose_qr
 from livestage.compute.numerics.threaded_operators import install_threaded_operators
 from livestage.compute.numerics.threads import set_core_count
@@ -85,3 +86,6 @@ def _replace_kernels() -> None:
         warnings.filterwarnings("ignore", "(?s).*Overriding a previously registered kernel")
         for name, kernel in _PYTHON_KERNELS.items():
             _library.impl(name, kernel, "CPU")  # type: ignore[no-untyped-call]
+        for name, replacement in CONVOLUTION_KERNELS.items():
+            wrapper = functools.partial(replacement, torch.library.get_kernel(f"aten::{name}", "CPU"))
+            _library.impl(name, wrapper, "CPU", with_keyset=True)  # type: ignore[no-untyped-call]
