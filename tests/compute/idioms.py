@@ -81,7 +81,7 @@ class SharedCounter(Network):
     def __init__(self):
         super().__init__()
         self.call_count = 0
-        for block in self.blocks:
+        for block in self.blocks[:2]:
             block.register_forward_hook(self.count_call)
 
     def count_call(self, *arguments):

@@ -1,6 +1,8 @@
 """Finds values that one stage leaves in a Python object for another. Each stage has its own copy of that."""
 
+import torch
 from torch import nn
+from torch.utils._pytree import tree_leaves
 
 from livestage.compute.guards.step_guard import create_lost_tensor_error
 from livestage.compute.partition.stage import ModuleStage
@@ -31,8 +33,9 @@ class SideChannels:
             stored
         )
         root = stage.module.get_root() if isinstance(stage.module, ModuleStage) else stage.module
-        outer_paths = {module: path for path, module in root.named_modules() if module not in modules}
-        repeated_writes = set()
+        layers = set(stage.module.modules()) | stage.gradients.tied.shared_modules
+        outer_paths = {module: path for path, module in root.named_modules() if module not in layers}
+        repeated_writes, caching_modules = set(), set()
         for change in stage.state.attributes.graph.find_changes():
             if change.path in restored_paths:
                 continue
@@ -45,13 +48,17 @@ class SideChannels:
                     value = stage.state.attributes.describe_values([change.node])[change.path]
                     if self._outer_values.setdefault((outer_paths[owner], change.name), value) == value:
                         repeated_writes.add((owner, change.name))
+                        if any(map(torch.is_tensor, tree_leaves(change.value))):
+                            caching_modules.add(owner)  # Two stages' counters can be equal by coincidence.
             elif change.holds_graph and not stage.is_last:
                 raise create_lost_tensor_error(change)
         for node, attribute in stage.state.attributes.list_reads():
             if node in model_nodes:
                 self._readers.setdefault(f"{node.path}.{attribute}", set()).add(stage.index)
             is_foreign = isinstance(node.target, nn.Module) and node.target not in modules
-            if is_foreign and (node.target, attribute) not in repeated_writes:
+            if is_foreign and not (
+                node.target in caching_modules and (node.target, attribute) in repeated_writes
+            ):
                 self._readers.setdefault(_name_by_class(node.target, attribute), set()).add(stage.index)
 
     def check_stages(self) -> None:
