@@ -35,7 +35,11 @@ class LayerModel(PipelineModel):
 def create_step_function(family: str) -> Callable[[], object]:
     """The step has one stage and the default microbatch count, and includes the guards and the digest."""
     config = JobConfig(
-        name="layers", model=f"{__name__}:LayerModel", stage_count=1, options={"family": family}
+        name="layers",
+        model=f"{__name__}:LayerModel",
+        stage_count=1,
+        fused_recurrence=True,
+        options={"family": family},
     )
     executor = TorchStageExecutor(config, 0)
     executor.initialize()

@@ -66,12 +66,15 @@ def measure_family(family: str, is_stock: bool) -> tuple[float, float]:
 
     retain_freed_memory()  # As an executor does. Stock PyTorch gains from it too.
     torch.set_num_threads(1)
-    if not is_stock:
+    if is_stock:
+        module = FAMILIES[family]()
+    else:
         from benchmarks.layer_model import create_step_function
+        from livestage.compute.step.recurrence import fuse_recurrent_layers
 
         step_ms = measure_call_ms(create_step_function(family))
-    module, values = FAMILIES[family](), torch.randn(ROW_COUNT, LENGTH, WIDTH)
-    optimizer = torch.optim.AdamW(module.parameters())
+        fuse_recurrent_layers(module := FAMILIES[family]())
+    optimizer, values = torch.optim.AdamW(module.parameters()), torch.randn(ROW_COUNT, LENGTH, WIDTH)
 
     def run_passes() -> None:
         module.zero_grad()

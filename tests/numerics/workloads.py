@@ -124,6 +124,7 @@ LAYERS: dict[str, tuple[Callable[[], nn.Module], tuple[int, ...]]] = {
         chain(partial(nn.Conv2d, 3, 8, 3), partial(nn.BatchNorm2d, 8), nn.ReLU, partial(nn.MaxPool2d, 2)),
         (17, 3, 10, 10),
     ),
+    "conv2d depthwise": (partial(nn.Conv2d, 11, 11, 3, padding=1, groups=11), (3, 11, 6, 7)),
     "conv3d": (partial(nn.Conv3d, 2, 4, 2), (2, 2, 5, 5, 5)),
     "transposed conv2d": (partial(nn.ConvTranspose2d, 4, 3, 3, stride=2), (2, 4, 7, 7)),
     "lstm": (partial(nn.LSTM, 9, 20, num_layers=2, dropout=0.2, bidirectional=True), (5, 3, 9)),

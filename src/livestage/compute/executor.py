@@ -30,6 +30,7 @@ from livestage.compute.step.dense_block import is_built_in_forecaster
 from livestage.compute.step.gradient_slices import GradientSlices
 from livestage.compute.step.gradients import StageGradients
 from livestage.compute.step.passes import MODEL_CODE_LOCK, BuiltStage, Phase, StepPasses, derive_seed
+from livestage.compute.step.recurrence import fuse_recurrent_layers
 from livestage.compute.step.shard_limits import check_no_repetition_needed, check_parameters
 from livestage.compute.training_mode import set_training_mode
 from livestage.protocol.digests import Buffer
@@ -114,6 +115,8 @@ class TorchStageExecutor:
                 raise InvalidInputError(f"build_stage returned {module!r}; expected an nn.Module")
             if config.training_mode is True:
                 set_training_mode(module.get_root() if isinstance(module, ModuleStage) else module)
+            if config.fused_recurrence is True:
+                fuse_recurrent_layers(module)
             gradients = StageGradients(module)
             if is_built_in_forecaster(self._model):
                 gradients.fuse_forecaster_blocks(module)

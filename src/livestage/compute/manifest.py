@@ -47,7 +47,11 @@ def build_manifest(config: JobConfig, on_stage: Callable[[int], None] | None = N
         config = msgspec.structs.replace(
             config, initial_snapshot=str(Path(config.initial_snapshot).absolute())
         )
-    config = msgspec.structs.replace(config, training_mode=config.training_mode is not False)
+    config = msgspec.structs.replace(
+        config,
+        training_mode=config.training_mode is not False,
+        fused_recurrence=config.fused_recurrence is not False,
+    )
     config = _resolve_split(config)
     report_stage = functools.cache(on_stage or (lambda stage: None))
     reason: str | msgspec.UnsetType = msgspec.UNSET
@@ -80,7 +84,11 @@ def build_revised_manifest(
 ) -> JobManifest:
     """Like `build_manifest`, for the revision that follows `current`. It reads no `initial_snapshot`."""
     old, replace = current.config, msgspec.structs.replace
-    inherited = [key for key in (*FIXED_JOB_KEYS, "training_mode") if getattr(config, key) is msgspec.UNSET]
+    inherited = [
+        key
+        for key in (*FIXED_JOB_KEYS, "training_mode", "fused_recurrence")
+        if getattr(config, key) is msgspec.UNSET
+    ]
     config = replace(config, **{key: getattr(old, key) for key in (*inherited, "initial_snapshot")})
     check_fixed_values(old, config, FIXED_JOB_KEYS)
     trial_config = replace(config, initial_snapshot=None, training_mode=config.training_mode is True)

@@ -43,6 +43,12 @@ class JobConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """
     training_mode: bool | UnsetType = UNSET
     """Whether to call `train()` on the built modules. `build_manifest` sets it, unless the job file does."""
+    fused_recurrence: bool | UnsetType = UNSET
+    """Whether LSTM and GRU layers run natively. `build_manifest` sets it, unless the job file does.
+
+    It makes their steps over twice as fast, but rounds differently, so it is off in a job that an earlier
+    version started. Turn it on there with `livestage update`. See journal/layer-speed.md.
+    """
     holders_per_stage: Annotated[int, Meta(ge=2, le=MAX_HOLDER_COUNT)] = 5
     max_lag_steps: Annotated[int, Meta(ge=1, le=64)] = 4
     max_gradient_norm: Annotated[float, Meta(gt=0)] | None = None

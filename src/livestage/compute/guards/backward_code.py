@@ -16,8 +16,7 @@ from torch.autograd.function import BackwardCFunction
 from torch.utils._pytree import tree_leaves, tree_map_only
 
 _UNRECORDED_MODULES = (
-    "livestage.compute.step.linear",
-    "livestage.compute.step.dense_block",
+    *(f"livestage.compute.step.{name}" for name in ("linear", "dense_block", "recurrence")),
     torch.utils.checkpoint.__name__,
 )
 

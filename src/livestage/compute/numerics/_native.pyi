@@ -122,3 +122,9 @@ def convolve(target: int, shape: tuple[int, ...], input: int, weight: int, outpu
 
     `shape` has the fields of `Convolution` in `native/convolution_module.cpp`. The others are addresses.
     """
+
+def run_recurrence(*fields: int) -> None:
+    """Run one layer's time loop. `fields` are those of `Recurrence` in `native/recurrence_module.cpp`.
+
+    Without the four addresses of gradients, this is the forward pass.
+    """

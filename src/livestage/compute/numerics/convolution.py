@@ -47,7 +47,7 @@ class _Convolution:
             return
         self.input, self.weight, self.is_dilated = input, weight, max(dilation) > 1
         self._is_depthwise = self.group_count == input.shape[1] == len(weight)
-        self._interior = (..., *(slice(size, -size or None) for size in padding))
+        self._interior: Any = (..., *(slice(size, -size or None) for size in padding))
         sizes = [size + 2 * added for size, added in zip(input.shape[2:], padding, strict=True)]
         self._padded_shape, kernel = (*input.shape[:2], *sizes), weight.shape[2:]
         output_sizes = [

@@ -20,6 +20,10 @@ void add_vector_math_replacements(Replacements& replacements, void* library);
 // table.
 void rebind_functions(void* library, const Replacements& replacements);
 
+// In place, with the bits of PyTorch under the profile. They need `add_vector_math_replacements`.
+void compute_exp(int count, float* values);
+void compute_tanh(int count, float* values);
+
 void add_openmp_replacements(Replacements& replacements, void* library);
 
 // Makes PyTorch split the calling thread's operators into `count` parts. 0 restores OpenMP.

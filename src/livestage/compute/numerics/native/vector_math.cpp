@@ -25,14 +25,14 @@ struct FunctionNames {
   bool is_binary = false;
 };
 
-enum FunctionIndex { SQRT, TRUNC, ERF_INV, ERF, ERFC, EXP, LN, SIN, COS };
+enum FunctionIndex { SQRT, TRUNC, ERF_INV, ERF, ERFC, EXP, LN, SIN, COS, TANH };
 
 // The first entries are in the order of `FunctionIndex`.
 constexpr FunctionNames NAMES[] = {
     {{}, "Sqrt"},      {{}, "Trunc"},       {{}, "ErfInv"},      {"erf", "Erf"},     {"erfc", "Erfc"},
-    {"exp", "Exp"},    {"log", "Ln"},       {"sin", "Sin"},      {"cos", "Cos"},     {"acos", "Acos"},
+    {"exp", "Exp"},    {"log", "Ln"},       {"sin", "Sin"},      {"cos", "Cos"},     {"tanh", "Tanh"},
     {"tan", "Tan"},    {"asin", "Asin"},    {"atan", "Atan"},    {"log10", "Log10"}, {"log2", "Log2"},
-    {"cosh", {}},      {"sinh", {}},        {"tanh", "Tanh"},    {"acosh", {}},      {"asinh", {}},
+    {"cosh", {}},      {"sinh", {}},        {"acos", "Acos"},    {"acosh", {}},      {"asinh", {}},
     {"atanh", {}},     {"exp2", {}},        {"expm1", {}},       {"lgamma", {}},     {"log1p", {}},
     {"pow", {}, true}, {"atan2", {}, true}, {"hypot", {}, true},
 };
@@ -144,6 +144,9 @@ void add_replacements(Replacements& replacements, void* library) {
 }
 
 }  // namespace
+
+void compute_exp(int count, float* values) { map_function<float, EXP>(count, values, values); }
+void compute_tanh(int count, float* values) { map_function<float, TANH>(count, values, values); }
 
 void add_vector_math_replacements(Replacements& replacements, void* library) {
   add_replacements<float>(replacements, library);
