@@ -72,7 +72,7 @@ def test_log_replays_to_equal_bits(tmp_path: Path, create_run, cpu: str | None, 
     job, batches = create_run()
     manifest = build_manifest(job)
     activate_profile(4)
-    pipeline = LocalPipeline(job)
+    pipeline = LocalPipeline(manifest.config)
     write_log(tmp_path / "log", manifest, [create_entry(pipeline, batch) for batch in batches])
     pipeline.export(tmp_path / "trained", full_state=True)
 

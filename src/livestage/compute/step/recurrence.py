@@ -42,7 +42,7 @@ def _is_plain_tensor(tensor: Tensor) -> bool:
         and tensor.numel() > 0
         and torch._C._has_storage(tensor)
         and not torch._C._are_functorch_transforms_active()
-        and torch.autograd.forward_ad.unpack_dual(tensor).tangent is None
+        and torch.autograd.forward_ad.unpack_dual(tensor).tangent is None  # type: ignore[no-untyped-call]
     )
 
 
