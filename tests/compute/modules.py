@@ -176,6 +176,17 @@ class LayerDrop(Residual):
         return hidden if min(draws) < 0.1 else block(hidden)
 
 
+class ParameterViews(Residual):
+    """Each view makes the stage copy its parameter. Slicing does so only without gradients."""
+
+    def __init__(self):
+        super().__init__()
+        self.scale, self.offset = nn.Parameter(torch.randn(WIDTH)), nn.Parameter(torch.randn(2 * WIDTH))
+
+    def forward(self, values):
+        return super().forward(values * self.scale / self.scale.detach().norm() + self.offset[:WIDTH])
+
+
 class Tied(Residual):
     def __init__(self):
         super().__init__()

@@ -25,6 +25,7 @@ BATCHES = [create_batch(seed, row_count) for seed, row_count in enumerate([10, 3
 MODULE_CLASSES = [
     *("Residual", "SkipConnections", "Branching", "EarlyExit", "CustomFunction", "Checkpointed"),
     *("NumpyConstants", "Permuted", "SharedConstant", "StructuredResults", "Recurrent", "Normalized"),
+    "ParameterViews",
 ]
 
 

@@ -45,9 +45,11 @@ class ParameterWrites:
 
     def copy_parameter(self, parameter: nn.Parameter) -> None:
         if parameter in self._names and parameter not in self._originals:
-            self._check_version(parameter)
-            self._originals[parameter] = _DATA.__get__(parameter)
-            _DATA.__set__(parameter, self._originals[parameter].clone())
+            # A split module would record these calls, which its other stages do not make.
+            with torch._C.DisableTorchFunction():
+                self._check_version(parameter)
+                self._originals[parameter] = _DATA.__get__(parameter)
+                _DATA.__set__(parameter, self._originals[parameter].clone())
 
     def get_data(self, parameter: nn.Parameter) -> torch.Tensor:
         self.copy_parameter(parameter)
@@ -57,7 +59,8 @@ class ParameterWrites:
     def record_assignment(self, parameter: nn.Parameter) -> None:
         self.copy_parameter(parameter)
         if parameter in self._names:
-            self._assigned.setdefault(parameter, _DATA.__get__(parameter))
+            with torch._C.DisableTorchFunction():
+                self._assigned.setdefault(parameter, _DATA.__get__(parameter))
 
     def discard_assignments(self) -> None:
         for parameter, value in self._assigned.items():
