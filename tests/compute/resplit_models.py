@@ -39,6 +39,25 @@ class GroupedModel(Composed):
         return ScaledSGD(groups, lr=0.01, momentum=0.9)
 
 
+class NormalizedSGD(torch.optim.Optimizer):
+    """AdaGrad-Norm. Like Prodigy and D-Adaptation, it keeps a sum over all parameters in their group."""
+
+    def __init__(self, parameters, lr):
+        super().__init__(parameters, {"lr": lr, "squared_norm": 0.0})
+
+    @torch.no_grad()
+    def step(self):
+        for group in self.param_groups:
+            group["squared_norm"] += sum(float(item.grad.square().sum()) for item in group["params"])
+            for parameter in group["params"]:
+                parameter -= group["lr"] * parameter.grad / (1 + group["squared_norm"]) ** 0.5
+
+
+class GroupStatisticModel(Composed):
+    def create_optimizer(self, module):
+        return NormalizedSGD(module.parameters(), lr=0.1)
+
+
 class IndexedOptimizer(torch.optim.Optimizer):
     def __init__(self, parameters):
         super().__init__(parameters, {})

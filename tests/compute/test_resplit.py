@@ -15,7 +15,13 @@ from livestage.testbed.cluster import LocalCluster
 from tests.commands import run_command
 from tests.compute import components, sharded
 from tests.compute.composed import create_batch, create_job, start_pipeline
-from tests.compute.resplit_models import CountingModel, GroupedModel, IndexedOptimizerModel, StageBufferModel
+from tests.compute.resplit_models import (
+    CountingModel,
+    GroupedModel,
+    GroupStatisticModel,
+    IndexedOptimizerModel,
+    StageBufferModel,
+)
 
 BATCHES = [create_batch(seed) for seed in range(6)]
 
@@ -104,6 +110,7 @@ def test_tied_parameter_keeps_its_optimizer_state(tmp_path, optimizer):
             "expected blocks.0.linear.weight = head.weight",
         ),
         (create_job(IndexedOptimizerModel), {}, r"optimizer.averages\[0\] .* is not keyed by parameter"),
+        (create_job(GroupStatisticModel), {}, r"optimizer's group value 'squared_norm' differs between"),
         (create_job(StageBufferModel), {}, r"buffer 'stage_index' differs between the stages \[0, 1, 2\]"),
     ],
 )

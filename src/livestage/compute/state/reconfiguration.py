@@ -42,12 +42,12 @@ class Reconfiguration:
         new = optimizer.get_values()
         continues_history = position is None and scheduler is not None and new["types"] == stored["types"]
         if continues_history:
-            new["scheduler"] = _merge_settings(scheduler, stored["scheduler"], new["scheduler"])
+            new["scheduler"] = new["scheduler"] | select_running_values(scheduler, stored["scheduler"])
         if len(new["groups"]) == len(stored["groups"]):
             for group, stored_group in zip(new["groups"], stored["groups"], strict=True):
                 if is_plateau and continues_history and stored_group["initial_lr"]:
                     group["lr"] = stored_group["lr"] * (group["lr"] / stored_group["initial_lr"])
-                group.update(_merge_settings(optimizer.optimizer, stored_group, group))
+                group.update(select_running_values(optimizer.optimizer, stored_group))
         return {key: new[key] for key in ("types", "groups", "scheduler")}
 
     def _advance_schedule(self, position: int) -> None:
@@ -74,10 +74,10 @@ def _find_position(scheduler_state: dict[str, Any]) -> int | None:
     return scheduler_state.get("last_epoch")
 
 
-def _merge_settings(owner: object, stored: dict[str, Any], new: dict[str, Any]) -> dict[str, Any]:
-    """Take the hyperparameters from `new`, and running values, such as a step count, from `stored`."""
+def select_running_values(owner: object, stored: dict[str, Any]) -> dict[str, Any]:
+    """Return the items that are no hyperparameters of `owner`, such as a step count."""
     constructors = (vars(base).get("__init__") for base in type(owner).__mro__)
     names = _HYPERPARAMETERS.union(
         *(inspect.signature(item).parameters for item in constructors if inspect.isfunction(item))
     )
-    return new | {key: value for key, value in stored.items() if key not in names or key == "last_epoch"}
+    return {key: value for key, value in stored.items() if key not in names or key == "last_epoch"}

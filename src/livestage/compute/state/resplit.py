@@ -5,6 +5,8 @@ from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
+from livestage.compute.state.optimizer import StageOptimizer
+from livestage.compute.state.reconfiguration import select_running_values
 from livestage.compute.state.resplit_attributes import AttributeMerger
 from livestage.compute.state.stage_state import ATTRIBUTES_KEY, StageState
 from livestage.compute.state.values import decode_values, encode_values
@@ -14,6 +16,8 @@ from livestage.protocol.state import StateImage, describe_state
 from livestage.storage.files import allocate_buffer
 from livestage.storage.snapshots import SnapshotReader
 from livestage.storage.state_layout import StateLayout, StateTrailer, TensorEntry, TensorKind, read_trailer
+
+Group = dict[str, Any]
 
 
 class _Source(NamedTuple):
@@ -103,20 +107,17 @@ def _rename_state(names: Mapping[tuple[int, str], str], stage: int, name: str) -
 def _merge_optimizer_values(
     state: StageState, stored_values: Sequence[dict[str, Any]], names: Mapping[tuple[int, str], str]
 ) -> dict[str, Any]:
-    """All stages have made the same updates, so any of them has the schedule's position and history.
-
-    A snapshot does not list a group's parameters, so each continues the one with the most equal settings.
-    """
+    """All stages have made the same updates, so any of them has the schedule's position and history."""
     values, source_stages = state.optimizer.get_values(), {stage for stage, _ in names}
-    stages = sorted(range(len(stored_values)), key=lambda stage: stage not in source_stages)
-    trained = [stored_values[stage] for stage in stages if stored_values[stage]["types"][0] != "NoneType"]
+    stages = {stage for stage, stored in enumerate(stored_values) if stored["types"][0] != "NoneType"}
+    trained = [stored_values[stage] for stage in sorted(stages & source_stages) or sorted(stages)[:1]]
     if state.optimizer.optimizer is None or not trained:
         return values
-    stored_groups = [group for stored in trained for group in stored["groups"]]
+    stored_groups = [stored["groups"] for stored in trained]
     return {
         "types": trained[0]["types"],
         "scheduler": trained[0]["scheduler"],
-        "groups": [_select_group(group, stored_groups) for group in values["groups"]],
+        "groups": [_select_group(state.optimizer, group, stored_groups) for group in values["groups"]],
         "optimizer": {
             new_name: value
             for stage, stored in enumerate(stored_values)
@@ -126,10 +127,23 @@ def _merge_optimizer_values(
     }
 
 
-def _select_group(group: dict[str, Any], stored_groups: Sequence[dict[str, Any]]) -> dict[str, Any]:
-    def encode_items(items: dict[str, Any]) -> set[str]:
-        return {encode_values({key: value}) for key, value in items.items()}
+def _select_group(
+    optimizer: StageOptimizer, group: Group, groups_by_stage: Sequence[Sequence[Group]]
+) -> Group:
+    """A snapshot does not list a group's parameters, so it continues those with the most equal values."""
+    sources = [item for groups in groups_by_stage for item in groups] or [group]
+    if any(len(groups) > 1 for groups in (optimizer.groups, *groups_by_stage)):
+        scores = [len(_encode_items(item) & _encode_items(group)) for item in sources]
+        sources = [item for item, score in zip(sources, scores, strict=True) if score == max(scores)]
+    sources = [{key: value for key, value in item.items() if key != "param_names"} for item in sources]
+    first, *others = (_encode_items(select_running_values(optimizer.optimizer, item)) for item in sources)
+    if keys := {key for other in others for key, _ in first ^ other}:
+        raise InvalidInputError(
+            f"the optimizer's group value {min(keys)!r} differs between the stages of initial_snapshot; "
+            "keep its split, or start from a weights-only export"
+        )
+    return sources[0]
 
-    expected = encode_items(group)
-    stored = max(stored_groups, key=lambda item: len(encode_items(item) & expected), default=group)
-    return {key: value for key, value in stored.items() if key != "param_names"}
+
+def _encode_items(group: Group) -> set[tuple[str, str]]:
+    return {(key, encode_values({key: value})) for key, value in group.items()}
