@@ -27,6 +27,10 @@ def test_round_trip_resolves_relative_paths_against_the_file(tmp_path):
         (JOB + "stage_count = 0", "stage_count = 0: Expected `int` >= 1"),
         (JOB + 'stage_count = "two"', "stage_count = 'two'"),
         (JOB + "stage_count = 2\nholders = 3", "holders = 3: unknown field"),
+        (
+            JOB + "stage_count = 2\nsnapshot_interval_steps = 0\nlog_retention_steps = 9",
+            "log_retention_steps needs automatic snapshots",
+        ),
         (JOB, "missing required field `stage_count`"),
         (JOB + "stage_count = ", "invalid TOML"),
         ("name = '\udcff'", "invalid TOML"),

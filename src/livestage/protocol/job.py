@@ -75,6 +75,12 @@ class JobConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     options: dict[str, Any] = {}
     """Keyword arguments of the model class."""
 
+    def __post_init__(self) -> None:
+        if self.snapshot_interval_steps == 0 and self.log_retention_steps is not UNSET:
+            raise ValueError(
+                "log_retention_steps needs automatic snapshots, but snapshot_interval_steps is 0"
+            )
+
     @property
     def leading_holder_count(self) -> int:
         """The holders of a stage that a commit waits for, if none computes more than one shard."""
