@@ -1,4 +1,4 @@
-"""The options that `feed`, `evaluate` and `forecast` share for reading CSV files."""
+"""The options that `feed`, `validate`, `evaluate` and `forecast` share for reading CSV files."""
 
 import functools
 import inspect
@@ -10,6 +10,9 @@ import typer
 from livestage.feed.csv_reader.options import FILE_COLUMN, NO_COLUMN, CsvOptions, DateOrder, DecimalMark
 
 DEFAULT_CSV_OPTIONS = CsvOptions()
+TextColumnOption = Annotated[
+    list[str] | None, typer.Option(help="Own model: a column to pass as text. Repeatable.")
+]
 
 
 def _create_csv_options(

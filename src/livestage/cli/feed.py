@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 import typer
 
-from livestage.cli.csv_options import DEFAULT_CSV_OPTIONS, add_csv_options
+from livestage.cli.csv_options import DEFAULT_CSV_OPTIONS, TextColumnOption, add_csv_options
 from livestage.cli.options import ConfigOption, JsonOption, create_client
 from livestage.cli.output import print_json
 from livestage.feed.csv_reader.options import CsvOptions
@@ -135,9 +135,7 @@ def feed_batches(
         ),
     ] = None,
     csv_options: CsvOptions = DEFAULT_CSV_OPTIONS,
-    text_column: Annotated[
-        list[str] | None, typer.Option(help="Own model: a column to pass as text. Repeatable.")
-    ] = None,
+    text_column: TextColumnOption = None,
     is_json: JsonOption = False,
 ) -> None:
     """Submit batches made from CSV rows. Run it again to resume, with no batch repeated or skipped."""

@@ -30,6 +30,10 @@ WindowJobOption = Annotated[
     Path | None,
     typer.Option("--job", metavar="JOB.toml", help="The job file, if its model is a WindowModel."),
 ]
+WorkDirectoryOption = Annotated[
+    Path | None,
+    typer.Option(exists=True, file_okay=False, help="Where to put the temporary copy of the log."),
+]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 
 

@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from livestage.cli.options import ConfigOption, JsonOption, create_client
+from livestage.cli.options import ConfigOption, JsonOption, WorkDirectoryOption, create_client
 from livestage.cli.output import print_json, show_phases
 
 app = typer.Typer()
@@ -19,10 +19,7 @@ def recover_cluster(
         Path | None,
         typer.Option(help="A full-state export from which to replay. Default: the newest snapshot."),
     ] = None,
-    work_directory: Annotated[
-        Path | None,
-        typer.Option(exists=True, file_okay=False, help="Where to put the temporary copy of the log."),
-    ] = None,
+    work_directory: WorkDirectoryOption = None,
     timeout_s: Annotated[float, typer.Option("--timeout", min=1, help="Seconds without progress.")] = 120.0,
     is_json: JsonOption = False,
 ) -> None:

@@ -7,7 +7,7 @@ from typing import Annotated
 
 import typer
 
-from livestage.cli.options import ConfigOption, JsonOption, create_client
+from livestage.cli.options import ConfigOption, JsonOption, WorkDirectoryOption, create_client
 from livestage.cli.output import print_json, show_phases
 from livestage.protocol.errors import InvalidInputError
 
@@ -35,10 +35,7 @@ def roll_back_job(
     from_snapshot: Annotated[
         Path | None, typer.Option(help="Replay from this full-state export, of that step or an earlier one.")
     ] = None,
-    work_directory: Annotated[
-        Path | None,
-        typer.Option(exists=True, file_okay=False, help="Where to put the temporary copy of the log."),
-    ] = None,
+    work_directory: WorkDirectoryOption = None,
     config: ConfigOption = None,
     is_json: JsonOption = False,
 ) -> None:

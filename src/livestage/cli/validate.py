@@ -7,7 +7,7 @@ from typing import Annotated
 import msgspec
 import typer
 
-from livestage.cli.csv_options import DEFAULT_CSV_OPTIONS, add_csv_options
+from livestage.cli.csv_options import DEFAULT_CSV_OPTIONS, TextColumnOption, add_csv_options
 from livestage.cli.options import ConfigOption, JsonOption, create_client
 from livestage.cli.output import escape_text, print_json
 from livestage.cli.repetition import run_periodically
@@ -48,9 +48,7 @@ def validate_model(
         float, typer.Option("--timeout", min=1, help="Seconds for one call of the model on a holder.")
     ] = 300.0,
     csv_options: CsvOptions = DEFAULT_CSV_OPTIONS,
-    text_column: Annotated[
-        list[str] | None, typer.Option(help="Own model: a column to pass as text. Repeatable.")
-    ] = None,
+    text_column: TextColumnOption = None,
     is_json: JsonOption = False,
 ) -> None:
     """Measure the loss and the model's metrics on held-out data, on the fleet, while training continues."""
