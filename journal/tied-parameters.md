@@ -59,3 +59,16 @@ Tensors have the unsplit model's names, so a new stage takes its own from whiche
 - A wrapped optimizer's `state` is a dict by parameter, and is divided by its keys. A list by position cannot be divided, and is refused.
 
 Without clipping, random draws and tied parameters, a job that is resplit three times has the bits of one that never is.
+
+## Ties through memory
+
+A review compared other ways of tying with plain PyTorch. Three gave another loss without an error: `b.weight.data = a.weight.data`,
+`nn.Parameter(a.weight)` and `nn.Parameter(a.weight.t())`. Each makes two parameters with one storage. That was refused within a
+stage, but two stages trained separate copies. PyTorch applies two optimizer updates to that storage, so an owner cannot reproduce
+it with one summed gradient. `check` and `init` now refuse it.
+
+| Where to detect it | Result |
+|---|---|
+| In `split_sequential` | Workers run it, so existing jobs would stop. It also misses a model that slices its own layers |
+| After the build, by keeping every parameter alive | Needs the whole model's memory |
+| During the build, at each registration and each assignment to `data` | Chosen. It keeps only a storage number and a byte range. A `ModuleModel` is checked on its meta tensors |

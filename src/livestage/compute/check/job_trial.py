@@ -95,8 +95,9 @@ class JobTrial:
         executor = TorchStageExecutor(self._config, stage, self.model, expects_pins=False)
         with find_unportable_operators() as unportable:
             with self._registry.record_parameters():
-                initial_digest = executor.initialize()
+                executor.prepare()
             self._registry.add_stage(stage, executor.module)
+            initial_digest = executor.initialize()
             image = executor.capture()
             self._run_whole_batch(executor)
             try:

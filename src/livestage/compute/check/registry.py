@@ -3,15 +3,32 @@
 import contextlib
 import itertools
 import weakref
-from collections.abc import Iterator, MutableMapping
+from collections.abc import Callable, Iterator, MutableMapping
+from typing import Any
 
 import torch
 from torch import nn
+from torch.overrides import TorchFunctionMode
 from torch.utils.weak import WeakIdKeyDictionary
 
+from livestage.compute.check.overlaps import MemoryRange, get_memory_range, iterate_overlaps
 from livestage.compute.model import create_tied_weights_error
 from livestage.compute.partition.tied_parameters import hide_received_parameters
+from livestage.compute.state.module_state import create_shared_memory_error
 from livestage.protocol.errors import InvalidInputError
+
+_DATA: Any = torch.Tensor.data
+
+
+class _DataAssignments(TorchFunctionMode):
+    def __init__(self, on_assignment: Callable[[torch.Tensor], None]) -> None:
+        self._on_assignment = on_assignment
+
+    def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        result = func(*args, **kwargs or {})
+        if func == _DATA.__set__:
+            self._on_assignment(args[0])
+        return result
 
 
 class TensorRegistry:
@@ -25,16 +42,28 @@ class TensorRegistry:
         self._assignments: MutableMapping[torch.Tensor, dict[int, weakref.ref[nn.Module]]]
         self._assignments = WeakIdKeyDictionary()
         self._split_ties: dict[tuple[int, ...], tuple[set[int], str]] = {}
+        self._memory_ranges: dict[int, MemoryRange | None] = {}
+        """Of the latest build's parameters, by the position of their first assignment."""
+        self._split_overlaps: dict[tuple[int, int], tuple[int, str]] = {}
 
     @contextlib.contextmanager
     def record_parameters(self) -> Iterator[None]:
         """Record to which modules each parameter is assigned while a stage is built."""
         positions = itertools.count()
+        self._memory_ranges.clear()
 
-        def record(module: nn.Module, name: str, parameter: nn.Parameter) -> None:
+        def record_memory(tensor: torch.Tensor) -> None:
+            if owners := self._assignments.get(tensor):
+                self._memory_ranges[min(owners)] = get_memory_range(tensor)
+
+        def record_assignment(module: nn.Module, name: str, parameter: nn.Parameter) -> None:
             self._assignments.setdefault(parameter, {})[next(positions)] = weakref.ref(module)
+            record_memory(parameter)
 
-        with nn.modules.module.register_module_parameter_registration_hook(record):
+        with (
+            nn.modules.module.register_module_parameter_registration_hook(record_assignment),
+            _DataAssignments(record_memory),
+        ):
             yield
 
     def add_stage(self, stage: int, module: nn.Module) -> None:
@@ -50,6 +79,7 @@ class TensorRegistry:
                 positions, other_name = self._split_ties.setdefault(tuple(owners), (own_positions, name))
                 if positions != own_positions:
                     raise create_tied_weights_error(other_name, name)
+        self._check_overlaps(tensors)
         for name in tensors:
             if (other := self.stages_by_name.setdefault(name, stage)) != stage:
                 raise InvalidInputError(
@@ -58,3 +88,15 @@ class TensorRegistry:
                 )
         for name, tensor in tensors.items():
             self._names[tensor] = name
+
+    def _check_overlaps(self, tensors: dict[str, torch.Tensor]) -> None:
+        names = {
+            min(owners): name for name, item in tensors.items() if (owners := self._assignments.get(item))
+        }
+        for pair in iterate_overlaps(self._memory_ranges):
+            for position in filter(names.__contains__, pair):
+                other_position, other_name = self._split_overlaps.setdefault(
+                    pair, (position, names[position])
+                )
+                if other_position != position:
+                    raise create_shared_memory_error(other_name, names[position])

@@ -50,12 +50,20 @@ def _build_with_meta_parameters(
     Also returns the index of each omitted parameter, by name.
     """
     replacements, indices, counter = WeakIdKeyDictionary(), WeakIdKeyDictionary(), itertools.count()
+    meta_storages: Any = WeakIdKeyDictionary()
+
+    def create_meta_tensor(tensor: torch.Tensor) -> torch.Tensor:
+        """Tensors that share a storage get meta tensors that share one."""
+        storage, meta = tensor.untyped_storage(), tensor.detach().to("meta")
+        new_storage = meta.new_empty(storage.nbytes(), dtype=torch.uint8).untyped_storage()
+        shared = meta_storages.setdefault(storage, new_storage)
+        return meta.set_(shared, tensor.storage_offset(), tensor.shape, tensor.stride())
 
     def replace_parameter(module: nn.Module, name: str, parameter: nn.Parameter) -> Any:
         if parameter not in replacements and not parameter.is_meta:
             replacements[parameter] = None
             if is_omitted(index := next(counter)):
-                replacements[parameter] = nn.Parameter(parameter.detach().to("meta"), parameter.requires_grad)
+                replacements[parameter] = nn.Parameter(create_meta_tensor(parameter), parameter.requires_grad)
                 indices[replacements[parameter]] = index
         return replacements.get(parameter)  # type: ignore[no-untyped-call]
 

@@ -14,6 +14,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 from torch import nn
 
+from livestage.compute.check.overlaps import get_memory_range, iterate_overlaps
 from livestage.compute.check.trial import report_model_errors
 from livestage.compute.executor import construct_model
 from livestage.compute.guards.generators import seed_generators
@@ -24,6 +25,7 @@ from livestage.compute.partition.forward_run import call_module
 from livestage.compute.partition.stage import list_prefixes
 from livestage.compute.partition.tracing import ModuleTrace
 from livestage.compute.partition.verification import check_split_output
+from livestage.compute.state.module_state import create_shared_memory_error
 from livestage.compute.step.passes import MODEL_CODE_LOCK
 from livestage.compute.training_mode import set_training_mode
 from livestage.protocol.errors import InvalidInputError
@@ -43,10 +45,11 @@ def resolve_stage_layers(config: JobConfig) -> JobConfig:
                 f"split_points and stage_layers need a ModuleModel, but model is {config.model!r}"
             )
         return config
-    if config.stage_layers is not UNSET:
-        return config
     with MODEL_CODE_LOCK, seed_generators(0), isolate_from_host(config.model, 0), use_flags(read_flags()):
         with report_model_errors("the unsplit module"):
+            _check_no_overlaps(_create_trace(model, config))
+            if config.stage_layers is not UNSET:
+                return config
             for _ in range(_TRACE_COUNT):
                 trace = _create_trace(model, config)  # A filled cache would hide the tensors that fill it.
                 trace.record_forward(lambda root: call_module(root, _create_inputs(model)))
@@ -62,6 +65,12 @@ def _create_trace(model: ModuleModel, config: JobConfig) -> ModuleTrace:
     with torch.random.fork_rng([]), seed_generators(0), isolate_from_host(config.model, 0):
         root = build_partial_module(model.build_module, config.seed, lambda name: False)
         return ModuleTrace(set_training_mode(root) if config.training_mode is True else root)
+
+
+def _check_no_overlaps(trace: ModuleTrace) -> None:
+    ranges = {name: get_memory_range(trace.tensors[name]) for name in trace.first_names.values()}
+    if names := next(iterate_overlaps(ranges), None):
+        raise create_shared_memory_error(*names)
 
 
 def _create_inputs(model: ModuleModel) -> tuple[Any, ...]:

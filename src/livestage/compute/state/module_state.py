@@ -123,7 +123,11 @@ def _check_no_shared_memory(tensors: dict[str, torch.Tensor]) -> None:
     names: dict[int, str] = {}
     for name, tensor in tensors.items():
         if tensor.numel() and (other := names.setdefault(tensor.data_ptr(), name)) != name:
-            raise InvalidInputError(
-                f"{other!r} and {name!r} are different tensors that share memory; "
-                "tie weights by assigning the same Parameter to both"
-            )
+            raise create_shared_memory_error(other, name)
+
+
+def create_shared_memory_error(first_name: str, second_name: str) -> InvalidInputError:
+    return InvalidInputError(
+        f"{first_name!r} and {second_name!r} are different tensors that share memory; "
+        "assign the same Parameter to both to tie them, or use clone() to separate them"
+    )
