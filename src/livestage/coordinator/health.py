@@ -344,7 +344,7 @@ def _check_workers(facts: ClusterFacts) -> Iterator[Condition]:
         yield Condition(Kind.WORKER_QUARANTINED, WARNING, message, advice)
     if possible_count < configured_count:
         message = (
-            f"The fleet has {len(facts.workers)} workers, and {configured_count} holders for each stage "
+            f"Registered workers: {len(facts.workers)}. {configured_count} holders for each stage "
             f"need {configured_count * len(facts.stages)}."
         )
-        yield Condition(Kind.FLEET_TOO_SMALL, NOTICE, message, "Add servers.")
+        yield Condition(Kind.FLEET_TOO_SMALL, NOTICE, message, "Start or add workers.")
