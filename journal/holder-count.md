@@ -1,6 +1,6 @@
 # How many holders a stage has
 
-The tables and commands are in `docs/performance-migration.md`.
+The tables and commands are in [measurements-migration.md](measurements-migration.md).
 
 ## Problem
 

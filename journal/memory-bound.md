@@ -20,4 +20,4 @@ a learner, so a holder could have seven images.
 
 Only the last was built. A new pin is the settled image anyway, so the write has more than one step period before
 an update needs the memory. `tests/simulation/test_image_budget.py` holds the bound of three images.
-`docs/performance.md` has the repeated run.
+[measurements-fleet.md](measurements-fleet.md) has the repeated run.

@@ -1,6 +1,6 @@
 # How a learner catches up, and what a holder writes
 
-The tables and commands are in `docs/performance-migration.md`. The alternatives are in
+The tables and commands are in [measurements-migration.md](measurements-migration.md). The alternatives are in
 `benchmarks/migration/forms.py`. Figures are medians of three runs at scale 1:100 unless stated.
 
 ## Chunks or step records

@@ -1,6 +1,6 @@
 # Pacing a copy, and choosing its sources
 
-The tables and commands are in `docs/performance-migration.md`. Figures are medians of three runs on the dense
+The tables and commands are in [measurements-migration.md](measurements-migration.md). Figures are medians of three runs on the dense
 model at scale 1:100, on a heavily loaded host, before `transport/bulk_gate.py` existed.
 
 ## Problem

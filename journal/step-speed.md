@@ -4,7 +4,7 @@
 
 The target is twice the steps per second of `torch.distributed.pipelining` when compute-bound, and at most 1.15
 times the bound when link-bound. `benchmarks/peers/steps.py` measures both, and
-[the manual](../docs/performance-steps.md) has the results. The first comparison gave 0.66 to 1.0 times on Zen 3, and
+[measurements-steps.md](measurements-steps.md) has the results. The first comparison gave 0.66 to 1.0 times on Zen 3, and
 0.9 to 1.8 times on Zen 5. Earlier gains are in `matrix-multiply.md` and `stage-step.md`.
 
 ## Wrong guess: the peer is GPipe

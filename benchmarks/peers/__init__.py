@@ -1,1 +1,1 @@
-"""Comparisons with other training systems. docs/performance-steps.md has the commands and the figures."""
+"""Comparisons with other training systems. docs/performance.md has the commands and the figures."""

@@ -1,4 +1,6 @@
-# Migration performance
+# Measurements: copy strategies, pacing, sources and holder counts
+
+These are the complete tables, with the runs of older commits. [The manual](../docs/performance.md) has the figures that users need.
 
 ```sh
 python -m benchmarks.migration run strategy pacing delay sources holders --parallel 12 --output /dev/shm/results
@@ -161,7 +163,7 @@ python -m benchmarks.migration run disk --runs 1 --parallel 1 --output /var/tmp/
 ```
 
 A middle stage writes a step record of 32 MB per step, and a checkpoint after 3 GB of records, or once a restart would
-exceed [`restart_time_s`](configuration.md#a-worker): by default after about 11 to 14 s of compute. A checkpoint of a mostly frozen
+exceed [`restart_time_s`](../docs/configuration.md#a-worker): by default after about 11 to 14 s of compute. A checkpoint of a mostly frozen
 state writes only its changed chunks, from the third one after a start on, and keeps two files on the disk.
 A day has 43,200 steps.
 
@@ -176,4 +178,4 @@ A day has 43,200 steps.
 The same run crashes and restarts all six holders, which share one host and its disk. The next commit came 25.9 s
 after the last of them started. Two started 10 s late, so the checker counted 35.6 s from the first start and
 reported P4. Neither figure
-includes Python's start-up. [Guarantees](guarantees.md) has cold restarts.
+includes Python's start-up. [Guarantees](../docs/guarantees.md) has cold restarts.

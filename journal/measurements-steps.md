@@ -1,4 +1,6 @@
-# Performance against other systems
+# Measurements: step times and fleet changes against other systems
+
+These are the complete tables, with the runs of older commits. [The manual](../docs/performance.md) has the figures that users need.
 
 Run the commands from the repository root. Those for one host need `etcd`, iproute2 and `unshare -Urn`.
 
@@ -14,7 +16,7 @@ python -m benchmarks.peers.reference bfloat16/zero-bubble/2048/64 bfloat16/gpipe
 
 The peer is stock PyTorch 2.13's `torch.distributed.pipelining` over gloo, with bfloat16 modules and boundary tensors, and
 float32 weights in the optimizer. It has no gradient clipping, checkpoints or TLS, and its batches are synthetic. Both systems ran
-[the reference job's](performance.md#the-reference-job) blocks on the same four-core machines, at 1 Gbps with 10 ms round trips.
+[the reference job's](measurements-fleet.md#the-reference-job) blocks on the same four-core machines, at 1 Gbps with 10 ms round trips.
 livestage computes everything twice. Its int8 runs have 16-bit boundary tensors, or 8-bit ones on two stages, and its four shards 2-bit gradients.
 
 | Stages | System | Machines | Tokens a step | Step, s | Tokens/s | Over the peer | Target |
@@ -30,7 +32,7 @@ livestage computes everything twice. Its int8 runs have 16-bit boundary tensors,
 
 Each row is one run: the median step of a saturated livestage job at `682c56b`, or the mean of two peer steps in the fastest of
 three settings with that many tokens. The two-stage rows are means, at `d1972e7`, and the peer ran only that setting.
-The machines' speeds differ by up to a factor of two. [The journal](../journal/peers.md) has
+The machines' speeds differ by up to a factor of two. [The journal](peers.md) has
 all settings.
 
 ## Step time
@@ -112,7 +114,7 @@ were oversubscribed about twofold. livestage's times include hashing the new sta
 | | dense 2624 x 2048 | gated 1856 x 768 | encoder 1344 x 576 |
 |---|---|---|---|
 | Microbatches; cores | 32; 4 | 12; 4 | 6; 1 |
-| [int8](numerics.md#int8-products) | 1.56, 3.14, 1.50 | 0.41, 0.66, 0.81 | 0.39, 0.48, 0.28 |
+| [int8](../docs/numerics.md#int8-products) | 1.56, 3.14, 1.50 | 0.41, 0.66, 0.81 | 0.39, 0.48, 0.28 |
 | float32 | 4.30, 6.83, 4.06 | 0.91, 1.39, 1.49 | 1.17, 0.67, 1.03 |
 | Stock PyTorch, bfloat16 autocast | 13.2, 11.8, 10.6 | 1.38, 1.49, 1.82 | 0.86, 1.00, 0.97 |
 | The same, as one microbatch | 2.89, 2.76, 2.63 | 0.66, 0.49, 0.64 | 0.75, 0.66, 0.64 |
