@@ -18,6 +18,7 @@ the code at the time that it was written. [The manual](../README.md#manual) desc
 ## Protocol and coordinators
 
 - [How protocol code reaches the outside world](protocol-structure.md)
+- [The protocol's terms, thresholds and special cases](protocol-details.md)
 - [The worker and the leader as state machines](state-machines.md)
 - [What a step record holds, and for how long](step-records.md)
 - [One watermark instead of six rules](one-watermark.md)
@@ -71,6 +72,7 @@ the code at the time that it was written. [The manual](../README.md#manual) desc
 - [User code in an executor process](executor-process.md)
 - [Splitting an unmodified module](unmodified-modules.md)
 - [Tied parameters, and a snapshot in another split](tied-parameters.md)
+- [Accepting published models](published-models.md)
 - [Job revisions](revisions.md)
 - [Validation on the fleet](validation.md)
 
@@ -85,6 +87,7 @@ the code at the time that it was written. [The manual](../README.md#manual) desc
 - [The latency of one pass](pass-latency.md)
 - [The cost of a hop](hop-cost.md)
 - [From the last backward pass to the next forward pass](step-tail.md)
+- [Layer speed under the numerics profile](layer-speed.md)
 
 ## Network
 
