@@ -8,6 +8,7 @@ the code at the time that it was written. [The manual](../README.md#manual) desc
 - [Measurements: the reference job, stalls, replay and export](measurements-fleet.md)
 - [Measurements: step times and fleet changes against other systems](measurements-steps.md)
 - [Measurements: copy strategies, pacing, sources and holder counts](measurements-migration.md)
+- [Measurements: kernels, the codec, the transport, clients and restarts](measurements-components.md)
 - [The reference job on separate machines](reference-job.md)
 - [Comparing with torchrun, torchft and PyTorch's pipeline](peers.md)
 - [The baseline](baseline.md)

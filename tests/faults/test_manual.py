@@ -1,4 +1,4 @@
-"""The list of tests in docs/guarantees.md is complete and current."""
+"""The list of tests in tests/README.md is complete and current."""
 
 import re
 from pathlib import Path
@@ -12,7 +12,7 @@ def list_tests(path):
 
 def test_guarantees_name_only_existing_tests_and_every_fault_test():
     named = set()
-    for line in (TEST_DIRECTORY.parent / "docs" / "guarantees.md").read_text().splitlines():
+    for line in (TEST_DIRECTORY / "README.md").read_text().splitlines():
         path = None
         for name in re.findall(r"`([^`]+)`", line) if line.startswith("|") else ():
             if name.endswith(".py"):

@@ -11,7 +11,8 @@ from livestage.cli.main import COMMANDS
 from livestage.compute.numerics.profile import NUMERICS_PROFILE
 from tests.commands import ROOT
 
-PAGES = sorted(str(path.relative_to(ROOT)) for path in (*ROOT.glob("*.md"), *ROOT.glob("docs/*.md")))
+PAGE_PATTERNS = ("*.md", "docs/*.md", "journal/README.md", "tests/README.md")
+PAGES = sorted(str(path.relative_to(ROOT)) for pattern in PAGE_PATTERNS for path in ROOT.glob(pattern))
 CODE_BLOCK = re.compile(r"^```\w*\n(.*?)^```", re.MULTILINE | re.DOTALL)
 
 
