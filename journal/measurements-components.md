@@ -121,3 +121,25 @@ Undisturbed steps took 0.2 to 0.4 s.
 |---|---|---|
 | `update` of the learning rate, three runs | 20 to 26 s | 0.49 to 0.80 s |
 | `rollback` to the step of a snapshot, one run | 31 s | 14.8 s |
+
+## Splitting a module
+
+`python -m benchmarks.module_split` splits a Llama with 24 layers of width 1,024 (1.3 GB of weights) into 24 stages.
+On one core of a shared AMD EPYC host, with 64 tokens a microbatch:
+
+| | |
+|---|---|
+| Choosing and verifying the split | 8 s |
+| Building a stage | 0.3 to 0.5 s |
+| Peak memory for both, beyond the imports | 117 MiB |
+| A forward pass in the stage's decoder layer | 12 to 20 ms |
+| The rest of `forward`, in the first 23 stages | 2 to 4 ms |
+| Sent across a boundary | 280 KB, of which 262 KB are the hidden states |
+
+## The feed
+
+After a million rows of 19 columns, a restart takes about 1 s (`python benchmarks/feed.py --rows 1000000`). The
+forecaster's read log takes up to 350 KB per series.
+
+The time to stream a file is linear in its size. With 500 ids and 8 value columns, `--dry-run --rows-per-batch 5000` takes 17 to 18 s of CPU time
+for 50 MB and 164 to 194 s for 500 MB (three runs on a shared AMD EPYC host).

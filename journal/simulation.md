@@ -69,3 +69,17 @@ All were `P4` in `one_survivor`, at commit 10bbc0a. No disk had lost data, but t
 
 One case of the third kind remained: a learner that starts and finishes a whole copy between the heartbeat on
 which it is promoted and the view that says so. [The review of caveats](caveat-review.md) closed it.
+
+## Rare paths that a sweep reached
+
+How many of the 100,560 seeds at `10bbc0a` reached each rare path:
+
+| Path | Seeds | Path | Seeds |
+|---|---|---|---|
+| A vote of an old incarnation is ignored | 2,895 | A copy resumes after a restart | 809 |
+| Votes disagree | 11,593 | A copy switches version | 141 |
+| A result differs from the commit record | 7,430 | A pin expires | 1,151 |
+| A write with an unknown outcome applies | 9,919 | A coordinator repairs its log | 264 |
+| A write is refused for a coordinator's incarnation | 185 | A holder is demoted for lag | 3,550 |
+| A worker is ahead of the metadata store | 16 | A holder is demoted without state | 135 |
+| A stage is stuck despite heartbeats | 5,720 | A migration fails | 1 |
