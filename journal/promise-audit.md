@@ -26,7 +26,7 @@ executor with the product, so it cannot find wrong tensor math.
 | An export, log copy, status or commit read is not older than the request | docs/guarantees.md, docs/api.md | Against the commits seen before the request |
 | One leader per term; only documented errors; no node exits | docs/architecture.md, docs/api.md | All statuses, errors and exit codes |
 
-Not audited here, and left to the tests that docs/guarantees.md names: log trims and the repair of their base
+Not audited here, and left to the tests that tests/README.md names: log trims and the repair of their base
 snapshot, a single coordinator's header repair, `livestage recover`, `livestage log resubmit`, the CSV feed,
 revocation, full-size states, other CPUs and the fingerprint, flipped bits in memory or in a chunk, the incident after
 a repair, batches accepted during a halt, the warning of a short drain notice, and F1 to F13. Damage to etcd's disks is

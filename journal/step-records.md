@@ -16,7 +16,7 @@ steps exist only as the outputs of the adjacent stages.
 | Inputs only; commit waits for every holder | 32 MB | Yes, but the slowest holder sets every step's time |
 | Inputs only; outputs in memory and recomputed after a restart (chosen) | 32 MB | Yes, if no checkpoint is newer than a step that a neighbor may need |
 
-The condition became the retention floor and the two promotion rules in `docs/architecture.md`. The old
+The condition became the retention floor and the two promotion rules in [protocol-details.md](protocol-details.md). The old
 checkpoint stays a few steps longer, and a restart replays those steps as well. The rules concern adjacent
 stages only, so a halted stage does not block promotions elsewhere.
 

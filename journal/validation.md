@@ -15,7 +15,7 @@ TensorBoard files are written by a client from the API: coordinators need no fur
 
 ## Measurements
 
-`benchmarks/validation.py`, on a host with a load average of 24 to 180 on 32 cores. `docs/validation.md` has the final figures.
+`benchmarks/validation.py`, on a host with a load average of 24 to 180 on 32 cores. [measurements-components.md](measurements-components.md#validation) has the final figures.
 
 | Version | Stage, holders | Longest step in three rounds without; with validation, s |
 |---|---|---|
