@@ -66,6 +66,7 @@ def test_stage_is_reported_as_loading_only_while_its_disks_may_suffice(disk: str
             halts.append((status := cluster.get_status()).halt)
         phases = [stages for stages, _ in itertools.groupby(halt.loading_stages for halt in halts if halt)]
         assert phases == {"current": [(0,)], "old": [(0,), ()], "empty": [()]}[disk]
+        assert sum(bool(halt and halt.loading_stages) for halt in halts) * 0.01 < TIMEOUTS.demotion_s
         assert ("no live server has" in status.summary) == (disk != "current")
         assert all(migration.ended_unix_s for migration in status.migrations)
 

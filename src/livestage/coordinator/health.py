@@ -261,7 +261,12 @@ def _describe_halt(halt: Halt) -> Condition:
     step, stages = halt.last_committed_step, tuple(s for s in halt.stages if s not in halt.loading_stages)
     if halt.loading_stages and not stages:
         message = f"Loading step {step}: restarted servers read {format_stages(halt.stages)} from disk."
-        return Condition(Kind.HALTED, CRITICAL, message, "Training resumes by itself.")
+        return Condition(
+            Kind.HALTED,
+            CRITICAL,
+            message,
+            "Training resumes by itself if their disks are current. Otherwise it needs `livestage recover`.",
+        )
     cause = {
         HaltReason.STAGE_LOST: f"no live server has an up-to-date copy of {format_stages(stages)}",
         HaltReason.MODEL_ERROR: f"model code failed in {format_stages(stages)}",

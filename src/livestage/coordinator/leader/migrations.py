@@ -102,7 +102,11 @@ class Migrations:
         member, heartbeat, migration = worker.member, worker.heartbeat, self.running[worker.member.name]
         has_state = heartbeat is not None and heartbeat.disk_stage == migration.stage
         idle_s = self._context.get_time() - migration.activity_time - self._estimate_load_time(migration)
-        return worker.is_live and member.has_unconfirmed_exit and has_state and idle_s < TIMEOUTS.restart_s
+        # A current disk replays up to the retention floor without waiting for any other server.
+        is_below_floor = NO_VERSION < worker.version < self._state.progress.retention_floor
+        is_waiting = is_below_floor and heartbeat is not None and not heartbeat.is_computing
+        timeout_s = TIMEOUTS.silence_s if is_waiting else TIMEOUTS.restart_s
+        return worker.is_live and member.has_unconfirmed_exit and has_state and idle_s < timeout_s
 
     def estimate_times_to_head(self, step_period_s: float) -> dict[str, float]:
         estimates = (
