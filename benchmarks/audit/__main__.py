@@ -2,6 +2,7 @@
 
     python -m benchmarks.audit run OUTPUT --seed 1            # own cluster on etcd, own faults
     python -m benchmarks.audit run OUTPUT --episode operator  # only the operator's actions
+    python -m benchmarks.audit run OUTPUT --episode revisions # updates, rollbacks and a recovery
     python -m benchmarks.audit record CLIENT_TOML OUTPUT      # an existing fleet, faults from elsewhere
     python -m benchmarks.audit check OUTPUT                   # check a saved record again
 
@@ -49,11 +50,14 @@ def run_local_audit(
     gradient_bits: int = 32,
     is_quantized: Annotated[bool, typer.Option("--int8", help="Also 16-bit boundaries.")] = False,
 ) -> None:
-    """`--episode` selects the group `faults`, `operator` or `histories`, or one episode. Default: all."""
+    """`--episode` selects the group `faults`, `operator` or `histories`, or one episode. Default: all.
+
+    The group `revisions` runs only if it is the only one selected.
+    """
     isolate_process()  # Before NumPy starts threads.
     from benchmarks.audit.model import FAULTY_MODEL, SHARDED_FAULTY_MODEL
     from benchmarks.audit.recorder import Recorder
-    from benchmarks.audit.schedule import run_episodes
+    from benchmarks.audit.schedule import REVISION_GROUP, run_episodes
     from livestage.forecasting.jobs import create_sized_job
     from livestage.testbed.cluster import LocalCluster
 
@@ -64,10 +68,15 @@ def run_local_audit(
     keys |= {"matmul_precision": "int8", "boundary_bits": 16} if is_quantized else {}
     job = msgspec.convert(msgspec.to_builtins(job) | keys, type(job))
     history = History(seed)
+    holder_count = job.target_holder_count
+    if REVISION_GROUP in (episode or ()):
+        holder_count = max(
+            holder_count, msgspec.structs.replace(job, data_parallel_size=2).target_holder_count
+        )
     with LocalCluster(
         output_directory / "cluster",
         job,
-        worker_count=job.stage_count * (job.target_holder_count + 1),
+        worker_count=job.stage_count * (holder_count + 1),
         store="etcd",
         link_mbps=link_mbps,
         log_directory=output_directory / "node-logs",

@@ -15,6 +15,7 @@ from benchmarks.audit.history import (
     get_commit_times,
 )
 from benchmarks.audit.operator_checks import OPERATOR_CHECKS, is_given_before
+from benchmarks.audit.revision_checks import REVISION_CHECKS, list_rollback_steps
 from benchmarks.audit.shard_checks import SHARD_CHECKS
 
 EXPECTED_ERRORS = {
@@ -206,7 +207,8 @@ def check_commands(history: History, evidence: Evidence) -> Violations:
     first_step = min(get_commit_times(history), default=1)
     possible = {skip.request["step"] for skip in skips if skip.error in (None, "UnavailableError")}
     skipped = {entry.step for entry in evidence.log[first_step - 1 :] if entry.is_skipped}
-    for step in skipped - possible:
+    rollback_steps = set().union(*list_rollback_steps(evidence))
+    for step in skipped - possible - rollback_steps:
         yield f"step {step} was skipped without a request, or after a refusal"
     for step in {skip.result for skip in skips if skip.error is None} - skipped:
         yield f"the skip of step {step} was acknowledged, but the step was applied"
@@ -215,8 +217,8 @@ def check_commands(history: History, evidence: Evidence) -> Violations:
         end_time = min(
             (resume.start_time for resume in resumes if is_given_before(pause, resume)), default=math.inf
         )
-        if heads.get_maximum(end_time) >= pause.result:
-            yield f"step {pause.result} committed although training was paused before it"
+        if steps := set(range(pause.result, heads.get_maximum(end_time) + 1)) - rollback_steps:
+            yield f"step {min(steps)} committed although training was paused before it"
 
 
 def check_read_recency(history: History, evidence: Evidence) -> Violations:
@@ -271,6 +273,7 @@ CHECKS: dict[str, Callable[[History, Evidence], Violations]] = {
     "commands": check_commands,
     **OPERATOR_CHECKS,
     **SHARD_CHECKS,
+    **REVISION_CHECKS,
     "read recency": check_read_recency,
     "leadership": check_leadership,
     "errors": check_errors,

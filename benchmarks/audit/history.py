@@ -11,7 +11,7 @@ from msgspec import Struct
 T = TypeVar("T")
 Violations = Iterator[str]
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 HISTORY_FILE = "history.json"
 EVIDENCE_FILE = "evidence.json"
 
@@ -116,6 +116,8 @@ class LoggedStep(Struct):
     plan: dict[str, Any]
     sum_digests: list[str]
     """By stage. Empty in an unsharded step."""
+    revision: int
+    restored_version: int | None
 
 
 class GradientComparison(Struct):
@@ -131,7 +133,9 @@ class GradientComparison(Struct):
 
 class Evidence(Struct):
     genesis_hash: str
-    job_plan: dict[str, Any]
+    job_plans: dict[int, dict[str, Any]]
+    """By revision."""
+    initial_digests: list[str]
     log: list[LoggedStep]
     coordinator_hashes: dict[str, list[str]]
     replayed_digests: list[list[str]]
@@ -144,6 +148,10 @@ class Evidence(Struct):
     """The steps of the replay that changed no parameter."""
     non_finite_steps: list[int] = []
     """The steps of the replay whose loss or gradient norm was not finite."""
+    revised_jobs: dict[int, dict[str, Any]] = {}
+    """The job of each revision in the log, from 1."""
+    learning_rates: list[tuple[int, float, float]] = []
+    """A step, the unscaled rate of a stage's optimizer in the replay, and the rate from the job's options."""
     format_version: int = FORMAT_VERSION
 
 

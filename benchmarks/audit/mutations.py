@@ -161,6 +161,22 @@ def _replace_comparisons(values: tuple[float, float, float], _: History, evidenc
     evidence.gradient_comparisons = [GradientComparison(1, 0, *values)]
 
 
+def _append_command(history: History, kind: str, exit_code: int, reply: object, **request: object) -> None:
+    _append_call(history, kind, {"exit_code": exit_code, "reply": reply, "errors": ""}, **request)
+
+
+def _add_rollback(error: str, history: History, evidence: Evidence) -> None:
+    """Record an acknowledged rollback to step 1 that is correct except for `error`."""
+    evidence.log.append(entry := copy.deepcopy(evidence.log[0]))
+    entry.step, entry.is_skipped, entry.restored_version = len(evidence.log), True, 1
+    if error == "stage":
+        entry.state_digests[-1] = "00"
+    reply = {"step": entry.step, "last_skipped_step": entry.step + (error == "skip")}
+    steps = [_get_last_submission(history).result] if error == "retrain" else []
+    if error != "request":
+        _append_command(history, "rollback", 0, reply, version=1, retrained_steps=steps)
+
+
 MUTATIONS: list[tuple[str, str, Mutation]] = [
     ("P1 two copies", "one voter", lambda h, e: setattr(e.log[-1], "voters", [["a"], ["b", "c"]])),
     ("P1 two copies", "a dead voter", _kill_voter),
@@ -223,6 +239,24 @@ MUTATIONS: list[tuple[str, str, Mutation]] = [
     ("read recency", "an old export", lambda h, e: _append_call(h, "export", 0, file="x")),
     ("read recency", "a missing record", lambda h, e: _append_call(h, "record", None, step=1)),
     ("read recency", "an old status", lambda h, e: _append_call(h, "status", {"head": 0, "tail": 0})),
+    ("exit codes", "a failed rollback", lambda h, e: _append_command(h, "rollback", 1, None)),
+    (
+        "exit codes",
+        "a refusal without a cause",
+        lambda h, e: _append_command(h, "update", 1, None, refusal="x"),
+    ),
+    ("revisions", "a job that was not sent", lambda h, e: e.revised_jobs.update({99: {}})),
+    ("revisions", "a return to the old revision", lambda h, e: setattr(e.log[0], "revision", 99)),
+    (
+        "revisions",
+        "a lost update",
+        lambda h, e: _append_command(h, "update", 0, {"revision": 99, "step": 1}, job={}),
+    ),
+    ("schedules", "the old learning rate", lambda h, e: e.learning_rates.append((1, 0.1, 0.2))),
+    ("rollbacks", "a stage that is not restored", partial(_add_rollback, "stage")),
+    ("rollbacks", "a queued batch that is trained on", partial(_add_rollback, "skip")),
+    ("rollbacks", "a batch that is not retrained", partial(_add_rollback, "retrain")),
+    ("rollbacks", "a rollback without a request", partial(_add_rollback, "request")),
     ("leadership", "two leaders", _add_second_leader),
     ("errors", "a wrong error", lambda h, e: setattr(_get_last_submission(h), "error", "InvalidInputError")),
 ]

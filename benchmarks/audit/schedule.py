@@ -12,22 +12,26 @@ from benchmarks.audit.history_episodes import HistoryEpisodes
 from benchmarks.audit.injector import MAX_CRASH_STALL_S, RECOVERY_TIMEOUT_S, FaultInjector
 from benchmarks.audit.operator_episodes import OperatorEpisodes
 from benchmarks.audit.recorder import Recorder
+from benchmarks.audit.revision_episodes import RevisionEpisodes
 from livestage.testbed.cluster import LocalCluster
 
 EPISODE_GROUPS = {"faults": FaultEpisodes, "operator": OperatorEpisodes, "histories": HistoryEpisodes}
+REVISION_GROUP = "revisions"
+"""It runs alone, because the other groups rebuild workers' states with the initial job."""
 
 
 def run_episodes(cluster: LocalCluster, recorder: Recorder, names: Sequence[str], duration_s: float) -> None:
     """Run the episodes and groups `names` in a shuffled order, and repeat until `duration_s` has passed."""
     seed, generator = recorder.history.seed, random.Random()
+    groups = {REVISION_GROUP: RevisionEpisodes} if REVISION_GROUP in names else EPISODE_GROUPS
     episodes = [
         (name, episode)
-        for group_name, group in EPISODE_GROUPS.items()
+        for group_name, group in groups.items()
         for name, episode in group(cluster, recorder, generator).list_episodes()
         if not names or name in names or group_name in names
     ]
-    if unknown := set(names) - EPISODE_GROUPS.keys() - dict(episodes).keys():
-        raise ValueError(f"--episode {sorted(unknown)}: no episode or group has this name")
+    if unknown := set(names) - groups.keys() - dict(episodes).keys():
+        raise ValueError(f"--episode {sorted(unknown)}: expected one of {list(groups)}, or their episodes")
     injector = FaultInjector(cluster, recorder, generator)
     injector.wait_for_recovery("start", RECOVERY_TIMEOUT_S)
     for node in cluster.node_names:

@@ -13,8 +13,8 @@ MAX_MEDIAN_GRADIENT_ERRORS = {32: 0.05, 8: 0.05, 4: 0.25, 2: 0.9}
 def check_step_plans(history: History, evidence: Evidence) -> Violations:
     """A step's shards and number formats are the job file's, whatever the fleet is."""
     for entry in evidence.log:
-        if not entry.is_skipped and entry.plan != evidence.job_plan:
-            yield f"step {entry.step} has the plan {entry.plan}, expected {evidence.job_plan}"
+        if not entry.is_skipped and entry.plan != (expected := evidence.job_plans[entry.revision]):
+            yield f"step {entry.step} has the plan {entry.plan}, expected {expected}"
 
 
 def check_gradients(history: History, evidence: Evidence) -> Violations:
@@ -26,7 +26,7 @@ def check_gradients(history: History, evidence: Evidence) -> Violations:
         items = [item for item in evidence.gradient_comparisons if item.stage == stage]
         bias = statistics.median(item.projection for item in items) - 1
         error = statistics.median(item.relative_error for item in items)
-        max_error = MAX_MEDIAN_GRADIENT_ERRORS[evidence.job_plan["gradient_bits"]]
+        max_error = MAX_MEDIAN_GRADIENT_ERRORS[evidence.job_plans[0]["gradient_bits"]]
         if not (abs(bias) <= MAX_MEDIAN_BIAS and error <= max_error):
             yield f"the gradients of stage {stage} have a bias of {bias:.3f} and an error of {error:.3f}"
 
