@@ -45,7 +45,8 @@ class Rollbacks:
             raise ConflictError("another rollback has started; `livestage events` shows its result")
         elif target.version < (base_step := state.settings.base_step):
             raise InvalidInputError(f"version = {target.version}: the log was trimmed up to step {base_step}")
-        elif self._requested is None:
+        elif self._requested is None and state.head >= state.settings.last_skipped_step:
+            # Only one rollback is stored, so the previous one's skipped steps must commit first.
             self._requested, self._request_time = (request, target), self._context.get_time()
         return RollbackProgress()
 
