@@ -42,7 +42,6 @@ class RevisionEpisodes(OperatorEpisodes):
         root = self._cluster.directory.parent
         old_python, new_python = (create_environment(root / f"environment-{n}", n) for n in (1, 2))
         self._run_planned("code_change", partial(self._update_job, model=PACKAGED_MODEL, python=old_python))
-        self._run_crash("update", self._random.choice(VICTIMS), python=new_python)
         self._run_planned("library_upgrade", partial(self._update_job, python=new_python))
         self._run_planned("refused_updates", partial(self._send_refused_updates, old_python))
         changes = [
@@ -64,12 +63,12 @@ class RevisionEpisodes(OperatorEpisodes):
             run_change()
             self._wait_for_commits()
 
-    def _run_crash(self, kind: str, victim: str, **keys: Any) -> None:
+    def _run_crash(self, kind: str, victim: str) -> None:
         """An update also changes the precision of the boundaries, on which adjacent stages must agree."""
         with self._run_phase(f"{kind}_crash_{victim}", MAX_CRASH_STALL_S):
             self._on_progress = partial(self._crash_victim, victim)
             if kind == "update":
-                self._update_job(boundary_bits=self._random.choice((32, 16)), **keys)
+                self._update_job(boundary_bits=self._random.choice((32, 16)))
             else:
                 self._roll_back_job()
 

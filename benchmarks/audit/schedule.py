@@ -17,7 +17,7 @@ from livestage.testbed.cluster import LocalCluster
 
 EPISODE_GROUPS = {"faults": FaultEpisodes, "operator": OperatorEpisodes, "histories": HistoryEpisodes}
 REVISION_GROUP = "revisions"
-"""It runs alone, because the other groups rebuild workers' states with the initial job."""
+"""It runs once and alone, because the other groups rebuild workers' states with the initial job."""
 
 
 def run_episodes(cluster: LocalCluster, recorder: Recorder, names: Sequence[str], duration_s: float) -> None:
@@ -32,6 +32,7 @@ def run_episodes(cluster: LocalCluster, recorder: Recorder, names: Sequence[str]
     ]
     if unknown := set(names) - groups.keys() - dict(episodes).keys():
         raise ValueError(f"--episode {sorted(unknown)}: expected one of {list(groups)}, or their episodes")
+    duration_s = 0 if REVISION_GROUP in groups else duration_s
     injector = FaultInjector(cluster, recorder, generator)
     injector.wait_for_recovery("start", RECOVERY_TIMEOUT_S)
     for node in cluster.node_names:

@@ -56,7 +56,8 @@ def compare_gradients(
     expected_loss, comparisons = compute_gradients(references, plain_spec, batch).total.loss, []
     for stage, (reference, sums) in enumerate(zip(references, actual.sums_by_stage, strict=True)):
         gradients = [parameter.grad.numpy().ravel() for parameter in reference.module.parameters()]
-        expected = np.concatenate([np.pad(item, (0, -item.size % BLOCK_ELEMENT_COUNT)) for item in gradients])
+        block_size = 1 if spec.full_plan.gradient_bits == 32 else BLOCK_ELEMENT_COUNT
+        expected = np.concatenate([np.pad(item, (0, -item.size % block_size)) for item in gradients])
         seed = derive_seed(reference.built.config, Phase.GRADIENT_CODEC, stage, spec.step)
         decoded = _decode_sums(GradientCodec(spec.full_plan.gradient_bits, seed), sums, expected.size)
         comparisons.append(
@@ -72,10 +73,12 @@ def compare_gradients(
 
 
 def _decode_sums(codec: GradientCodec, sums: list[bytes], element_count: int) -> np.ndarray:
+    bodies = [payload[SLICE_PREFIX.size + SLICE_PREFIX.unpack_from(payload)[2] :] for payload in sums]
+    if codec.bits == 32:  # Such segments omit the padding.
+        return np.frombuffer(b"".join(bodies), np.float32)
     values = np.zeros(element_count, np.float32)
     slice_length = -(-element_count // (BLOCK_ELEMENT_COUNT * len(sums))) * BLOCK_ELEMENT_COUNT
-    for offset, payload in zip(range(0, element_count, slice_length), sums, strict=True):
-        body = payload[SLICE_PREFIX.size + SLICE_PREFIX.unpack_from(payload)[2] :]
+    for offset, body in zip(range(0, element_count, slice_length), bodies, strict=True):
         codec.decode(body, offset, values[offset : offset + slice_length])
     return values
 
