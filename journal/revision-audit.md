@@ -22,3 +22,16 @@ The runs do not cover `spike_factor`, `validate`, tied parameters, trims or full
 2. **A scheduler that an update adds starts at position 0**, because only a scheduler stores the count. After three steps, the weights
    differed by 0.014 from plain PyTorch with the documented position. The manual now states this.
 3. The audit's own decoder expected padding in 32-bit gradient slices.
+
+## Runs
+
+With `--step-period-s 0.15`, on a shared host. In seeds 1 and 2, the library upgrade overlapped a crash instead of drains.
+
+| Seed | Steps | Longest planned stall, s | After a killed `rollback`, s | After a kill of all nodes, s |
+|---|---|---|---|---|
+| 1 | 1756 | 2.55 | 10.9 | 14.5 |
+| 2 | 1566 | 1.98 | 11.0 | 17.0 |
+| 4 | 1616 | 1.65 | 10.4 | 23.7 |
+
+The checker first reported two correct behaviors: a refused read from the removed coordinator, and the step without rows that a
+cancelled rollback of an idle job leaves. With those allowed, the saved records have no violation.

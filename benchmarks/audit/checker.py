@@ -15,7 +15,7 @@ from benchmarks.audit.history import (
     get_commit_times,
 )
 from benchmarks.audit.operator_checks import OPERATOR_CHECKS, is_given_before
-from benchmarks.audit.revision_checks import REVISION_CHECKS, list_rollback_steps
+from benchmarks.audit.revision_checks import REVISION_CHECKS, find_rollback_skips
 from benchmarks.audit.shard_checks import SHARD_CHECKS
 
 EXPECTED_ERRORS = {
@@ -207,7 +207,7 @@ def check_commands(history: History, evidence: Evidence) -> Violations:
     first_step = min(get_commit_times(history), default=1)
     possible = {skip.request["step"] for skip in skips if skip.error in (None, "UnavailableError")}
     skipped = {entry.step for entry in evidence.log[first_step - 1 :] if entry.is_skipped}
-    rollback_steps = set().union(*list_rollback_steps(evidence))
+    rollback_steps = find_rollback_skips(evidence)
     for step in skipped - possible - rollback_steps:
         yield f"step {step} was skipped without a request, or after a refusal"
     for step in {skip.result for skip in skips if skip.error is None} - skipped:
@@ -251,7 +251,14 @@ def check_leadership(history: History, evidence: Evidence) -> Violations:
 
 def check_errors(history: History, evidence: Evidence) -> Violations:
     yield from history.failures
+    replacements = [fault for fault in history.faults if fault.kind == "replacement"]
     for operation in history.operations:
+        if operation.error == "InvalidInputError" and any(
+            operation.request.get("coordinator") in fault.nodes
+            and fault.start_time < operation.end_time < fault.end_time
+            for fault in replacements
+        ):
+            continue
         if operation.error not in {None, "UnavailableError", *EXPECTED_ERRORS.get(operation.kind, ())}:
             yield f"unexpected error: {operation}"
     for kind in ("submit", "commits", "status", "export", "copy_log", "read_log"):

@@ -5,7 +5,7 @@ import math
 from collections import Counter, defaultdict
 
 from benchmarks.audit.history import Evidence, History, Operation, Violations, get_commit_times
-from benchmarks.audit.revision_checks import list_rollback_steps
+from benchmarks.audit.revision_checks import find_rollback_skips
 
 DETECTION_S = 4.0
 """The manual gives an etcd member 2.5 s to answer, and a holder 3 s. The rest is the sampling period."""
@@ -140,7 +140,7 @@ def check_faulty_batches(history: History, evidence: Evidence) -> Violations:
             yield f"{batch} was reported for its stage after {delay_s:.1f} s"
         if not any(export.result == batch.step - 1 for export in history.list_successes("export")):
             yield f"no export succeeded during the halt at {batch}"
-    skipped_steps = faulty_steps.union(*list_rollback_steps(evidence))
+    skipped_steps = faulty_steps | find_rollback_skips(evidence)
     for entry in evidence.log[min(commit_times, default=1) - 1 :]:
         if entry.is_skipped != (entry.step in skipped_steps):
             yield f"step {entry.step} has is_skipped={entry.is_skipped}; the faulty steps are {faulty_steps}"

@@ -6,6 +6,7 @@ import signal
 from collections import Counter
 
 from benchmarks.audit.history import Evidence, History, Violations, get_commit_times
+from livestage.protocol.records import ROLLBACK_PRODUCER
 
 
 def list_rollback_steps(evidence: Evidence) -> list[range]:
@@ -17,6 +18,12 @@ def list_rollback_steps(evidence: Evidence) -> list[range]:
         elif entry.is_skipped and ranges and ranges[-1].stop == entry.step:
             ranges[-1] = range(ranges[-1].start, entry.step + 1)
     return ranges
+
+
+def find_rollback_skips(evidence: Evidence) -> set[int]:
+    """This includes the leader's batch without rows, which remains if its rollback is cancelled."""
+    empty_steps = {entry.step for entry in evidence.log if entry.producer == ROLLBACK_PRODUCER}
+    return empty_steps.union(*list_rollback_steps(evidence))
 
 
 def check_exit_codes(history: History, evidence: Evidence) -> Violations:

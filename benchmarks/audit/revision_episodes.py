@@ -174,7 +174,10 @@ class RevisionEpisodes(OperatorEpisodes):
         hosts = tuple(replace(old, **ports) if host is old else host for host in fleet.coordinators)
         save_config(path := cluster.directory / "edited.toml", replace(fleet, coordinators=hosts))
         command = [sys.executable, "-m", "livestage"]
-        with self._run_phase("replace_coordinator", MAX_CRASH_STALL_S):
+        with (
+            self._record_fault("replacement", [name]),
+            self._run_phase("replace_coordinator", MAX_CRASH_STALL_S),
+        ):
             cluster.kill_node(name)
             with self._record_fault("kill", [name], "replaced"):
                 erase_disk(cluster.get_data_directory(name))
