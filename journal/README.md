@@ -124,6 +124,7 @@ the code at the time that it was written. [The manual](../README.md#manual) desc
 - [Audit of the promises](promise-audit.md)
 - [Audit of the operator's actions](operator-audit.md)
 - [Audit of shards, int8 and the history commands](shard-audit.md)
+- [Audit of updates and rollbacks](revision-audit.md)
 - [Design review](design-review.md)
 - [Review against the dependencies](dependency-review.md)
 - [Review of the caveats](caveat-review.md)

@@ -44,7 +44,11 @@ class BatchChecker:
 
     def check_batch_record(self, record: BatchRecord) -> None:
         key, tail = (record.producer, record.sequence), len(self._cluster.history.batches)
-        if record.producer == ROLLBACK_PRODUCER and record.row_count == 0:
+        if (
+            record.producer == ROLLBACK_PRODUCER
+            and record.row_count == 0
+            and record.sequence <= len(self._cluster.history.rollback_tails)
+        ):
             self.record_submission(*key, EMPTY_BATCH)
         if record.step != tail + 1:
             raise Violation("P6", f"batch {key} was given step {record.step}, but the tail is {tail}")
@@ -204,7 +208,8 @@ class ControlChecker:
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
         self._scale = 1.0
-        self._is_paused = self._is_after_rollback = False
+        self._is_paused = False
+        self._last_rollback_step = 0
         cluster.history.commit_listeners.append(self.check_commit)
         self._expected: list[ControlRecord] = []
 
@@ -220,11 +225,11 @@ class ControlChecker:
             elif control.kind in (ControlKind.PAUSE, ControlKind.RESUME):
                 self._is_paused = control.kind is ControlKind.PAUSE
         is_skipped = any(control.kind is ControlKind.SKIP_STEP for control in record.controls)
-        self._is_after_rollback = bool(record.spec.rollback) or (
-            self._is_after_rollback and record.spec.is_skipped
-        )
-        is_skipped |= self._is_after_rollback or record.batch.producer == ROLLBACK_PRODUCER
-        if (self._is_paused and not self._is_after_rollback) or (
+        if record.spec.rollback is not None:
+            self._last_rollback_step = max(record.step, *self._cluster.history.rollback_tails.values())
+        is_in_rollback = record.step <= self._last_rollback_step
+        is_skipped |= is_in_rollback or record.batch.producer == ROLLBACK_PRODUCER
+        if (self._is_paused and not is_in_rollback) or (
             record.spec.learning_rate_scale,
             record.spec.is_skipped,
         ) != (

@@ -31,6 +31,8 @@ class History:
         self.members: dict[str, Member] = {}
         self.start_times: dict[int, float] = {}
         """Each worker incarnation's start."""
+        self.rollback_tails: dict[int, int] = {}
+        """By attempt, in order, the tail before the transaction that began a rollback."""
         self.batch_listeners: list[Callable[[BatchRecord], None]] = []
         self.commit_listeners: list[Callable[[CommitRecord], None]] = []
         self.promotion_listeners: list[Callable[[str, int], None]] = []
@@ -78,6 +80,9 @@ class History:
         self.record_write(puts)
 
     def record_write(self, puts: dict[str, bytes]) -> None:
+        settings = schema.decode_value(puts, schema.SETTINGS_KEY, schema.Settings, schema.Settings())
+        if settings.rollback is not None:
+            self.rollback_tails.setdefault(settings.rollback.attempt_id, len(self.batches))
         for key in sorted(puts):
             if key.startswith(schema.BATCH_PREFIX):
                 self._record_batch(_decode_batch(puts[key]))

@@ -135,7 +135,7 @@ def test_late_request_applies_if_it_undoes_nothing(simulation: Simulation, earli
     assert not isinstance(send_request(simulation, earlier, ticket=ticket), Exception)
 
 
-def test_ticket_is_refused_if_it_was_never_issued_or_belongs_to_another_command(
+def test_ticket_is_refused_if_it_is_from_the_future_or_belongs_to_another_command(
     simulation: Simulation,
 ) -> None:
     ticket = send_request(simulation, "ticket")
