@@ -24,7 +24,7 @@ from livestage.compute.sources import (
 from livestage.compute.sources import compute_code_digest as compute_code_digest
 from livestage.compute.step.losses import UnsplittableError
 from livestage.protocol.errors import InvalidInputError, LivestageError
-from livestage.protocol.job import JobConfig, JobManifest
+from livestage.protocol.job import COMPUTE_VERSION, JobConfig, JobManifest
 from livestage.protocol.revisions import FIXED_JOB_KEYS, check_fixed_values
 from livestage.protocol.state import StageExecutor, StateImage
 from livestage.storage.snapshots import SnapshotReader
@@ -51,6 +51,7 @@ def build_manifest(config: JobConfig, on_stage: Callable[[int], None] | None = N
         config,
         training_mode=config.training_mode is not False,
         fused_recurrence=config.fused_recurrence is not False,
+        compute_version=COMPUTE_VERSION,
     )
     config = _resolve_split(config)
     report_stage = functools.cache(on_stage or (lambda stage: None))
@@ -90,6 +91,7 @@ def build_revised_manifest(
         if getattr(config, key) is msgspec.UNSET
     ]
     config = replace(config, **{key: getattr(old, key) for key in (*inherited, "initial_snapshot")})
+    config = replace(config, compute_version=COMPUTE_VERSION)
     check_fixed_values(old, config, FIXED_JOB_KEYS)
     trial_config = replace(config, initial_snapshot=None, training_mode=config.training_mode is True)
     return replace(

@@ -1,7 +1,7 @@
 """The job file, and the manifest that fixes a job's identity for all nodes and for replay."""
 
 from collections.abc import Sequence
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any, Final, Literal
 
 from msgspec import UNSET, Meta, Struct, UnsetType
 
@@ -12,6 +12,7 @@ MAX_MICROBATCH_COUNT = 1024
 MAX_SHARD_COUNT = 16
 MAX_HOLDER_COUNT = 3 * MAX_SHARD_COUNT
 MANIFEST_FORMAT_VERSION = 1
+COMPUTE_VERSION: Final = 2
 
 MatmulPrecision = Literal["float32", "int8"]
 GradientBits = Literal[32, 8, 4, 2]
@@ -49,6 +50,11 @@ class JobConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     It makes their steps over twice as fast, but rounds differently, so it is off in a job that an earlier
     version started. Turn it on there with `livestage update`. See journal/layer-speed.md.
     """
+    compute_version: Literal[2] | UnsetType = UNSET
+    """The rules by which the executor computes. `build_manifest` sets it for every new job and revision.
+
+    Earlier releases wrote none. Their steps keep their bits, including the wrong ones, so that they replay.
+    """
     holders_per_stage: Annotated[int, Meta(ge=2, le=MAX_HOLDER_COUNT)] = 5
     max_lag_steps: Annotated[int, Meta(ge=1, le=64)] = 4
     max_gradient_norm: Annotated[float, Meta(gt=0)] | None = None
@@ -80,6 +86,10 @@ class JobConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
             raise ValueError(
                 "log_retention_steps needs automatic snapshots, but snapshot_interval_steps is 0"
             )
+
+    @property
+    def has_compute_fixes(self) -> bool:
+        return self.compute_version is not UNSET
 
     @property
     def leading_holder_count(self) -> int:
