@@ -10,7 +10,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from livestage.protocol.catch_up import CatchUpEstimate
-from livestage.protocol.records import Reduction, Revision, StageCommit, StageResult, StepSpec
+from livestage.protocol.records import Reduction, Revision, Rollback, StageCommit, StageResult, StepSpec
 from livestage.protocol.revisions import Proposal, ProposalResult
 from livestage.protocol.shards import ShardResult, StepAssignment, SumResult
 from livestage.protocol.state import StateDescriptor
@@ -59,6 +59,16 @@ class StepFailure(Struct, frozen=True, array_like=True):
     step: int
     generation: int
     traceback: str
+
+
+class RollbackReport(Struct, frozen=True, array_like=True):
+    """A holder's download of the state that `View.rollback` names."""
+
+    version: int
+    received_bytes: int
+    is_ready: bool
+    """It has the verified state in memory, and `max_disk_mb` leaves space for the step record."""
+    refusal: str | None
 
 
 class WorkerCounters(Struct, frozen=True, array_like=True):
@@ -133,6 +143,7 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     skipped_tick_count: Annotated[int, Meta(ge=0)] = 0
     """The ticks since the previous heartbeat at which none was due."""
     proposal_result: ProposalResult | None = None
+    rollback: RollbackReport | None = None
 
 
 class Vote(Message, frozen=True):
@@ -231,6 +242,8 @@ class View(Message, frozen=True, kw_only=True):
     revision_step: int = 0
     """The first step of `revision`, which all uncommitted steps have."""
     proposal: Proposal | None = None
+    rollback: Rollback | None = None
+    """Of a rollback that has neither committed nor been cancelled. Holders download its state."""
 
     @property
     def is_holder(self) -> bool:
@@ -406,9 +419,15 @@ class PinRelease(BulkMessage, frozen=True):
 
 
 class RecordOffer(BulkMessage, frozen=True):
-    """`livestage rollback` has the step records of the pending `step`."""
+    """The `livestage rollback` of an earlier release has the step records of the pending `step`."""
 
     step: int
+
+
+class RollbackOffer(BulkMessage, frozen=True):
+    """`livestage rollback` has the states of `version`."""
+
+    version: int
 
 
 class ObjectKind(enum.IntEnum):
@@ -429,7 +448,7 @@ class ReadRequest(BulkMessage, frozen=True):
     offset: int
     length: int
     digest: bytes = b""
-    """Of a batch, since a coordinator can have several for one step."""
+    """Of a batch, since a coordinator can have several for one step, or of a rollback's state."""
 
 
 class ReadResponse(BulkMessage, frozen=True):

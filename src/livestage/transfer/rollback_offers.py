@@ -13,6 +13,15 @@ from livestage.transfer.offers import WIDE_OFFER_DELAY_S
 from livestage.transfer.pins import create_refusal, is_range_valid
 
 
+def read_image_range(request: ReadRequest, stage: int, image: memoryview | None) -> ReadResponse:
+    """Return the requested bytes of `image`, which is the state of `stage`, or a refusal."""
+    if image is None or not is_range_valid(request, stage, len(image)):
+        return create_refusal(request)
+    return ReadResponse(
+        request.request_id, len(image), image[request.offset : request.offset + request.length]
+    )
+
+
 class RollbackServer:
     def __init__(self, environment: Environment, spec: StepSpec, images: Sequence[StateImage]) -> None:
         self._environment = environment

@@ -42,17 +42,26 @@ class CheckpointSchedule:
         if not is_staggered:
             self._interval_scale = 1.0
 
-    def is_due(self, view: View, version: int, step_count: int, has_pins: bool, is_last_shared: bool) -> bool:
+    def is_due(
+        self,
+        view: View,
+        version: int,
+        step_count: int,
+        has_pins: bool,
+        is_last_shared: bool,
+        disk_bytes: float,
+    ) -> bool:
         """Return whether to checkpoint `version`, which is `step_count` steps after the last checkpoint.
 
         A pin postpones that, since each holds an image. So does catching up, which the write would slow.
         With `is_last_shared`, `version` is pinned and no later one fits in memory beside it. The checkpoint
         is then written early, so that the pin has a whole interval before the next one is overdue.
+        `disk_bytes` is the limit of all step records.
         """
         context, counters = self._context, self._context.report.counters
         job, restart_time_s = context.get_job(view.revision), context.config.restart_time_s
         record_bytes = RECORD_BYTES_FACTOR * context.state_bytes * restart_time_s / DEFAULT_RESTART_TIME_S
-        byte_limit = min(max(MIN_RETAINED_BYTES, record_bytes), context.spare_disk_bytes / 2)
+        byte_limit = min(max(MIN_RETAINED_BYTES, record_bytes), disk_bytes / 2)
         compute_s = counters.replay_s - self._start_compute_s
         # Only its last checkpoint before the promotion bounds a learner's restart. While commits wait for
         # the learner, the head stands still.

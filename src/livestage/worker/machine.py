@@ -311,6 +311,7 @@ class WorkerMachine:
             link_mbps=session.get_link_mbps() if session else None,
             step_compute_s=session.stepper.last_compute_s if session else 0.0,
             transfer_s=session.get_transfer_s() if session else {},
+            rollback=session.create_rollback_report() if session else None,
             counters=report.counters,
             proposal_result=self._revisions.proposal_result,
             witness=self._witnesses.durable_witness,

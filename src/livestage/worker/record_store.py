@@ -124,14 +124,16 @@ class RecordStore:
             case _ReadRange(peer, request):
                 self._finish_range(peer, request, event.result, view)
 
-    def prune_records(self, base_version: int, settled_version: int, learner_floor: int) -> None:
+    def prune_records(
+        self, base_version: int, settled_version: int, learner_floor: int, byte_limit: float
+    ) -> None:
         """Delete the records that neither the checkpoint nor, within a byte limit, a learner needs."""
         context = self._context
         if context.outbox.now < self._prune_time:
             return
         self._prune_time = context.outbox.now + TIMEOUTS.silence_s
         self._loaded = {step: item for step, item in self._loaded.items() if step > settled_version}
-        disk_bytes = 0 if context.report.get_disk_error() else context.spare_disk_bytes
+        disk_bytes = 0 if context.report.get_disk_error() else byte_limit
         retained_bytes = get_retained_bytes(context.state_bytes)
         total_bytes, steps = 0, sorted(self.sizes, reverse=True)
         for count, step in enumerate(steps):

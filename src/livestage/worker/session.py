@@ -24,6 +24,7 @@ from livestage.worker.partial_copy import CopyTask
 from livestage.worker.pin_source import SpillTask
 from livestage.worker.publication import Publication
 from livestage.worker.record_store import RecordTask
+from livestage.worker.rollback_loader import DigestImage, RollbackLoader
 from livestage.worker.stage_builder import BuildTask, StageBuilder
 from livestage.worker.state_copy import CopyPhase
 from livestage.worker.state_keeper import StateKeeper
@@ -43,7 +44,8 @@ class StageSession:
         self._builder = StageBuilder(context)
         self._keeper = StateKeeper(context, files)
         self._catch_up = CatchUp(context, self._reader)
-        self._inputs = StepInputs(context, self._keeper.records, self._reader)
+        self._rollback = RollbackLoader(context)
+        self._inputs = StepInputs(context, self._keeper.records, self._reader, self._rollback)
         self._publications: dict[tuple[int, Direction], Publication] = {}
         self._gradient_server = GradientServer(context)
         self._last_vote: tuple[Vote | None, int, float] = (None, 0, 0.0)
@@ -57,6 +59,8 @@ class StageSession:
         if view.generation != old.generation:
             self.stepper.handle_new_generation(view.generation, view.head)
         self._catch_up.handle_view(view, (view.role, view.epoch) != (old.role, old.epoch))
+        self._rollback.set_target(view.rollback)
+        self._keeper.reserved_disk_bytes = self._rollback.reserved_disk_bytes
         self._inputs.streams.handle_view(view)
         self._gradient_server.handle_view(view)
         for publication in self._publications.values():
@@ -90,10 +94,13 @@ class StageSession:
             case messages.ReadResponse() | messages.BatchResponse():
                 if isinstance(message, messages.ReadResponse):
                     self._reader.handle_response(sender, message)
+                    self._rollback.handle_response(sender, message)
                 self._inputs.handle_batch_message(sender, message, self.stepper.next_step)
                 self._update_parts()
             case messages.RecordOffer() if is_operator(sender):
                 self._inputs.record_fetcher.handle_offer(sender, message.step)
+            case messages.RollbackOffer() if is_operator(sender):
+                self._rollback.handle_offer(sender, message.version)
             case messages.CommitResponse():
                 self._commits.handle_response(message)
                 self._update_parts()
@@ -110,6 +117,8 @@ class StageSession:
                 return
             case RecordTask():
                 keeper.records.handle_task(event, self.view)
+            case DigestImage() as digest_task:
+                self._rollback.finish_verification(digest_task, result)
             case SpillTask():
                 keeper.pins.handle_task(event)
             case CopyTask() if self._catch_up.copy is not None:
@@ -135,6 +144,7 @@ class StageSession:
         view, stepper, keeper = self.view, self.stepper, self._keeper
         stepper.handle_tick(view)
         self._inputs.handle_tick(view, stepper)
+        self._rollback.handle_tick(view)
         keeper.pins.handle_tick()
         keeper.prune_files(view)
         if not view.is_holder:
@@ -143,6 +153,7 @@ class StageSession:
         self._update_parts()
 
     def close(self) -> None:
+        self._rollback.set_target(None)
         self._inputs.stop(self.view)
         if self._catch_up.copy is not None:
             self._catch_up.copy.cancel()
@@ -168,6 +179,9 @@ class StageSession:
         return self._catch_up.get_progress(
             self.view, self._describe_state(), self._inputs.record_fetcher.get_sources()
         )
+
+    def create_rollback_report(self) -> messages.RollbackReport | None:
+        return self._rollback.create_report(self._keeper.has_reserved_disk_space())
 
     def get_transfer_s(self) -> dict[str, float]:
         return self._inputs.streams.meter.transfer_s
@@ -217,6 +231,8 @@ class StageSession:
             records.serve_range(peer, request, self.stepper.version + has_rollback)
         elif kind is not messages.ObjectKind.STATE:
             self._context.outbox.send(peer, create_refusal(request))
+        elif request.digest:
+            self._context.outbox.send(peer, self._rollback.read_range(request))
         elif self._keeper.pins.handle_message(peer, request, self.view) == self.stepper.version:
             self.stepper.discard_state()
             self._update_parts()

@@ -18,6 +18,9 @@ class StateKeeper:
         self.records = RecordStore(context, files.record_sizes)
         self.checkpointer = Checkpointer(context, files.checkpoint_versions, files.record_sizes)
         self.pins = PinSource(context)
+        self.reserved_disk_bytes = 0
+        """The part of `max_disk_mb` that is kept free for a rollback's step record."""
+        self._context = context
         self._schedule = CheckpointSchedule(context, record_bytes)
         self._version = NO_VERSION
         self._image: StateImage | None = None
@@ -28,6 +31,15 @@ class StateKeeper:
     def can_apply(self) -> bool:
         """Whether there is memory for the image of the next version."""
         return self.pins.can_apply(self._version, self.checkpointer.writing_version)
+
+    @property
+    def _record_byte_limit(self) -> float:
+        return self._context.spare_disk_bytes - self.reserved_disk_bytes
+
+    def has_reserved_disk_space(self) -> bool:
+        """The record of a later step than the settled one is replaced by that step's next execution."""
+        sizes = (size for step, size in self.records.sizes.items() if step <= self._version)
+        return not self.reserved_disk_bytes or sum(sizes) <= self._record_byte_limit
 
     def set_settled_state(self, version: int, image: StateImage | None, step_compute_s: float) -> None:
         if image is not self._image or version != self._version:
@@ -46,7 +58,10 @@ class StateKeeper:
             floors = {*self.pins.get_pinned_versions(), view.learner_floor} - {NO_VERSION}
             self.checkpointer.prune_checkpoints(self._version, view.retention_floor)
             self.records.prune_records(
-                self.checkpointer.base_version, self._version, min(floors, default=NO_VERSION)
+                self.checkpointer.base_version,
+                self._version,
+                min(floors, default=NO_VERSION),
+                self._record_byte_limit,
             )
 
     def write_due_checkpoint(self, view: View) -> None:
@@ -73,5 +88,10 @@ class StateKeeper:
             return True  # A restart from it needs no code of an earlier revision.
         is_last_shared = pins.has_leases and pins.can_hold(self._version) and not pins.can_hold(None)
         return self._schedule.is_due(
-            view, self._version, self._version - versions[0], pins.has_leases, is_last_shared
+            view,
+            self._version,
+            self._version - versions[0],
+            pins.has_leases,
+            is_last_shared,
+            self._record_byte_limit,
         )

@@ -31,6 +31,7 @@ from livestage.worker.context import StageContext
 from livestage.worker.gradient_fetcher import GradientFetcher
 from livestage.worker.record_fetcher import MAX_ATTEMPT_COUNT, RecordFetcher
 from livestage.worker.record_store import RecordStore
+from livestage.worker.rollback_loader import RollbackLoader
 from livestage.worker.shard_work import Work
 from livestage.worker.step_run import StepRun
 from livestage.worker.stepper import Stepper
@@ -47,12 +48,15 @@ class InputSource(enum.Flag):
 
 
 class StepInputs:
-    def __init__(self, context: StageContext, records: RecordStore, reader: RangeReader) -> None:
+    def __init__(
+        self, context: StageContext, records: RecordStore, reader: RangeReader, rollback: RollbackLoader
+    ) -> None:
         self.source = InputSource.NONE
         self.record_fetcher = RecordFetcher(context, records, reader)
         self.streams = StreamInputs(context)
         self._context = context
         self._reader = reader
+        self._rollback = rollback
         self._gradients = GradientFetcher(context)
         self._batch_fetcher = BatchFetcher(context.outbox, context.coordinator_names)
         self._batches: dict[int, tuple[bytes, memoryview]] = {}
@@ -122,15 +126,16 @@ class StepInputs:
         _attach_commit(run, spec, view, commits)
         first_step = step + 1 if run is not None and run.has_all_inputs else step
         needed_commits = self._list_commits(view, commits, first_step)
+        record = None
         if spec is not None and spec.rollback is not None:
             self.source = InputSource.RECORDS
-            if run is None and step > view.head:
+            if run is None and step > view.head and (record := self._rollback.create_record(spec)) is None:
                 digest = spec.rollback.state_digests[self._context.stage]
                 empty = compute_stream_digest(())
                 result = StageResult(empty, empty, empty, empty, digest)
                 needed_commits = [StageCommit(spec, Reduction(), result)]
         self.record_fetcher.fetch_records(view, needed_commits, InputSource.RECORDS in self.source)
-        record = self.record_fetcher.get_record(step)
+        record = record or self.record_fetcher.get_record(step)
         if run is not None and record is not None:
             stepper.complete_inputs(run, record)
         elif spec is not None and stepper.can_start():
