@@ -293,6 +293,18 @@ class Caches(Dense):
 
 
 @register_in(LAYERS)
+class Positions(Dense):
+    """Autograd passes views of one gradient to the linear layer and to both parameters."""
+
+    def __init__(self):
+        super().__init__()
+        self.positions, self.seasons = (nn.Parameter(torch.randn(LENGTH, WIDTH) / 4) for _ in range(2))
+
+    def forward(self, values):
+        return (self.linear(values) + (self.positions.unsqueeze(0) + self.seasons.unsqueeze(0))).tanh()
+
+
+@register_in(LAYERS)
 class Spectral(Dense):
     def forward(self, values):
         return super().forward(torch.fft.irfft(torch.fft.rfft(values)[..., :3], WIDTH))
@@ -327,9 +339,22 @@ class Merge(Dense):
         return super().forward(pair[0].mul_(0.5).sum((1, 2), keepdim=True) / 9 + pair[1])
 
 
+class Allocate(Dense):
+    def forward(self, values):
+        outputs = torch.zeros_like(values)
+        return super().forward(values), outputs[:, 1], outputs
+
+
+class Fill(Dense):
+    def forward(self, triple):
+        hidden, view, outputs = triple
+        view.copy_(super().forward(hidden[:, 0]))
+        return hidden + outputs
+
+
 LAYER_PAIRS = {
     f"Aliased{kind.title()}": (functools.partial(Fork, kind), Merge) for kind in ("same", "views", "detached")
-}
+} | {"WrittenView": (Allocate, Fill)}
 
 
 def compute_cross_entropy(output, batch, **options):
@@ -392,6 +417,34 @@ class TwoOptimizers(torch.optim.Optimizer):
             optimizer.step()
 
 
+def create_clamping_adamw(parameters):
+    optimizer = OPTIMIZERS["adamw"](parameters)
+
+    @functools.wraps(torch.optim.AdamW.step)
+    def step_and_clamp(self):
+        torch.optim.AdamW.step(self)
+        for parameter in self.param_groups[0]["params"]:
+            parameter.data.clamp_(min=-0.3)
+
+    optimizer.step = types.MethodType(step_and_clamp, optimizer)
+    return optimizer
+
+
+def create_repeating_adamw(parameters):
+    parameters = list(parameters)
+    optimizer = OPTIMIZERS["adamw"](parameters)
+    optimizer.param_groups[0]["params"] += parameters
+    return optimizer
+
+
+def create_resumed_adamw(parameters):
+    optimizer = OPTIMIZERS["adamw"](parameters)
+    for parameter in optimizer.param_groups[0]["params"]:
+        moments = {key: torch.full_like(parameter, 0.01) for key in ("exp_avg", "exp_avg_sq")}
+        optimizer.state[parameter] = {"step": torch.tensor(50.0), **moments}
+    return optimizer
+
+
 # A large `eps` keeps rounding errors in gradients near zero from becoming whole updates.
 OPTIMIZERS = {
     "adamw": functools.partial(torch.optim.AdamW, lr=0.01, eps=1e-3),
@@ -404,6 +457,9 @@ OPTIMIZERS = {
     "radam": functools.partial(torch.optim.RAdam, lr=0.02, eps=1e-3),
     "adadelta": functools.partial(torch.optim.Adadelta, lr=0.5, eps=1e-4),
     "asgd": functools.partial(torch.optim.ASGD, lr=0.03),
+    "clamping_adamw": create_clamping_adamw,
+    "repeating_adamw": create_repeating_adamw,
+    "resumed_adamw": create_resumed_adamw,
     "two": TwoOptimizers,
     "relative": RelativeStepOptimizer,
 }

@@ -9,7 +9,7 @@ from torch import nn
 from livestage.compute.executor import TorchStageExecutor
 from livestage.compute.manifest import build_manifest
 from livestage.compute.model import PipelineModel, load_model, split_sequential
-from livestage.protocol.job import JobConfig
+from livestage.protocol.job import COMPUTE_VERSION, JobConfig
 from livestage.protocol.state import describe_state
 from livestage.storage.snapshots import SnapshotReader
 from tests.compute import components
@@ -62,6 +62,7 @@ class Composed(PipelineModel):
 
 def create_job(model=Composed, stage_count=3, microbatch_count=4, max_gradient_norm=None, **options):
     return JobConfig(
+        compute_version=COMPUTE_VERSION,
         name="test",
         model=f"{model.__module__}:{model.__name__}",
         stage_count=stage_count,
@@ -91,6 +92,8 @@ def assert_equals_unsplit(pipeline, batches, directory):
         inputs = model.get_inputs(tensors)
         loss = model.compute_loss(unsplit(**inputs) if isinstance(inputs, dict) else unsplit(inputs), tensors)
         loss.backward()
+        for parameter in unsplit.parameters():  # Clipping would scale twice the gradients that share memory.
+            parameter.grad = None if parameter.grad is None else parameter.grad.clone()
         if job.max_gradient_norm is not None:
             nn.utils.clip_grad_norm_(unsplit.parameters(), job.max_gradient_norm)
         optimizer.step()

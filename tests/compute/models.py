@@ -11,7 +11,7 @@ import torch
 from torch import nn
 
 from livestage.compute.model import PipelineModel, split_sequential
-from livestage.protocol.job import JobConfig
+from livestage.protocol.job import COMPUTE_VERSION, JobConfig
 
 WIDTH = 12
 
@@ -59,6 +59,7 @@ def create_job(
     model="Regressor", stage_count=3, microbatch_count=3, max_gradient_norm=None, seed=7, **options
 ):
     return JobConfig(
+        compute_version=COMPUTE_VERSION,
         name="test",
         model=f"{__name__}:{model}",
         stage_count=stage_count,
@@ -109,6 +110,15 @@ class Regressor(PipelineModel):
 
     def create_scheduler(self, optimizer):
         return SCHEDULERS[self.scheduler](optimizer)
+
+
+class Smooth(Regressor):
+    """No element of its gradients is zero."""
+
+    def build_unsplit(self):
+        layers = super().build_unsplit()
+        layers[1] = nn.Tanh()
+        return layers
 
 
 class RunningMean(nn.Module):

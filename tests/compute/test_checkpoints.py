@@ -6,7 +6,7 @@ import torch
 from msgspec.structs import replace
 
 from livestage.cli.main import main
-from livestage.compute.manifest import build_manifest, create_initial_image
+from livestage.compute.manifest import build_manifest, build_revised_manifest, create_initial_image
 from livestage.compute.pretrained import export_pretrained
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig
@@ -15,6 +15,7 @@ from livestage.storage.snapshots import SnapshotReader
 from livestage.testbed.cluster import LocalCluster
 from tests.compute.composed import create_job
 from tests.compute.pipeline import LocalPipeline
+from tests.compute.sharded import TiedSequential
 
 OPTIONS = {
     "vit": {"image_size": 8, "patch_size": 4},
@@ -76,6 +77,29 @@ def test_directory_loads_trains_and_exports(tmp_path, architecture, options):
         assert sorted(exported.tensor_names) == sorted(reader.tensor_names)
     with pytest.raises(InvalidInputError, match="exists; name a new directory"):
         export_pretrained(manifest, tmp_path / "original", pipeline.export)
+
+
+def test_own_head_of_a_tied_configuration_loads_trains_and_exports(tmp_path):
+    """Flan-T5's checkpoints have this form."""
+    original, job = save_checkpoint(tmp_path / "original", "gpt2")
+    original.lm_head.weight = torch.nn.Parameter(torch.randn_like(original.lm_head.weight))
+    original.save_pretrained(tmp_path / "original")
+    manifest = build_manifest(job)
+    pipeline = LocalPipeline(replace(manifest.config, microbatch_count=manifest.microbatch_count))
+    assert_same_weights(pipeline.load_weights(tmp_path), original)
+    pipeline.run_step(create_batch(job))
+    export_pretrained(manifest, tmp_path / "trained", pipeline.export)
+    assert_same_weights(pipeline.load_weights(tmp_path), type(original).from_pretrained(tmp_path / "trained"))
+    assert build_revised_manifest(manifest, job).config == manifest.config
+
+
+def test_snapshot_with_two_values_for_one_tied_tensor_is_refused(tmp_path):
+    job = create_job(TiedSequential, stage_count=1)
+    weights = LocalPipeline(job).load_weights(tmp_path)
+    weights["2.linear.weight"] += 1
+    safetensors.torch.save_file(weights, tmp_path / "untied")
+    with pytest.raises(InvalidInputError, match=r"different values for '0\.linear\.weight' and '2\.linear"):
+        build_manifest(replace(job, initial_snapshot=str(tmp_path / "untied")))
 
 
 def test_base_model_file_with_obsolete_masks_loads(tmp_path):

@@ -7,7 +7,12 @@ import os
 import random
 
 import pytest
+import torch
+from msgspec import UNSET
+from msgspec.structs import replace
+from torch.optim.optimizer import register_optimizer_step_post_hook
 
+from livestage.protocol.errors import InvalidInputError
 from tests.compute import components
 from tests.compute.composed import (
     assert_equals_unsplit,
@@ -16,6 +21,7 @@ from tests.compute.composed import (
     create_job,
     start_pipeline,
 )
+from tests.compute.pipeline import LocalPipeline
 
 SEEDS = range(*map(int, os.environ.get("LIVESTAGE_TEST_SEEDS", "0:40").split(":")))
 BATCHES = [create_batch(seed, row_count) for seed, row_count in enumerate([10, 16, 3, 9, 12])]
@@ -40,6 +46,40 @@ def test_loss_equals_the_unsplit_model(tmp_path, loss):
     pipeline = start_pipeline(create_job(loss=loss))
     assert pipeline.job.microbatch_count == 4
     assert_equals_unsplit(pipeline, BATCHES, tmp_path)
+
+
+@pytest.mark.parametrize("scheduler", ["none", "warmup"])
+@pytest.mark.parametrize("optimizer", ["clamping_adamw", "repeating_adamw", "resumed_adamw"])
+def test_modified_adamw_equals_the_unsplit_model(tmp_path, optimizer, scheduler):
+    pipeline = start_pipeline(create_job(optimizer=optimizer, scheduler=scheduler))
+    assert_equals_unsplit(pipeline, BATCHES, tmp_path)
+
+
+def test_global_optimizer_hook_runs(tmp_path):
+    def clamp_weights(optimizer, arguments, options):
+        for parameter in optimizer.param_groups[0]["params"]:
+            parameter.data.clamp_(min=-0.3)
+
+    job = create_job(optimizer="adamw", scheduler="warmup")
+    native = start_pipeline(job)
+    assert all(executor.built.state.has_fixed_layout for executor in native.executors)
+    with register_optimizer_step_post_hook(clamp_weights):
+        assert_equals_unsplit(start_pipeline(job), BATCHES, tmp_path)
+        with pytest.raises(InvalidInputError, match="got a step hook"):
+            native.run_step(BATCHES[0])
+
+
+def test_modified_adamw_continues_from_the_native_state_of_an_earlier_release(tmp_path):
+    job = create_job(optimizer="clamping_adamw")
+    released, current = LocalPipeline(replace(job, compute_version=UNSET)), LocalPipeline(job)
+    released.run_step(BATCHES[0])
+    assert min(weight.min() for weight in released.load_weights(tmp_path).values()) < -0.31
+    for old, new in zip(released.executors, current.executors, strict=True):
+        new.load(old.capture())
+    released.run_step(BATCHES[1])
+    current.run_step(BATCHES[1])
+    expected = {name: weight.clamp(min=-0.3) for name, weight in released.load_weights(tmp_path).items()}
+    torch.testing.assert_close(current.load_weights(tmp_path), expected)
 
 
 @pytest.mark.parametrize("seed", SEEDS)

@@ -35,8 +35,9 @@ def element_counts(monkeypatch):
     return counts
 
 
-def create_pipeline(width=640, precision="int8"):
-    return LocalPipeline(create_job(Regressor, 2, 2, precision=precision, width=width, max_gradient_norm=1))
+def create_pipeline(width=640, precision="int8", structure="Smooth"):
+    options = {"width": width, "structure": structure, "max_gradient_norm": 1}
+    return LocalPipeline(create_job(Regressor, 2, 2, precision=precision, **options))
 
 
 def begin_step(pipeline):
@@ -63,8 +64,9 @@ def load_sums(pipeline, sums):
 
 
 @pytest.mark.parametrize(("width", "precision"), [(640, "int8"), (213, "int8"), (213, "float32")])
-def test_early_update_changes_no_bits(width, precision):
-    holder, reference = create_pipeline(width, precision), create_pipeline(width, precision)
+@pytest.mark.parametrize("structure", ["Smooth", "Regressor"])
+def test_early_update_changes_no_bits(width, precision, structure):
+    holder, reference = (create_pipeline(width, precision, structure) for _ in range(2))
     for executor in reference.executors:
         executor.built.state.update_early = lambda *arguments: None
     for total in (UNCLIPPED, CLIPPED, UNCLIPPED, NON_FINITE, UNCLIPPED, None, UNCLIPPED, UNCLIPPED):

@@ -54,6 +54,18 @@ def test_tied_parameter_trains_as_in_the_unsplit_model(tmp_path, job, shard_coun
         assert_restarts_keep_the_bits(pipeline.job, BATCHES, tmp_path)
 
 
+class ListedTwice(sharded.Unmodified):
+    def create_optimizer(self, module):
+        groups = [*module.blocks.parameters(), *module.head.parameters(), module.positions]
+        return torch.optim.AdamW(groups, lr=0.01, eps=1e-3)
+
+
+@pytest.mark.filterwarnings("ignore:optimizer contains a parameter group with duplicate")
+def test_tied_parameter_that_a_group_lists_under_both_names_is_updated_twice(tmp_path):
+    job = replace(create_job(), model=f"{__name__}:ListedTwice")
+    assert_equals_unsplit(start_pipeline(job), BATCHES, tmp_path)
+
+
 def test_gradient_hook_runs_once_on_the_sum(tmp_path):
     assert_equals_unsplit(start_pipeline(create_job("HookedTied", optimizer="sgd")), BATCHES, tmp_path)
 

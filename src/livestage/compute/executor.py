@@ -120,8 +120,10 @@ class TorchStageExecutor:
             gradients = StageGradients(module)
             if is_built_in_forecaster(self._model):
                 gradients.fuse_forecaster_blocks(module)
+            else:
+                gradients.mode.copies_operands = config.has_compute_fixes
             state = StageState(
-                self._model, module, self._expects_pins, self._image_pool, self._revision_number
+                self._model, module, config, self._expects_pins, self._image_pool, self._revision_number
             )
             with torch.enable_grad():
                 flags = read_flags()

@@ -20,6 +20,7 @@ from livestage.compute.guards.interception import rebind_imported_functions
 from livestage.compute.partition.outline import unsplit_builders
 from livestage.compute.partition.stage import build_module_stage
 from livestage.compute.partition.tied_parameters import ParameterUse, tie_parameters
+from livestage.compute.partition.untying import untie_parameters
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig
 
@@ -116,13 +117,18 @@ class ModuleModel(PipelineModel):
     def build_module(self) -> nn.Module:
         """Build the unsplit module. The parameters of other stages get no memory."""
 
+    def _build_untied_module(self) -> nn.Module:
+        root = self.build_module()
+        untie_parameters(root, self._job_config.untied_parameters or ())
+        return root
+
     def build_stage(self, stage: int, stage_count: int) -> nn.Module:
         layers = self._job_config.stage_layers or ()
         if len(layers) != stage_count:
             raise InvalidInputError(
                 f"stage_layers has {len(layers)} stages, but stage_count is {stage_count}"
             )
-        return build_module_stage(self.build_module, self._job_config.seed, layers, stage)
+        return build_module_stage(self._build_untied_module, self._job_config.seed, layers, stage)
 
 
 class StageSequential(nn.Sequential):

@@ -14,6 +14,7 @@ from torch import nn
 from livestage.compute.model import ModuleModel, load_model
 from livestage.compute.partition.building import build_partial_module
 from livestage.compute.partition.stage import ModuleStage
+from livestage.compute.partition.untying import assign_parameter, group_equal_tensors, list_tied_names
 from livestage.compute.sources import MODEL_CODE_PROBE, compute_code_digest
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobManifest
@@ -32,6 +33,19 @@ def _find_pretrained_module(module: nn.Module) -> tuple[Any, str]:
     return inner if is_pretrained else None, "" if inner is root else _COMPILED_PREFIX
 
 
+def _map_tensors(reader: SnapshotReader) -> dict[str, torch.Tensor]:
+    """`load_file` maps the files, so a tensor that needs no conversion takes no memory."""
+    return {name: item for path in reader.paths for name, item in safetensors.torch.load_file(path).items()}
+
+
+def find_untied_parameters(module: nn.Module, reader: SnapshotReader) -> tuple[tuple[str, ...], ...]:
+    """Return the groups of tied names whose stored values differ from those of the first such name."""
+    if _find_pretrained_module(module)[0] is None or not (tied_names := list_tied_names(module)):
+        return ()
+    stored = _map_tensors(reader) | convert_checkpoint(module, reader)[0]
+    return tuple(tuple(group) for names in tied_names for group in group_equal_tensors(names, stored)[1:])
+
+
 def convert_checkpoint(
     module: nn.Module, reader: SnapshotReader
 ) -> tuple[dict[str, torch.Tensor], list[str]]:
@@ -47,8 +61,6 @@ def convert_checkpoint(
         or root.state_dict(prefix=prefix, keep_vars=True).keys() >= {*names}
     ):
         return {}, names
-    # `load_file` maps the files, so a tensor that needs no conversion takes no memory.
-    stored = {name: item for path in reader.paths for name, item in safetensors.torch.load_file(path).items()}
     logging = sys.modules["transformers"].utils.logging
     verbosity = logging.get_verbosity()
     logging.set_verbosity_error()
@@ -58,7 +70,7 @@ def convert_checkpoint(
             loaded, report = type(root).from_pretrained(
                 None,
                 config=copy.deepcopy(root.config),
-                state_dict=stored,
+                state_dict=_map_tensors(reader),
                 dtype=root.dtype,
                 ignore_mismatched_sizes=True,
                 output_loading_info=True,
@@ -85,7 +97,7 @@ def export_pretrained(
     """Write what `save_pretrained` does. `export_weights` writes a snapshot, and returns its step."""
     config, root, prefix = manifest.config, None, ""
     if isinstance(model := load_model(config), ModuleModel):
-        module = build_partial_module(model.build_module, config.seed, lambda name: False)
+        module = build_partial_module(model._build_untied_module, config.seed, lambda name: False)
         root, prefix = _find_pretrained_module(module)
     if root is None:
         raise InvalidInputError(
@@ -103,8 +115,10 @@ def export_pretrained(
         weights = {
             name.removeprefix(prefix): item for name, item in safetensors.torch.load_file(snapshot).items()
         }
+        tied_names = list_tied_names(root)  # `tie_weights` would also tie what the job trained apart.
         root.load_state_dict(weights, assign=True)
-        root.tie_weights()
+        for names in tied_names:
+            assign_parameter(root, names, root.get_parameter(names[0]))
         root.save_pretrained(directory)
         sync_paths([*directory.iterdir(), directory])
         directory.rename(output_directory)

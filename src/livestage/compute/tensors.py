@@ -10,7 +10,7 @@ import torch
 from msgspec import Struct
 
 from livestage.compute.numerics import _native
-from livestage.compute.step.aliases import TensorView, create_view
+from livestage.compute.step.aliases import TensorView, create_views
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import CorruptDataError, InvalidInputError
 from livestage.protocol.job import BoundaryBits
@@ -177,8 +177,7 @@ def decode_arguments(payload: Buffer) -> tuple[list[torch.Tensor | None], Payloa
     if len(layout.get("batch", ())) > len(layout.get("views", tensors)):
         raise CorruptDataError(f"tensor payload lacks some of the batch tensors {list(layout['batch'])}")
     try:
-        for view in layout.get("views", ()):
-            create_view(tensors, view)
+        create_views(tensors, layout.get("views", ()))
     except (LookupError, RuntimeError, TypeError) as error:
         raise CorruptDataError(f"tensor payload has a view outside its tensors: {error}") from error
     return tensors, layout

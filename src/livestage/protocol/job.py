@@ -78,6 +78,8 @@ class JobConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """For a `ModuleModel`, the first layer of stages 1 and up. Default: by measured time and size."""
     stage_layers: tuple[tuple[str, ...], ...] | UnsetType = UNSET
     """For a `ModuleModel`, each stage's submodules and tensors. `build_manifest` fills it in."""
+    untied_parameters: tuple[tuple[str, ...], ...] | UnsetType = UNSET
+    """Names that a `transformers` module ties, but `initial_snapshot` does not. `build_manifest` sets it."""
     options: dict[str, Any] = {}
     """Keyword arguments of the model class."""
 

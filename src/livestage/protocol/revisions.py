@@ -16,7 +16,14 @@ from livestage.protocol.records import Revision
 
 MAX_PATCH_LENGTH = 8192
 _FIXED_MANIFEST_FIELDS = ("format_version", "job_id", "stages", "initial_snapshot_digests")
-FIXED_JOB_KEYS = ("stage_count", "seed", "initial_snapshot", "split_points", "stage_layers")
+FIXED_JOB_KEYS = (
+    "stage_count",
+    "seed",
+    "initial_snapshot",
+    "split_points",
+    "stage_layers",
+    "untied_parameters",
+)
 
 
 class Proposal(Struct, frozen=True, array_like=True):

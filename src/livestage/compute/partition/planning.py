@@ -25,6 +25,7 @@ from livestage.compute.partition.forward_run import call_module
 from livestage.compute.partition.stage import list_prefixes
 from livestage.compute.partition.tracing import ModuleTrace
 from livestage.compute.partition.verification import check_split_output
+from livestage.compute.pretrained import find_untied_parameters
 from livestage.compute.state.module_state import create_shared_memory_error
 from livestage.compute.step.passes import MODEL_CODE_LOCK
 from livestage.compute.training_mode import set_training_mode
@@ -47,6 +48,8 @@ def resolve_stage_layers(config: JobConfig) -> JobConfig:
         return config
     with MODEL_CODE_LOCK, seed_generators(0), isolate_from_host(config.model, 0), use_flags(read_flags()):
         with report_model_errors("the unsplit module"):
+            if groups := _find_untied_parameters(model, config):
+                config = model._job_config = replace(config, untied_parameters=groups)
             _check_no_overlaps(_create_trace(model, config))
             if config.stage_layers is not UNSET:
                 return config
@@ -61,10 +64,21 @@ def resolve_stage_layers(config: JobConfig) -> JobConfig:
     return replace(config, stage_layers=stage_layers)
 
 
-def _create_trace(model: ModuleModel, config: JobConfig) -> ModuleTrace:
+def _build_without_parameters(model: ModuleModel, config: JobConfig) -> nn.Module:
     with torch.random.fork_rng([]), seed_generators(0), isolate_from_host(config.model, 0):
-        root = build_partial_module(model.build_module, config.seed, lambda name: False)
-        return ModuleTrace(set_training_mode(root) if config.training_mode is True else root)
+        root = build_partial_module(model._build_untied_module, config.seed, lambda name: False)
+        return set_training_mode(root) if config.training_mode is True else root
+
+
+def _create_trace(model: ModuleModel, config: JobConfig) -> ModuleTrace:
+    return ModuleTrace(_build_without_parameters(model, config))
+
+
+def _find_untied_parameters(model: ModuleModel, config: JobConfig) -> tuple[tuple[str, ...], ...]:
+    if config.initial_snapshot is None or config.untied_parameters is not UNSET:
+        return ()
+    with SnapshotReader(Path(config.initial_snapshot)) as reader:
+        return find_untied_parameters(_build_without_parameters(model, config), reader)
 
 
 def _check_no_overlaps(trace: ModuleTrace) -> None:

@@ -39,6 +39,8 @@ class TiedParameters:
     """One stage's share. The keys are those of `TiedPayloads`."""
 
     owned: dict[str, nn.Parameter] = field(default_factory=dict)
+    aliases: dict[str, nn.Parameter] = field(default_factory=dict)
+    """The owned parameters, by the names under which later stages use them."""
     received: dict[str, nn.Parameter] = field(default_factory=dict)
     """These are no part of the stage's state, and have values only during a step."""
     input_names: list[str] = field(default_factory=list)
@@ -121,6 +123,7 @@ def tie_parameters(module: nn.Module, stage: int, uses: Iterable[ParameterUse]) 
         elif own_uses and other_uses:
             tied.owned[name] = parameter
             aliases = dict.fromkeys((use.name for use in other_uses), own_uses[0].name)
+            tied.aliases |= dict.fromkeys(aliases, parameter)
             module.register_state_dict_post_hook(functools.partial(_add_aliases, aliases))  # type: ignore[no-untyped-call]
         tied.shared_modules |= {use.module for use in own_uses} & {use.module for use in other_uses}
     if tied.input_names or tied.output_names:

@@ -4,6 +4,7 @@ The division of an update into ranges and threads does not change the bits.
 """
 
 import math
+import sys
 from collections import defaultdict
 from collections.abc import Mapping
 from typing import Any, NamedTuple
@@ -28,7 +29,7 @@ Gradients = Mapping[nn.Parameter, EncodedGradient]
 
 
 def is_blockwise_adam(optimizer: torch.optim.Optimizer) -> bool:
-    """Return whether `BlockwiseAdam` computes the update that `optimizer.step()` would."""
+    """Return whether `BlockwiseAdam` has the optimizer's class and settings. See also `is_plain_step`."""
     return (
         type(optimizer) in (torch.optim.Adam, torch.optim.AdamW)
         and not (optimizer._optimizer_step_pre_hooks or optimizer._optimizer_step_post_hooks)
@@ -39,6 +40,30 @@ def is_blockwise_adam(optimizer: torch.optim.Optimizer) -> bool:
             for group in optimizer.param_groups
         )
     )
+
+
+def is_plain_step(optimizer: torch.optim.Optimizer) -> bool:
+    """Return whether `optimizer.step()` runs only PyTorch's code, from no state, once for each parameter."""
+    base = sys.modules[torch.optim.Optimizer.__module__]
+    hooks = (
+        *(base._global_optimizer_pre_hooks, base._global_optimizer_post_hooks),
+        *(optimizer._optimizer_step_pre_hooks, optimizer._optimizer_step_post_hooks),
+    )
+    methods = [type(optimizer).step, *filter(callable, vars(optimizer).values())]
+    parameters = [parameter for group in optimizer.param_groups for parameter in group["params"]]
+    return (
+        not any(hooks)
+        and not any(optimizer.state.values())
+        and all(map(_is_pytorch_function, methods))
+        and len(set(parameters)) == len(parameters)
+    )
+
+
+def _is_pytorch_function(function: object) -> bool:
+    """A scheduler wraps `step`, and `functools.wraps` gives any wrapper the wrapped function's module."""
+    is_own = str(getattr(function, "__globals__", {}).get("__name__")).startswith("torch.")
+    wrapped = getattr(function, "__wrapped__", None)
+    return is_own and (wrapped is None or _is_pytorch_function(wrapped))
 
 
 def _create_entry(key: str, weight: TensorEntry) -> TensorEntry:

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from torch import nn
 
 from livestage.compute.pretrained import convert_checkpoint
-from livestage.compute.tensors import TORCH_DTYPES, read_tensor_bytes
+from livestage.compute.tensors import TORCH_DTYPES, read_tensor_bytes, view_as_bytes
 from livestage.protocol.errors import InvalidInputError
 from livestage.storage.snapshots import SnapshotReader
 from livestage.storage.state_layout import TensorEntry
@@ -22,17 +22,31 @@ def read_weights(
     module: nn.Module,
     snapshot_names: Mapping[str, str | None],
     targets: Mapping[TensorEntry, torch.Tensor],
+    compares_aliases: bool,
 ) -> None:
     """`targets` has the values with which the module was built."""
     converted, stored_names = convert_checkpoint(module, reader)[0], set(reader.tensor_names)
+
+    def read_source(entry: TensorEntry, name: str, target: torch.Tensor) -> None:
+        if name in converted:
+            target.copy_(converted[name].view_as(target))
+        else:
+            _read_tensor(reader, replace(entry, name=name, aliases=()), target)
+
     for entry, target in targets.items():
         names = (entry.name, *entry.aliases)
         sources = [*names, *(snapshot_names.get(name, name) for name in names)]
-        source = next((name for name in sources if name in converted or name in stored_names), None)
-        if source in converted:
-            target.copy_(converted[source].view_as(target))
-        elif source is not None:
-            _read_tensor(reader, replace(entry, name=source, aliases=()), target)
+        found = [name for name in sources if name in converted or name in stored_names]
+        if found:
+            first, *others = dict.fromkeys(map(str, [name for name in names if name in found] or found))
+            read_source(entry, first, target)
+            for name in others if compares_aliases else ():
+                read_source(entry, name, other := torch.empty_like(target))
+                if not torch.equal(view_as_bytes(other), view_as_bytes(target)):
+                    raise InvalidInputError(
+                        f"snapshot {str(reader.path)!r} has different values for {first!r} and {name!r}, "
+                        "which are one tensor in the model; untie them, or remove one from the snapshot"
+                    )
         elif None not in sources:
             raise InvalidInputError(
                 f"snapshot {str(reader.path)!r} has no tensor {entry.name!r}; in the model's snapshot_names, "

@@ -9,18 +9,24 @@ from torch import nn
 from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
 from livestage.compute.model import PipelineModel
+from livestage.compute.partition.building import replace_tensor
 from livestage.compute.partition.outline import create_outline, unsplit_builders
 from livestage.compute.partition.stage import ModuleStage
+from livestage.compute.partition.tied_parameters import find_tied_parameters
 from livestage.compute.state.object_graph import ObjectGraph, get_user_package
 from livestage.compute.tensors import get_dtype_name
 from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.job import JobConfig
 from livestage.storage.state_layout import TensorEntry, TensorKind
 
 
 class StageOptimizer:
     """`optimizer` is `None` for a stage without trainable parameters."""
 
-    def __init__(self, model: PipelineModel, module: nn.Module, names: Mapping[nn.Parameter, str]) -> None:
+    def __init__(
+        self, model: PipelineModel, module: nn.Module, names: Mapping[nn.Parameter, str], config: JobConfig
+    ) -> None:
+        self._config = config
         self._names = names
         self.optimizer: torch.optim.Optimizer | None = None
         self.scheduler: LRScheduler | None = None
@@ -57,7 +63,11 @@ class StageOptimizer:
                     "create_optimizer gets one stage; select groups from module.named_parameters()"
                 )
                 raise
-        optimizer = model.create_optimizer(create_outline(build_unsplit(), self._names))
+        outline = create_outline(build_unsplit(), self._names)
+        if self._config.has_compute_fixes:
+            for name, parameter in find_tied_parameters(module).aliases.items():
+                replace_tensor(outline, name, parameter)
+        optimizer = model.create_optimizer(outline)
         for group in getattr(optimizer, "param_groups", ()):
             are_own = [not parameter.is_meta for parameter in group["params"]]
             for key in group.keys() & {"params", "param_names"}:

@@ -18,6 +18,7 @@ from livestage.compute.state.adam import (
     ImageUpdate,
     create_adam_entries,
     is_blockwise_adam,
+    is_plain_step,
 )
 from livestage.compute.state.attributes import AttributeState, StoredAttributes
 from livestage.compute.state.images import MAX_POOLED_IMAGE_COUNT, ImageBuffer, ImagePool
@@ -31,6 +32,7 @@ from livestage.compute.state.values import decode_values, encode_values
 from livestage.compute.tensors import view_as_bytes
 from livestage.protocol.digests import compute_digest
 from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.job import JobConfig
 from livestage.protocol.records import LossMode, StepSpec
 from livestage.protocol.state import StateImage
 from livestage.storage.snapshots import SnapshotReader
@@ -53,14 +55,16 @@ class StageState:
         self,
         model: PipelineModel,
         module: nn.Module,
+        config: JobConfig,
         fills_pool: bool,
         image_pool: ImagePool | None,
         revision_number: int,
     ) -> None:
+        self._config = config
         self._revision_number = revision_number
         with hide_received_parameters(module):
             self.module_state = ModuleState(module)
-            self.optimizer = StageOptimizer(model, module, self.module_state.parameter_names)
+            self.optimizer = StageOptimizer(model, module, self.module_state.parameter_names, config)
         self._entries = {parameter: entry for entry, parameter in self.module_state.parameters.items()}
         self._pool = image_pool or ImagePool()
         self.quantized_weights = QuantizedWeights()
@@ -102,7 +106,11 @@ class StageState:
         self._layout = StateLayout(self.module_state.entries)
         self._adam: BlockwiseAdam | None = None
         self._early_update: ImageUpdate | None = None
-        if self.optimizer.optimizer is not None and is_blockwise_adam(self.optimizer.optimizer):
+        if (
+            (optimizer := self.optimizer.optimizer) is not None
+            and is_blockwise_adam(optimizer)
+            and self._is_plain_step()
+        ):
             groups = [
                 {
                     self._entries[parameter]: parameter
@@ -116,6 +124,10 @@ class StageState:
             self._adam = BlockwiseAdam(self._layout, groups)
         self._fixed_entries = self._layout.entries
         """Every version starts with these. Other optimizers' tensors and attributes' tensors follow."""
+
+    def _is_plain_step(self) -> bool:
+        optimizer = self.optimizer.optimizer
+        return optimizer is None or not self._config.has_compute_fixes or is_plain_step(optimizer)
 
     @property
     def has_fixed_layout(self) -> bool:
@@ -142,7 +154,7 @@ class StageState:
         if weights is not None:
             entries = [entry for entry in self.module_state.entries if entry.kind is TensorKind.WEIGHT]
             targets = {entry: target.get_tensor(entry) for entry in entries}
-            read_weights(weights, self._module, self._snapshot_names, targets)
+            read_weights(weights, self._module, self._snapshot_names, targets, self._config.has_compute_fixes)
         self._set_version(target, target.publish({}), attributes)
 
     def load(self, image: StateImage) -> None:
@@ -276,6 +288,11 @@ class StageState:
     def _update_blockwise(
         self, adam: BlockwiseAdam, spec: StepSpec, loss: float, divisor: float, gradients: Gradients
     ) -> None:
+        if not self._is_plain_step():
+            raise InvalidInputError(
+                "the optimizer got a step hook, another step method or state during training; "
+                "add those in create_optimizer"
+            )
         groups = self._scale_groups(spec)
         if spec.loss_mode is not LossMode.MICROBATCH_MEAN:
             self._check_none_unfrozen(adam)

@@ -17,6 +17,12 @@ class TensorView(TypedDict):
     strides: NotRequired[list[int]]
     offset: NotRequired[int]
     is_detached: NotRequired[bool]
+    base: NotRequired[int]
+    """Detached views of one source with an equal `base` share the history that a write gives one of them."""
+
+
+def _get_base(tensor: torch.Tensor) -> torch.Tensor:
+    return tensor if tensor._base is None else tensor._base
 
 
 def _get_span(tensor: torch.Tensor) -> range:
@@ -38,14 +44,14 @@ def _has_overlap(tensors: Sequence[torch.Tensor], span: range) -> bool:
 
 
 def _merge_group(
-    tensors: Sequence[torch.Tensor], source: int
+    tensors: Sequence[torch.Tensor], source: int, names_bases: bool
 ) -> tuple[torch.Tensor, list[TensorView]] | None:
     if all(tensor is tensors[0] for tensor in tensors):
         return tensors[0], [TensorView(source=source)] * len(tensors)
     spans = [_get_span(tensor) for tensor in tensors]
     span = range(min(item.start for item in spans), max(item.stop for item in spans))
     differentiable = [tensor for tensor in tensors if tensor.requires_grad]
-    bases = [tensor if tensor._base is None else tensor._base for tensor in differentiable]
+    bases = list(map(_get_base, differentiable))
     # Tensors that share memory but not their autograd history need separate gradients.
     if any(base is not bases[0] or not base.requires_grad for base in bases) or not _has_overlap(
         tensors, span
@@ -63,6 +69,10 @@ def _merge_group(
         )
         for tensor, own_span in zip(tensors, spans, strict=True)
     ]
+    if names_bases:
+        identities = [id(_get_base(tensor)) for tensor in tensors]
+        for view, identity in zip(views, identities, strict=True):
+            view["base"] = identities.index(identity)
     return (bases or tensors)[0].as_strided([len(span)], [1], span.start), views
 
 
@@ -77,7 +87,7 @@ def _is_plain_view(tensor: torch.Tensor) -> bool:
 
 
 def merge_aliases(
-    outputs: Sequence[torch.Tensor | None],
+    outputs: Sequence[torch.Tensor | None], names_bases: bool
 ) -> tuple[list[torch.Tensor | None], list[TensorView] | None]:
     """Return the tensors to send, and the views that give `outputs`, or `None` if nothing overlaps."""
     groups: dict[object, dict[int, torch.Tensor]] = {}
@@ -88,7 +98,7 @@ def merge_aliases(
     views = [TensorView(source=index) for index in range(len(outputs))]
     is_merged = False
     for group in groups.values():
-        if len(group) > 1 and (merged := _merge_group(list(group.values()), min(group))):
+        if len(group) > 1 and (merged := _merge_group(list(group.values()), min(group), names_bases)):
             is_merged = True
             for index, view in zip(group, merged[1], strict=True):
                 sources[index], views[index] = None, view
@@ -96,9 +106,15 @@ def merge_aliases(
     return sources, views if is_merged else None
 
 
-def create_view(sources: Sequence[torch.Tensor | None], view: TensorView) -> torch.Tensor | None:
-    source = sources[view["source"]]
-    if source is None or "shape" not in view:
-        return source
-    source = source.detach() if view["is_detached"] else source
-    return source.as_strided(view["shape"], view["strides"], view["offset"])
+def create_views(
+    sources: Sequence[torch.Tensor | None], views: Sequence[TensorView]
+) -> list[torch.Tensor | None]:
+    results: list[torch.Tensor | None] = []
+    bases: dict[tuple[int, int], torch.Tensor] = {}
+    for index, view in enumerate(views):
+        if (tensor := sources[view["source"]]) is not None and "shape" in view:
+            if view["is_detached"]:
+                tensor = bases.setdefault((view["source"], view.get("base", index)), tensor.detach())
+            tensor = tensor.as_strided(view["shape"], view["strides"], view["offset"])
+        results.append(tensor)
+    return results

@@ -6,7 +6,7 @@ An infinite `squared_norm` marks a step that must be skipped. Otherwise a piece'
 
 import functools
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -15,6 +15,7 @@ import torch
 from msgspec import Struct
 from torch import nn
 
+from livestage.compute.numerics import compute_squared_norm
 from livestage.compute.state.adam import Gradients
 from livestage.compute.state.attributes import StoredAttributes
 from livestage.compute.step.flat_gradient import Segment
@@ -22,6 +23,14 @@ from livestage.compute.step.gradient_codec import EncodedGradient, GradientCodec
 from livestage.compute.step.passes import BuiltStage, Phase, derive_seed
 from livestage.compute.step.shard_limits import create_shard_dependence_error
 from livestage.compute.step.shard_state import ShardState, decode_shard_state, encode_shard_state
+from livestage.compute.step.zero_masks import (
+    ZeroMask,
+    apply_mask,
+    decode_mask,
+    encode_mask,
+    find_zeros,
+    intersect_masks,
+)
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import CorruptDataError, check_invariant
 from livestage.protocol.records import REDUCTION_SIZE, Reduction, StepSpec
@@ -43,10 +52,18 @@ class _Header(Struct, array_like=True, forbid_unknown_fields=True):
     """In the sum of slice 0, the path of an attribute whose digest differs between shards."""
 
 
+class _MaskedHeader(_Header):
+    """Written only if there is a mask."""
+
+    zero_masks: dict[int, bytes] = {}
+    """By the segment's index in the slice."""
+
+
 class _Payload(NamedTuple):
     reduction: Reduction
     header: _Header
     segments: dict[Segment, memoryview]
+    zero_masks: dict[Segment, ZeroMask]
 
 
 class GradientSlices:
@@ -56,6 +73,8 @@ class GradientSlices:
         self._layout = stage.gradients.get_flat_gradient(spec.slice_count)
         seed = derive_seed(stage.config, Phase.GRADIENT_CODEC, stage.index, spec.step)
         self._codec = GradientCodec(spec.full_plan.gradient_bits, seed)
+        self._keeps_zeros = stage.config.has_compute_fixes and self._codec.bits < 32
+        self._zero_masks: dict[Segment, ZeroMask | None] = {}
         self._sum_headers: dict[int, _Header] = {}
         self._summed_segments: set[Segment] = set()
         self._gradients: dict[nn.Parameter, EncodedGradient] = {}
@@ -65,7 +84,7 @@ class GradientSlices:
         """Complete and encode the parameters' gradients in one slice."""
         segments, state = self._get_segments(slice_index), self._stage.state
         parameters = {segment.parameter for segment in segments}
-        self._stage.gradients.compute_selected(parameters, state.find_gradient_storage)
+        self._stage.gradients.compute_selected(parameters, state.find_gradient_storage, self._keeps_zeros)
         packed = self._stage.gradients.packed_gradients
         presence = [item.parameter in packed or item.parameter.grad is not None for item in segments]
         header = _Header(slice_index, presence)
@@ -76,15 +95,19 @@ class GradientSlices:
             reduction, attributes = Reduction(loss), state.attributes.capture(has_canonical_nans=True)
             header.attribute_digests = state.attributes.compute_input_digests(state.stored_attributes)
             header.state = encode_shard_state(state, attributes) if shard == 0 else None
-        payload, outputs = self._allocate_payload(header)
+        values = {}
+        for segment in segments:
+            if segment.parameter not in packed and (gradient := segment.parameter.grad) is not None:
+                gradient = segment.parameter.grad = gradient.detach().to_dense().contiguous()
+                values[segment] = gradient.view(-1)[segment.start : segment.stop].float().numpy()
+        masks = {segment: find_zeros(values[segment]) for segment in values if self._keeps_zeros}
+        payload, outputs = self._allocate_payload(header, masks)
         for segment in segments:
             if (product := packed.get(segment.parameter)) is not None:
                 elements = range(segment.start, segment.stop)
                 self._codec.encode_product(product, elements, segment.offset, shard, outputs[segment])
-            elif (gradient := segment.parameter.grad) is not None:
-                gradient = segment.parameter.grad = gradient.detach().to_dense().contiguous()
-                values = gradient.view(-1)[segment.start : segment.stop].float().numpy()
-                self._codec.encode(values, segment.offset, shard, outputs[segment])
+            elif segment in values:
+                self._codec.encode(values[segment], segment.offset, shard, outputs[segment])
         payload[:REDUCTION_SIZE] = reduction.encode()
         return payload.toreadonly()
 
@@ -95,23 +118,35 @@ class GradientSlices:
         presence = list(map(any, zip(*(piece.header.presence for piece in pieces), strict=True)))
         header = _Header(slice_index, presence, pieces[0].header.state)
         header.divergent_attribute = self._find_divergent_attribute(pieces)
-        payload, outputs = self._allocate_payload(header)
+        masks = {
+            segment: intersect_masks(
+                [item.zero_masks.get(segment) for item in pieces if segment in item.segments]
+            )
+            for segment in {segment for piece in pieces for segment in piece.zero_masks}
+        }
+        payload, outputs = self._allocate_payload(header, masks)
         total = functools.reduce(Reduction.add, (piece.reduction for piece in pieces))
         squared_norm = total.squared_norm
         for segment, output in outputs.items():
             terms = [piece.segments[segment] for piece in pieces if segment in piece.segments]
-            squared_norm += self._add_segment(segment, terms, output)
+            squared_norm += self._add_segment(segment, terms, output, masks.get(segment))
         squared_norm = squared_norm if math.isfinite(squared_norm) else math.inf
         payload[:REDUCTION_SIZE] = Reduction(total.loss, squared_norm).encode()
         return payload.toreadonly()
 
-    def _add_segment(self, segment: Segment, terms: Sequence[Buffer], output: memoryview) -> float:
+    def _add_segment(
+        self, segment: Segment, terms: Sequence[Buffer], output: memoryview, mask: ZeroMask | None
+    ) -> float:
         """Return the squared norm, which is infinite if the sum overflows the parameter's dtype."""
         squared_norm = self._codec.add(terms, segment.offset, segment.element_count, output)
-        if math.sqrt(squared_norm) > torch.finfo(segment.parameter.dtype).max:
+        may_overflow = math.sqrt(squared_norm) > torch.finfo(segment.parameter.dtype).max
+        if may_overflow or mask is not None:
             values = np.empty(segment.element_count, np.float32)
             self._codec.decode(output, segment.offset, values)
-            if not torch.from_numpy(values).to(segment.parameter.dtype).isfinite().all():
+            if mask is not None:
+                apply_mask(mask, values)
+                squared_norm = compute_squared_norm(torch.from_numpy(values))
+            if may_overflow and not torch.from_numpy(values).to(segment.parameter.dtype).isfinite().all():
                 return math.inf
         return squared_norm
 
@@ -142,6 +177,7 @@ class GradientSlices:
                 self._gradients[segment.parameter] = gradient
             gradient.data[codec.get_encoded_size(segment.start) : codec.get_encoded_size(segment.stop)] = data
             self._summed_segments.add(segment)
+            self._zero_masks[segment] = parsed.zero_masks.get(segment)
         return parsed.reduction
 
     def update_early(self, slice_index: int) -> None:
@@ -149,7 +185,7 @@ class GradientSlices:
         elements = {
             segment.parameter: range(segment.start, segment.stop)
             for segment in self._get_segments(slice_index)
-            if segment in self._summed_segments
+            if segment in self._summed_segments and self._zero_masks[segment] is None
         }
         self._stage.state.update_early(self._spec, self._gradients, elements)
 
@@ -166,9 +202,20 @@ class GradientSlices:
             if not self._summed_segments.issuperset(self._layout.segments[parameter]):
                 name = self._stage.state.module_state.parameter_names[parameter]
                 raise CorruptDataError(f"the sums have only a part of the gradient of {name!r}")
+            gradients[parameter] = self._restore_zeros(parameter)
         if self._shard_state is not None:
             self._stage.state.adopt_pass_results(*self._shard_state)
         return gradients
+
+    def _restore_zeros(self, parameter: nn.Parameter) -> EncodedGradient:
+        gradient, segments = self._gradients[parameter], self._layout.segments[parameter]
+        masks = {item: mask for item in segments if (mask := self._zero_masks[item]) is not None}
+        if not masks:
+            return gradient
+        values = gradient.decode_values(parameter.numel())
+        for segment, mask in masks.items():
+            apply_mask(mask, values[segment.start : segment.stop])
+        return EncodedGradient(32, 0, 0, values.data)
 
     def _get_segments(self, slice_index: int) -> list[Segment]:
         count = self._spec.slice_count
@@ -184,8 +231,15 @@ class GradientSlices:
                 offset = ranges[segment].stop
         return ranges, offset
 
-    def _allocate_payload(self, header: _Header) -> tuple[memoryview, dict[Segment, memoryview]]:
+    def _allocate_payload(
+        self, header: _Header, masks: Mapping[Segment, ZeroMask | None]
+    ) -> tuple[memoryview, dict[Segment, memoryview]]:
         """The caller writes the `Reduction` and the returned segments."""
+        segments = enumerate(self._layout.slices[header.slice_index])
+        if encoded_masks := {
+            index: encode_mask(mask) for index, item in segments if (mask := masks.get(item)) is not None
+        }:
+            header = _MaskedHeader(**msgspec.structs.asdict(header), zero_masks=encoded_masks)
         encoded = msgspec.msgpack.encode(header)
         data_offset = _HEADER_OFFSET + len(encoded)
         ranges, size = self._locate_segments(header, data_offset)
@@ -198,7 +252,7 @@ class GradientSlices:
         description = f"the payload of gradient slice {slice_index}, of {len(view)} bytes,"
         data_offset = _HEADER_OFFSET + int.from_bytes(view[REDUCTION_SIZE:_HEADER_OFFSET], "little")
         try:
-            header = msgspec.msgpack.decode(view[_HEADER_OFFSET:data_offset], type=_Header)
+            header = msgspec.msgpack.decode(view[_HEADER_OFFSET:data_offset], type=_MaskedHeader)
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
             raise CorruptDataError(f"{description} has a malformed header: {error}") from error
         if (header.slice_index, len(header.presence)) != (slice_index, segment_count):
@@ -212,4 +266,9 @@ class GradientSlices:
         reduction = Reduction.decode(view[:REDUCTION_SIZE])
         if not reduction.squared_norm >= 0:
             raise CorruptDataError(f"{description} has squared_norm {reduction.squared_norm}")
-        return _Payload(reduction, header, {segment: view[span] for segment, span in ranges.items()})
+        masks = {
+            segment: decode_mask(header.zero_masks[index], segment.element_count)
+            for index, segment in enumerate(self._get_segments(slice_index))
+            if index in header.zero_masks and segment in ranges
+        }
+        return _Payload(reduction, header, {segment: view[span] for segment, span in ranges.items()}, masks)

@@ -32,6 +32,8 @@ class StageGradients:
         self.mode = LinearMode()
         self.tied = find_tied_parameters(module)
         self._parameters = [item for item in module.parameters() if not self.tied.is_received(item)]
+        self._all_parameters = list(module.parameters())
+        self._separate_gradients: dict[nn.Parameter, torch.Tensor] = {}
         self.trainable_parameters: list[nn.Parameter] = []
         """As the build left them. A pass can change `requires_grad`."""
         self.packed_gradients: dict[nn.Parameter, WeightGradient] = {}
@@ -95,7 +97,17 @@ class StageGradients:
             if gradients[index].untyped_storage().data_ptr() == address:
                 gradients[index] = gradients[index].clone()
 
+    def separate_gradients(self) -> None:
+        """Give each new `grad` its own memory, before another backward pass adds to it in place.
+
+        Autograd takes a view of another gradient as the first `grad` of a parameter.
+        """
+        for parameter in self._all_parameters:
+            if parameter.grad is not None and parameter.grad is not self._separate_gradients.get(parameter):
+                parameter.grad = self._separate_gradients[parameter] = parameter.grad.clone()
+
     def clear(self) -> None:
+        self._separate_gradients.clear()
         self.packed_gradients.clear()
         self.tied.release_weights()
         for parameter in self._parameters:
@@ -124,11 +136,15 @@ class StageGradients:
             layer.compute_gradients(storage)
 
     def compute_selected(
-        self, parameters: Set[nn.Parameter], find_storage: Callable[[], Mapping[nn.Parameter, torch.Tensor]]
+        self,
+        parameters: Set[nn.Parameter],
+        find_storage: Callable[[], Mapping[nn.Parameter, torch.Tensor]],
+        needs_zeros: bool,
     ) -> None:
         """Like `compute_deferred`, for only the layers that use one of `parameters`.
 
-        A gradient that the codec can take straight from an int8 product goes to `packed_gradients` instead.
+        A gradient that the codec can take straight from an int8 product goes to `packed_gradients` instead,
+        unless the caller `needs_zeros` and it has a column of them.
         """
         layers = [layer for layer in self._layers if layer.inputs]
         use_counts, find_storage = Counter(layer.weight for layer in layers), functools.cache(find_storage)
@@ -136,6 +152,7 @@ class StageGradients:
             if (weight := layer.weight) in parameters or layer.bias in parameters:
                 is_only_term = use_counts[weight] == 1 and weight.grad is None
                 is_packable = is_only_term and weight.shape[1] % BLOCK_ELEMENT_COUNT == 0
+                is_packable = is_packable and not (needs_zeros and layer.has_unused_input())
                 if is_packable and (gradient := layer.pack_gradient()) is not None:
                     self.packed_gradients[weight] = gradient
                 else:

@@ -29,6 +29,8 @@ class LinearMode:
     """True during the pipeline's backward pass, and false during one that model code starts."""
     is_exact: bool = True
     """False for steps of version 0.1, which also deferred frozen layers and `autograd.grad` calls."""
+    copies_operands: bool = False
+    """Autograd and model code may write to an input or an output gradient before its deferred product."""
     quantized_weights: QuantizedWeights | None = None
     """Set in a step whose `matmul_precision` is "int8"."""
     recent_gradients: list[tuple[list[torch.Tensor], int]] = field(default_factory=list)
@@ -91,6 +93,14 @@ class DeferredLinear:
             gradient = None if self.bias is None else output_gradients.sum(0)
         self._finish_gradients(gradient)
 
+    def has_unused_input(self) -> bool:
+        """Return whether an input feature is zero in every row, which makes its weights' gradient zero."""
+        is_used = torch.zeros(self.weight.shape[1], dtype=torch.bool)
+        for input in self.inputs:
+            if is_used.logical_or_(input.reshape(-1, len(is_used)).any(0)).all():
+                return False
+        return True
+
     def pack_gradient(self) -> WeightGradient | None:
         """Like `compute_gradients`, but leave an int8 product to the caller. Otherwise do nothing."""
         if self.quantized_weights is None or not any(input.numel() for input in self.inputs):
@@ -135,7 +145,10 @@ class _LinearFunction(torch.autograd.Function):
             input_gradient = gradient.matmul(weight)
         # `_is_checkpoint_valid` is false inside `autograd.grad`, whose results must not reach `grad`.
         if layer.mode.is_deferring and (torch.autograd._is_checkpoint_valid() or not layer.mode.is_exact):  # type: ignore[no-untyped-call]
-            layer.mode.recent_gradients.append((layer.output_gradients, len(layer.output_gradients)))
+            if layer.mode.copies_operands:
+                input, gradient = input.clone(), gradient.clone()
+            else:
+                layer.mode.recent_gradients.append((layer.output_gradients, len(layer.output_gradients)))
             layer.inputs.append(input.detach())
             layer.output_gradients.append(gradient)
             return input_gradient, None, None, None

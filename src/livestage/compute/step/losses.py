@@ -39,11 +39,25 @@ def declares_loss_weight(model: PipelineModel) -> bool:
 
 
 def normalize_loss_weights(weights: Sequence[float]) -> list[float]:
-    """If every weight is zero the mean is undefined, as it is unsplit, and the results are NaN."""
+    """If every weight is zero, the results are NaN."""
     if any(weight < 0 for weight in weights):
         raise InvalidInputError(f"compute_loss_weight returned {min(weights)}; expected a number >= 0")
     total = math.fsum(weights)
     return [weight / total if total else math.nan for weight in weights]
+
+
+def zero_backward_pass(roots: Sequence[torch.Tensor]) -> None:
+    """Make every gradient in the graph of `roots` zero, also where the derivative is NaN."""
+
+    def replace_gradients(gradients: Sequence[torch.Tensor | None], _: object) -> tuple[Any, ...]:
+        return tuple(None if gradient is None else torch.zeros_like(gradient) for gradient in gradients)
+
+    pending, visited = [root.grad_fn for root in roots], set()
+    while pending:
+        if (node := pending.pop()) is not None and node not in visited and node.next_functions:
+            visited.add(node)
+            node.register_hook(replace_gradients)
+            pending += [parent for parent, _ in node.next_functions]
 
 
 def find_row_mismatch(output: Any, row_count: int) -> str | None:

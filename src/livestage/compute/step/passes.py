@@ -22,7 +22,7 @@ from livestage.compute.numerics import _native
 from livestage.compute.numerics.fast_operators import are_fast_operators_enabled
 from livestage.compute.numerics.threaded_operators import install_threaded_operators
 from livestage.compute.state.stage_state import StageState
-from livestage.compute.step.aliases import create_view, merge_aliases
+from livestage.compute.step.aliases import create_views, merge_aliases
 from livestage.compute.step.batch_edits import BatchEdits
 from livestage.compute.step.dense_block import is_built_in_forecaster
 from livestage.compute.step.gradients import StageGradients
@@ -37,6 +37,7 @@ from livestage.compute.step.losses import (
     join_outputs,
     may_be_time_major,
     normalize_loss_weights,
+    zero_backward_pass,
 )
 from livestage.compute.step.shard_limits import check_loss_weight_known
 from livestage.compute.tensors import (
@@ -138,6 +139,7 @@ class StepPasses:
         self._is_int8 = spec.full_plan.matmul_precision == "int8"
         if self._is_int8:
             install_threaded_operators()
+        self._has_fixes = stage.config.has_compute_fixes
         self._is_built_in = is_built_in_forecaster(stage.model)
         self._pass_count = 0
         self._microbatches: dict[int, _Microbatch] = {}
@@ -236,7 +238,7 @@ class StepPasses:
                 edited_names = [name for name, is_edited in layout.get("batch", {}).items() if is_edited]
                 edits = BatchEdits(microbatch.rows, edited_names)
                 outputs = _list_tensors(self._run_module(index, arguments))
-                output_layout = _select_roots(microbatch, outputs, edits)
+                output_layout = _select_roots(microbatch, outputs, edits, self._has_fixes)
         if output_layout is not None:
             bits = self.spec.full_plan.boundary_bits
             if self._pass_count == 0 and stage.gradients.tied.output_names:
@@ -272,6 +274,8 @@ class StepPasses:
         if declares_loss_weight(model):
             microbatches = map(self._copy_rows, range(spec.microbatch_count))
             self._declared_weights = [float(model.compute_loss_weight(rows)) for rows in microbatches]
+            if self._has_fixes and not any(self._declared_weights):
+                return self._get_row_weights()  # `compute_loss` decides whether that loss is 0 or NaN.
             return normalize_loss_weights(self._declared_weights)
         if spec.is_sharded:
             return self._get_row_weights()
@@ -295,8 +299,21 @@ class StepPasses:
             loss = compute_scalar_loss(self._stage.model, microbatch.output, microbatch.rows)
             self.loss += loss.item() * weight
             microbatch.roots = [loss * weight]
+        elif self._has_fixes:
+            microbatch.roots = [*self._create_masked_roots(microbatch)]
         microbatch.output = None
         microbatch.loss_gradients = [torch.ones_like(root) for root in microbatch.roots if root is not None]
+
+    def _create_masked_roots(self, microbatch: _Microbatch) -> list[torch.Tensor]:
+        """Unsplit, a parameter that only masked rows use has a zero gradient, and so momentum and decay."""
+        values: list[Any] = []
+        with contextlib.suppress(Exception):  # A loss need not be defined without elements.
+            values = [compute_scalar_loss(self._stage.model, microbatch.output, microbatch.rows)]
+        if not any(loss.requires_grad for loss in values):
+            values = tree_leaves(microbatch.output)
+        roots = [item.sum() for item in values if isinstance(item, torch.Tensor) and item.requires_grad]
+        zero_backward_pass(roots)
+        return roots
 
     def _begin_backward(self) -> None:
         self.guard.begin_backward(leaf for item in self._microbatches.values() for leaf in item.inputs)
@@ -334,6 +351,7 @@ class StepPasses:
         if loss.requires_grad:
             with self._stage.gradients.defer_weight_gradients():
                 torch.autograd.backward(loss)
+            self._separate_gradients()
         self.guard.end_backward(None)
         self.loss = loss.item()
         for index, microbatch in enumerate(microbatches):
@@ -399,7 +417,12 @@ class StepPasses:
                     accumulate_grad=True,
                 )
             self.guard.end_backward(microbatch.roots)
+            self._separate_gradients()
         microbatch.roots = []
+
+    def _separate_gradients(self) -> None:
+        if self._has_fixes:
+            self._stage.gradients.separate_gradients()
 
     def check_passes(self) -> None:
         self._check_order(None)
@@ -419,7 +442,7 @@ def _receive_arguments(microbatch: _Microbatch, layout: PayloadLayout, may_be_wr
         for item in microbatch.inputs
     ]
     if "views" in layout:
-        tensors = [create_view(tensors, view) for view in layout["views"]]
+        tensors = create_views(tensors, layout["views"])
     names = layout.get("batch", {})
     argument_count = len(tensors) - len(names)
     for name, tensor in zip(names, tensors[argument_count:], strict=True):
@@ -429,9 +452,13 @@ def _receive_arguments(microbatch: _Microbatch, layout: PayloadLayout, may_be_wr
     return tensors[:argument_count]
 
 
-def _select_roots(microbatch: _Microbatch, outputs: Tensors, edits: BatchEdits) -> PayloadLayout:
+def _select_roots(
+    microbatch: _Microbatch, outputs: Tensors, edits: BatchEdits, names_bases: bool
+) -> PayloadLayout:
     names = edits.select_tensors(outputs)
-    microbatch.roots, views = merge_aliases([*outputs, *(microbatch.rows[name] for name in names)])
+    microbatch.roots, views = merge_aliases(
+        [*outputs, *(microbatch.rows[name] for name in names)], names_bases
+    )
     layout = PayloadLayout() if views is None else PayloadLayout(views=views)
     if names:
         layout["batch"] = names
