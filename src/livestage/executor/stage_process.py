@@ -74,7 +74,13 @@ class _StageServer:
     @functools.cached_property
     def _executor(self) -> TorchStageExecutor:
         config, number = self._manifest.config, self._manifest.revision or 0
-        executor = TorchStageExecutor(config, self._stage, image_pool=self._pool, revision_number=number)
+        executor = TorchStageExecutor(
+            config,
+            self._stage,
+            expects_pins=not self._is_replaying,
+            image_pool=self._pool,
+            revision_number=number,
+        )
         executor.is_replaying = self._is_replaying
         return executor
 

@@ -35,11 +35,20 @@ def find_other_interpreter(config: JobConfig) -> str | None:
 class ExecutorTemplate:
     """Starts the template process, and replaces one that has exited, hangs or has refused the job."""
 
-    def __init__(self, manifest: JobManifest, core_count: int, *, should_fork: bool = False) -> None:
+    def __init__(
+        self,
+        manifest: JobManifest,
+        core_count: int,
+        *,
+        should_fork: bool = False,
+        should_restart: bool = True,
+    ) -> None:
         """`should_fork` shares the caller's imports with the first process.
 
-        The caller must then have one thread, and no open lock or socket.
+        The caller must then have one thread, and no open lock or socket. Without `should_restart`,
+        `start_executor` never replaces the process, which would kill the other executors.
         """
+        self._should_restart = should_restart
         self._manifest = manifest
         self._core_count = core_count
         self._lock = threading.Lock()
@@ -75,7 +84,7 @@ class ExecutorTemplate:
         `descriptors` are its socket, buffer and stack pipe.
         """
         with self._lock:
-            if not self._is_usable(is_replaying):
+            if self._should_restart and not self._is_usable(is_replaying):
                 self._replace_process()
             self._first_request_time = min(self._first_request_time, time.monotonic())
             with contextlib.suppress(ConnectionError):  # The executor's first call reports the exit.

@@ -1,30 +1,54 @@
-"""The executor of one stage and revision in a replay."""
+"""The executors of one replay process. As on a worker, each stage and revision has a process of its own.
 
-import contextlib
+So no global variable or flag that the model sets reaches another stage or a later revision.
+"""
+
 import os
 from functools import partial
 
-from livestage.compute.executor import TorchStageExecutor
+from msgspec import UNSET
+from msgspec.structs import replace
+
 from livestage.compute.numerics import get_core_count
 from livestage.executor.handle import ExecutorProcess, ProcessExecutor
 from livestage.executor.template import ExecutorTemplate, find_other_interpreter
 from livestage.protocol.job import JobManifest
-from livestage.protocol.state import StageExecutor
 
 
-def is_replayed_in_process(manifest: JobManifest) -> bool:
+def uses_own_interpreter(manifest: JobManifest) -> bool:
     """This host need not have the workers' paths. The digests check whichever interpreter runs a step."""
     interpreter = find_other_interpreter(manifest.config)
     return interpreter is None or not os.access(interpreter, os.X_OK)
 
 
-def open_executor(stack: contextlib.ExitStack, manifest: JobManifest, stage: int) -> StageExecutor:
-    """Return an executor without a state. `stack` ends its processes."""
-    if is_replayed_in_process(manifest):
-        executor = TorchStageExecutor(
-            manifest.config, stage, expects_pins=False, revision_number=manifest.revision or 0
+class ReplayExecutors:
+    """The stages of a revision share one template."""
+
+    def __init__(self) -> None:
+        self._templates: dict[int, ExecutorTemplate] = {}
+        self._executors: dict[int, tuple[int, ProcessExecutor]] = {}
+        """By stage, the revision number and the executor."""
+        self._has_started_template = False
+
+    def open_executor(self, manifest: JobManifest, stage: int) -> ProcessExecutor:
+        """Replace the executor of `stage` with one that has no state."""
+        self.close_executor(stage)
+        if uses_own_interpreter(manifest):
+            manifest = replace(manifest, config=replace(manifest.config, python=UNSET))
+        if (number := manifest.revision or 0) not in self._templates:
+            # A later fork would keep the images of the other stages in memory.
+            self._templates[number] = ExecutorTemplate(
+                manifest, get_core_count(), should_fork=not self._has_started_template, should_restart=False
+            )
+            self._has_started_template = True
+        executor = ProcessExecutor(
+            partial(ExecutorProcess, self._templates[number], stage, is_replaying=True)
         )
-        executor.is_replaying = True
+        self._executors[stage] = number, executor
         return executor
-    template = stack.enter_context(contextlib.closing(ExecutorTemplate(manifest, get_core_count())))
-    return ProcessExecutor(partial(ExecutorProcess, template, stage, is_replaying=True))
+
+    def close_executor(self, stage: int) -> None:
+        if stage in self._executors:
+            self._executors.pop(stage)[1].close()
+        for number in self._templates.keys() - {number for number, _ in self._executors.values()}:
+            self._templates.pop(number).close()

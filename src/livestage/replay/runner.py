@@ -1,6 +1,7 @@
 """Replays a log in several processes, and checks every step against its commit record."""
 
 import contextlib
+import importlib
 import math
 import mmap
 import multiprocessing
@@ -13,12 +14,13 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 
 from livestage.compute.manifest import find_fingerprint_differences
+from livestage.compute.numerics import activate_profile, compute_fingerprint, get_core_count
 from livestage.executor.cores import choose_thread_count, count_usable_cores
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.job import JobManifest
 from livestage.protocol.revisions import apply_revision
 from livestage.protocol.state import StateDescriptor, StateImage
-from livestage.replay.executors import is_replayed_in_process
+from livestage.replay.executors import uses_own_interpreter
 from livestage.replay.mailbox import Channels
 from livestage.replay.origin import choose_origin
 from livestage.replay.rollbacks import find_restored_versions
@@ -104,6 +106,7 @@ def replay_states(
     process_count = choose_process_count(len(stages), core_count)
     restored_versions = find_restored_versions(log, origin.step, last_step)
     revision = origin.get_revision(log, last_step)
+    _load_shared_code()
     with (
         _explain_failure_by_fingerprint(lambda: apply_revision(log.manifest, revision)),
         contextlib.ExitStack() as stack,
@@ -147,19 +150,24 @@ def choose_process_count(stage_count: int, core_count: int) -> int:
     return process_count
 
 
+def _load_shared_code() -> None:
+    """Do once what each template would do. The model is not imported, since that can set global variables."""
+    activate_profile(get_core_count())
+    compute_fingerprint()
+    importlib.import_module("torch._dynamo")
+
+
 @contextlib.contextmanager
 def _explain_failure_by_fingerprint(get_manifest: Callable[[], JobManifest]) -> Iterator[None]:
     """Replay checks every digest, so an installation with another fingerprint may attempt it.
 
     A log then stays replayable after any edit of the model or of livestage that leaves its bits unchanged.
     """
-    if is_replayed_in_process(manifest := get_manifest()):
-        _find_differences(manifest)  # The replay's processes then share the imports.
     try:
         yield
     except LivestageError as error:
         manifest = get_manifest()
-        is_explicable = is_replayed_in_process(manifest) and not isinstance(error, LogDamageError)
+        is_explicable = uses_own_interpreter(manifest) and not isinstance(error, LogDamageError)
         if not is_explicable or (differences := _find_differences(manifest)) is None:
             raise
         owner = f"that of revision {manifest.revision}" if manifest.revision else "the job's"

@@ -1,4 +1,4 @@
-"""One replay process. It runs every `process_count`-th stage, which keeps the pipeline's bubble short.
+"""One replay process. It drives every `process_count`-th stage, which keeps the pipeline's bubble short.
 
 A stage applies the total that the log records, and the parent checks that total afterwards. So no
 stage waits for it, and weight gradients and updates run whenever the process has no tensor to work on.
@@ -23,7 +23,7 @@ from livestage.protocol.records import Reduction, Revision
 from livestage.protocol.revisions import apply_revision
 from livestage.protocol.schedule import get_pass
 from livestage.protocol.state import StateDescriptor
-from livestage.replay.executors import open_executor
+from livestage.replay.executors import ReplayExecutors
 from livestage.replay.mailbox import Channels, Mailbox, Transfer
 from livestage.replay.origin import Origin
 from livestage.replay.rollbacks import SavedImages
@@ -61,7 +61,13 @@ class ReplayPlan:
 
 class _StageReplay:
     def __init__(
-        self, plan: ReplayPlan, log: LogReader, stage: int, mailbox: Mailbox, reports: Connection
+        self,
+        plan: ReplayPlan,
+        log: LogReader,
+        stage: int,
+        mailbox: Mailbox,
+        reports: Connection,
+        executors: ReplayExecutors,
     ) -> None:
         self.stage = stage
         self.step = plan.origin.step
@@ -72,7 +78,7 @@ class _StageReplay:
         self._mailbox = mailbox
         self._reports = reports
         self._saved = SavedImages(plan.restored_versions)
-        self._processes = contextlib.ExitStack()
+        self._executors = executors
         self._is_last = stage == len(log.manifest.stages) - 1
         self._pieces: dict[int, list[Buffer]] = {}
         """By slice, in shard order."""
@@ -91,16 +97,14 @@ class _StageReplay:
         origin, last_step = self._plan.origin, self._plan.last_step
         manifest = origin.get_manifest(self._log, last_step)
         self._revision = origin.get_revision(self._log, last_step)
-        self._executor = open_executor(self._processes, manifest, self.stage)
+        self._executor = self._executors.open_executor(manifest, self.stage)
         origin.load_state(self._executor, manifest, self.stage)
         self._begin_next_step()
 
     def _select_revision(self, revision: Revision | None) -> None:
         if revision != self._revision:
             image, manifest = self._executor.capture(), apply_revision(self._log.manifest, revision)
-            self._processes.close()
-            self._revision, self._executor = revision, open_executor(self._processes, manifest, self.stage)
-            gc.collect()
+            self._revision, self._executor = revision, self._executors.open_executor(manifest, self.stage)
             self._executor.load(image)
 
     def _begin_next_step(self) -> None:
@@ -121,8 +125,7 @@ class _StageReplay:
                 return
             self._apply(Reduction())
         image = self._executor.capture()
-        del self._executor
-        gc.collect()  # Frees the gradients and the spare image before the copy.
+        self._executors.close_executor(self.stage)  # Frees the gradients and the spare image before the copy.
         with open(self._plan.image_descriptors[self.stage], "wb", closefd=False) as file:
             file.write(image.data)
         self._reports.send(StageFinished(self.stage, image.descriptor))
@@ -202,8 +205,8 @@ def run_stages(plan: ReplayPlan, process_index: int, reports: Connection) -> Non
     activate_profile(plan.thread_count)
     log = LogReader.open_directory(plan.log_directory)
     indices = range(process_index, len(log.manifest.stages), len(plan.channels.pipes))
-    mailbox = Mailbox(plan.channels, process_index)
-    stages = {index: _StageReplay(plan, log, index, mailbox, reports) for index in indices}
+    mailbox, executors = Mailbox(plan.channels, process_index), ReplayExecutors()
+    stages = {index: _StageReplay(plan, log, index, mailbox, reports, executors) for index in indices}
     for stage in stages.values():
         with stage.report_failure():
             stage.start()

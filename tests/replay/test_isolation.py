@@ -1,0 +1,54 @@
+"""Replay gives each stage and revision its own process, as workers do."""
+
+import contextlib
+import subprocess
+import sys
+from functools import partial
+
+from msgspec.structs import replace
+
+from livestage.compute.manifest import build_manifest
+from livestage.executor.handle import ExecutorProcess, ProcessExecutor
+from livestage.executor.template import ExecutorTemplate
+from livestage.protocol.revisions import apply_revision, create_revision
+from tests.compute.composed import create_job
+from tests.compute.pipeline import LocalPipeline
+from tests.replay.global_models import GlobalSettings, create_batch
+from tests.replay.logs import create_entry, write_log
+
+
+class WorkerPipeline(LocalPipeline):
+    revision = None
+
+    def start_executors(self, stack, initial_manifest, revision):
+        images = [executor.capture() for executor in self.executors]
+        template = ExecutorTemplate(apply_revision(initial_manifest, revision), 1)
+        stack.callback(template.close)
+        self.revision = revision
+        self.executors = [
+            ProcessExecutor(partial(ExecutorProcess, template, stage, is_replaying=True))
+            for stage in range(len(images))
+        ]
+        for executor, image in zip(self.executors, images, strict=True):
+            executor.load(image)
+
+    def create_spec(self, batch):
+        spec = super().create_spec(batch)
+        return replace(spec, plan=replace(spec.plan, revision=self.revision))
+
+
+def test_global_variables_reach_no_other_stage_or_revision(tmp_path):
+    manifest = build_manifest(create_job(GlobalSettings, stage_count=2, activation="GELU"))
+    pipeline, entries = WorkerPipeline(manifest.config), []
+    options = {"counts_blocks": True}
+    revised = replace(manifest, config=replace(manifest.config, options=options), revision=1)
+    with contextlib.ExitStack() as stack:
+        entries.append(create_entry(pipeline, create_batch(1)))
+        pipeline.start_executors(stack, manifest, create_revision(manifest, revised))
+        entries.append(create_entry(pipeline, create_batch(2)))
+        expected = pipeline.export(tmp_path / "expected").read_bytes()
+    write_log(tmp_path / "log", manifest, entries)
+    # This process has already constructed the model.
+    script = "import sys, livestage.replay; livestage.replay.replay_log(*sys.argv[1:], core_count=1)"
+    subprocess.run([sys.executable, "-c", script, tmp_path / "log", tmp_path / "actual"], check=True)
+    assert (tmp_path / "actual").read_bytes() == expected
