@@ -323,7 +323,7 @@ RULES: dict[str, tuple[Callable[[Simulation, ForgetfulStore], None], str, Substi
     "copy_that_only_advances": (
         run_old_backup,
         "forgotten|P4",
-        Substitution(StoreCopy._replace_values, "self._can_change_to(lineage)", "True"),
+        Substitution(StoreCopy._replace_values, "self._can_change_to(lineage, values)", "True"),
     ),
     "complete_log_before_the_end_of_a_refill": (
         run_empty_disks_on_slow_links,

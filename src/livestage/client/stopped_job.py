@@ -22,7 +22,7 @@ def find_missing_witness(values: dict[str, bytes], copies: Sequence[CopyContents
     lineage = decode_lineage(values)
     for copy in copies:
         for witness in copy.witnesses:
-            if not lineage.contains(witness.position):
+            if not lineage.contains(witness.position, values):
                 return (
                     f"acknowledged data is missing: {copy.coordinator} witnessed {describe_witness(witness)}"
                 )

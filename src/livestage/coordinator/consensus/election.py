@@ -6,7 +6,7 @@ causes a failover. Heartbeats carry the counter, so that a follower which finds 
 renewal in the store does not start its timeout again.
 
 A candidate first brings its copy up to the store's contents. It then writes that copy with its term, which
-also rebuilds a store that was lost or rolled back.
+also rebuilds a store that was lost, damaged or rolled back.
 """
 
 from collections.abc import Callable
@@ -15,6 +15,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from livestage.coordinator import schema
+from livestage.coordinator.consensus.integrity import add_checksum, is_store_intact, select_election_values
 from livestage.coordinator.consensus.peers import Peers
 from livestage.coordinator.consensus.store_copy import StoreCopy
 from livestage.coordinator.consensus.takeover import take_over_store
@@ -24,6 +25,7 @@ from livestage.protocol.errors import check_invariant
 from livestage.protocol.metadata import MetadataStore, Transaction, TransactionResult
 from livestage.protocol.replication import CoordinatorHeartbeat
 from livestage.protocol.timeouts import TIMEOUTS
+from livestage.protocol.witness import Position
 
 RENEWAL_INTERVAL_S = 0.19
 MAX_POLLS_IN_FLIGHT = 4
@@ -67,6 +69,7 @@ class Election:
         self._activity_time = context.get_time()
         self._timeout_s = context.environment.random.uniform(*TAKEOVER_TIMEOUT_S)
         self._poll_count = 0
+        self._damage_reported_term: int | None = None
         self._is_renewing = self._is_reading = self._is_taking_over = False
 
     def get_unconfirmed_time(self) -> float:
@@ -168,7 +171,7 @@ class Election:
             self._is_renewing = False
             if result is None or self._leadership is not leadership:
                 return
-            if result.is_applied and schema.decode_lineage(result.values).position >= position:
+            if result.is_applied and _decode_position(result.values) >= position:
                 self._confirmation_time = sent_time
             else:
                 self.step_down()
@@ -190,7 +193,7 @@ class Election:
             self._poll_count -= 1
             if result is None:
                 return
-            if schema.decode_lineage(result.values) == self._copy.lineage:
+            if result.values.get(schema.TRANSACTION_KEY) == self._copy.values.get(schema.TRANSACTION_KEY):
                 values = self._copy.values
                 data = {key: values[key] for key in values if key.startswith(schema.DATA_PREFIX)}
                 handle_contents(data | result.values)
@@ -216,13 +219,22 @@ class Election:
         """`start_term` and `had_majority` are from before the read."""
         if self._leadership is not None or self._is_taking_over:
             return
-        stored = schema.decode_leadership(values)
+        election_values = select_election_values(values)
+        stored = schema.decode_leadership(election_values)
         self.observe_term(stored.term)
-        self._copy.adopt_values(values)
+        if is_store_intact(values):
+            self._copy.adopt_values(values)
+        elif self._damage_reported_term != self.term:
+            self._damage_reported_term = self.term
+            message = (
+                f"the metadata store does not match its checksum, so {self._context.name} does not use its "
+                "contents. The next leader rewrites them"
+            )
+            self._context.report_incident("store_damaged", message)
         self.has_read_store = True
         if max(start_term, stored.term) < self.term:
             return
-        lease_count = decode_value(values, schema.LEASE_KEY, int, 0)
+        lease_count = decode_value(election_values, schema.LEASE_KEY, int, 0)
         is_own_term = stored.term == self.term and stored.leader == self._context.name
         if stored.term == self.term and lease_count > self._lease_count:
             self._lease_count, self._activity_time = lease_count, self._context.get_time()
@@ -266,23 +278,29 @@ class Election:
         leadership = Leadership(self.term + 1, context.name, context.incarnation)
         target = self._copy.values | {schema.TERM_KEY: encode_value(leadership)}
         if terms := self._copy.pending_abandoned_terms:  # The other copies do not count without them.
-            target[schema.TRANSACTION_KEY] = encode_value(self._copy.lineage.add_abandoned_terms(terms))
+            lineage = add_checksum(self._copy.lineage.add_abandoned_terms(terms), target)
+            target[schema.TRANSACTION_KEY] = encode_value(lineage)
 
         def handle_end(stored: dict[str, bytes]) -> None:
             self._is_taking_over = False
-            self.observe_term(schema.decode_leadership(stored).term)
-            if schema.decode_leadership(stored) != leadership or leadership.term != self.term:
+            election_values = select_election_values(stored)
+            self.observe_term(schema.decode_leadership(election_values).term)
+            if stored.get(schema.TERM_KEY) != target[schema.TERM_KEY] or leadership.term != self.term:
                 return
             if not (self.is_candidate and self._copy.adopt_values(stored) and self._is_caught_up()):
                 self.released_term = self.term
                 return
-            if schema.decode_lineage(values).position != self._copy.position:
+            if _decode_position(values) != self._copy.position:
                 message = f"the metadata store was lost or rolled back, and {context.name} rebuilt it"
                 context.report_incident("store_rebuilt", message)
             self._leadership, self.leader = leadership, context.name
-            self._lease_count = decode_value(stored, schema.LEASE_KEY, int, 0)
+            self._lease_count = decode_value(election_values, schema.LEASE_KEY, int, 0)
             self._confirmation_time = context.environment.get_time()
             self._on_elected(leadership)
 
         self._is_taking_over = True
         take_over_store(context.environment, self._store, values, target, handle_end)
+
+
+def _decode_position(values: dict[str, bytes]) -> Position:
+    return schema.decode_lineage(select_election_values(values)).position

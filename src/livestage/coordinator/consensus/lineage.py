@@ -13,7 +13,11 @@ from livestage.protocol.digests import DIGEST_SIZE
 from livestage.protocol.witness import UNRECORDED_POSITION, Position, Witness
 
 MAX_ENDED_TERMS = 32
-MAX_ABANDONED_TERMS = 32
+MAX_ABANDONED_TERMS = 4096
+"""Exceeds the number of nodes whose witnesses one choice of a history can abandon."""
+ARCHIVE_PREFIX = "data/terms/"
+"""Pages of `_ArchivedTerm`, with the terms that have left `Lineage.ended_terms`."""
+_TERMS_PER_PAGE = 256
 _KEY_SIZE = 32
 
 
@@ -24,6 +28,12 @@ class AbandonedTerm(Struct, frozen=True, array_like=True):
     incarnation: int
     has_same_key: bool
     """Keeps a false witness that names the current term from discrediting that term's true ones."""
+
+
+class _ArchivedTerm(Struct, frozen=True, array_like=True):
+    end: Position
+    next_term: int
+    """The terms between `end.term` and this one wrote nothing in this history."""
 
 
 class Lineage(Struct, frozen=True, array_like=True):
@@ -37,6 +47,8 @@ class Lineage(Struct, frozen=True, array_like=True):
     witness_key: bytes = b""
     recorded_acknowledgement: Position = UNRECORDED_POSITION
     abandoned_terms: tuple[AbandonedTerm, ...] = ()
+    checksum: bytes = b""
+    """See `integrity.py`."""
 
     @property
     def position(self) -> Position:
@@ -56,13 +68,26 @@ class Lineage(Struct, frozen=True, array_like=True):
         """Whether the store is being rebuilt. `index` then counts the transactions that have done so."""
         return self.term == 0 and self.index > 0
 
-    def contains(self, position: Position) -> bool:
-        """Return whether `position` is this one or led to it, as all before the recent terms did."""
-        ends = (self.position, *self.ended_terms, Position())
+    def contains(self, position: Position, values: dict[str, bytes]) -> bool:
+        """Return whether `position` is this one or led to it. `values` are the contents with this lineage."""
+        ends: tuple[Position, ...] = (self.position, *self.ended_terms, Position())
+        if len(self.ended_terms) == MAX_ENDED_TERMS and 0 < position.term < self.ended_terms[0].term:
+            # An earlier release dropped terms without archiving them. Its workers keep witnesses of those,
+            # and must not stop the job. `LogVerifier` still compares a coordinator's log.
+            ends = (_find_archived_end(values, position.term) or position,)
         return any(
             (end.term, end.incarnation) == (position.term, position.incarnation) and position <= end
             for end in ends
-        ) or (len(self.ended_terms) == MAX_ENDED_TERMS and position.term < self.ended_terms[0].term)
+        )
+
+    def archive_oldest_term(self, next_term: int, values: dict[str, bytes]) -> dict[str, bytes]:
+        """Return the puts that keep the term that a write of `next_term` drops from `ended_terms`."""
+        if next_term == self.term or len(self.ended_terms) < MAX_ENDED_TERMS:
+            return {}
+        oldest, following = self.ended_terms[:2]
+        key = _get_page_key(oldest.term)
+        page = [*_decode_page(values, key), _ArchivedTerm(oldest, following.term)]
+        return {key: msgspec.msgpack.encode(page)}
 
     def create_successor(
         self, term: int, incarnation: int, generator: random.Random, is_acknowledged: bool
@@ -98,3 +123,21 @@ class Lineage(Struct, frozen=True, array_like=True):
         if witness.recorded_acknowledgement != UNRECORDED_POSITION:
             fields.append(witness.recorded_acknowledgement)
         return blake3.blake3(msgspec.msgpack.encode(fields), key=self.witness_key).digest(DIGEST_SIZE)
+
+
+def _get_page_key(term: int) -> str:
+    return f"{ARCHIVE_PREFIX}{term // _TERMS_PER_PAGE:012d}"
+
+
+def _decode_page(values: dict[str, bytes], key: str) -> list[_ArchivedTerm]:
+    return msgspec.msgpack.decode(values[key], type=list[_ArchivedTerm]) if key in values else []
+
+
+def _find_archived_end(values: dict[str, bytes], term: int) -> Position | None:
+    """Return the history's last position up to `term`, or `None` if the archive does not cover `term`."""
+    last_key = _get_page_key(term)
+    for key in sorted((key for key in values if ARCHIVE_PREFIX <= key <= last_key), reverse=True):
+        for archived in reversed(_decode_page(values, key)):
+            if archived.end.term <= term:
+                return archived.end if term < archived.next_term else None
+    return None

@@ -11,6 +11,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from livestage.coordinator import schema
+from livestage.coordinator.consensus.integrity import add_checksum
 from livestage.coordinator.consensus.store_copy import StoreCopy
 from livestage.coordinator.consensus.witnesses import Witnesses
 from livestage.coordinator.context import Context
@@ -51,9 +52,11 @@ class ReplicatedStore:
         self._is_stopped = False
 
     def start(self, callback: ResultHandler) -> None:
-        previous = {schema.TRANSACTION_KEY: self._copy.values.get(schema.TRANSACTION_KEY)}
-        empty_write = Transaction(compares=previous | self._term_value)
-        self._replicate_update({}, (), lambda: self._write(empty_write, callback))
+        previous = self._copy.values.get(schema.TRANSACTION_KEY)
+        empty_write = Transaction(compares={schema.TRANSACTION_KEY: previous} | self._term_value)
+        # The takeover can have added abandoned terms, without which the other copies do not count.
+        puts = {} if previous is None else {schema.TRANSACTION_KEY: previous}
+        self._replicate_update(puts, (), lambda: self._write(empty_write, callback))
 
     def stop(self) -> None:
         self._is_stopped, self._on_majority = True, None
@@ -98,11 +101,15 @@ class ReplicatedStore:
     def _write(self, transaction: Transaction, callback: ResultHandler) -> None:
         leadership, generator = self._leadership, self._context.environment.random
         is_acknowledged = not schema.ACKNOWLEDGED_KEYS.isdisjoint(transaction.puts)
+        puts = transaction.puts | self._lineage.archive_oldest_term(leadership.term, self._copy.values)
+        values = self._copy.values | puts
+        for key in transaction.deletes:
+            values.pop(key, None)
         lineage = self._lineage.add_abandoned_terms(self._copy.pending_abandoned_terms)
         lineage = lineage.create_successor(
             leadership.term, leadership.incarnation, generator, is_acknowledged
         )
-        puts = transaction.puts | {schema.TRANSACTION_KEY: encode_value(lineage)}
+        puts[schema.TRANSACTION_KEY] = encode_value(add_checksum(lineage, values))
 
         def handle_result(result: TransactionResult) -> None:
             # An earlier attempt can have applied, in which case this one fails its compares.

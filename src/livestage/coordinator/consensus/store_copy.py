@@ -94,6 +94,9 @@ class StoreCopy:
         durable = Lineage() if self._durable is None else schema.decode_lineage(self._durable.values)
         return not self.pending_abandoned_terms and durable.abandoned_terms == self.lineage.abandoned_terms
 
+    def contains(self, position: Position) -> bool:
+        return self.lineage.contains(position, self.values)
+
     def get_witnesses(self) -> tuple[Witness, ...]:
         return (self.confirmed,) if self.missing is None else (self.confirmed, self.missing)
 
@@ -108,7 +111,7 @@ class StoreCopy:
         if self.missing is None and witness in self._contained_witnesses:
             return Verdict.VALID
         verdict = self._classify_witness(witness)
-        if verdict is Verdict.VALID and self.lineage.contains(witness.position):
+        if verdict is Verdict.VALID and self.contains(witness.position):
             self.confirmed = max(self.confirmed, witness)
             self._contained_witnesses.add(witness)
             self._review_missing_witness()
@@ -127,8 +130,8 @@ class StoreCopy:
 
     def check_invariants(self) -> None:
         lineage, missing = self.lineage, self.missing
-        check_invariant(lineage.contains(self.confirmed.position), "the copy contains its confirmed witness")
-        check_invariant(not (missing and lineage.contains(missing.position)), "the copy lacks `missing`")
+        check_invariant(self.contains(self.confirmed.position), "the copy contains its confirmed witness")
+        check_invariant(not (missing and self.contains(missing.position)), "the copy lacks `missing`")
         are_verified = all(item == NO_WITNESS or lineage.is_authentic(item) for item in self.get_witnesses())
         check_invariant(are_verified, "the copy stores only witnesses that its key verifies")
         check_invariant(not lineage.is_partial, "the copy is not of a store that is being rebuilt")
@@ -166,14 +169,14 @@ class StoreCopy:
         if witness in (self.confirmed, NO_WITNESS):
             return Verdict.VALID
         term = lineage.identify_term(witness)
-        if term.has_same_key and lineage.contains(witness.position):
+        if term.has_same_key and self.contains(witness.position):
             return Verdict.VALID
         if term in lineage.abandoned_terms + self.pending_abandoned_terms:
             return Verdict.ABANDONED
         if not term.has_same_key:
             return Verdict.ABANDONED if witness.acknowledged_position == Position() else Verdict.UNVERIFIABLE
         is_lower = witness.get_rank() < self.confirmed.get_rank()
-        is_superseded = is_lower and lineage.contains(witness.acknowledged_position)
+        is_superseded = is_lower and self.contains(witness.acknowledged_position)
         return Verdict.SUPERSEDED if is_superseded else Verdict.VALID
 
     def _review_missing_witness(self) -> None:
@@ -181,28 +184,28 @@ class StoreCopy:
         if missing is not None:
             self.add_witness(missing)
 
-    def _can_change_to(self, lineage: Lineage) -> bool:
+    def _can_change_to(self, lineage: Lineage, values: dict[str, bytes]) -> bool:
         own, missing = self.lineage, self.missing
         is_newer = lineage.position >= own.position
         if own.witness_key not in (b"", lineage.witness_key):
             return own.is_new and (is_newer or not lineage.is_new)
-        has_missing = missing is not None and lineage.contains(missing.position)
-        if lineage.contains(self.confirmed.position):
+        has_missing = missing is not None and lineage.contains(missing.position, values)
+        if lineage.contains(self.confirmed.position, values):
             return is_newer or has_missing
         is_outranked = missing is not None and missing.get_rank() > self.confirmed.get_rank()
-        return has_missing and is_outranked and lineage.contains(own.acknowledged_position)
+        return has_missing and is_outranked and lineage.contains(own.acknowledged_position, values)
 
     def _replace_values(self, values: dict[str, bytes]) -> bool:
         leadership, lineage = schema.decode_leadership(values), schema.decode_lineage(values)
         is_term_valid = leadership == self.leadership or leadership.term > self.leadership.term
-        if not (is_term_valid and self._can_change_to(lineage)) or lineage.is_partial:
-            if not lineage.contains(self.confirmed.position):
+        if not (is_term_valid and self._can_change_to(lineage, values)) or lineage.is_partial:
+            if not lineage.contains(self.confirmed.position, values):
                 self.is_abandoned |= lineage.identify_term(self.confirmed) in lineage.abandoned_terms
             return False
         if (leadership, lineage) != (self.leadership, self.lineage):
             has_same_key = lineage.witness_key == self.lineage.witness_key
             if self.confirmed != NO_WITNESS and not (
-                has_same_key and lineage.contains(self.confirmed.position)
+                has_same_key and lineage.contains(self.confirmed.position, values)
             ):
                 message = f"{self._context.name} left a history that had acknowledged nothing of its own"
                 self._context.report_incident("history_yielded", message)

@@ -1,8 +1,8 @@
 """Writes a new term to the metadata store, with whatever the store lacks of the candidate's copy.
 
-An intact store takes one transaction. One that was lost or rolled back can take many, and until the last
-its lineage says that it is partial, so that nobody copies it. Each compares the term and the lineage that it
-was computed from, so that no delayed one applies later.
+An intact store takes one transaction. One that was lost, damaged or rolled back can take many, and until the
+last its lineage says that it is partial, so that nobody copies it. Each compares the term and the lineage
+that it was computed from, so that no delayed one applies later.
 """
 
 from collections.abc import Callable
@@ -38,10 +38,11 @@ def take_over_store(
     def handle_result(result: TransactionResult | None) -> None:
         if result is None:
             environment.call_later(RETRY_DELAY_S, lambda: store.execute(transaction, handle_result))
-        elif (
-            result.values.get(schema.TERM_KEY) == target[schema.TERM_KEY]
-            and schema.decode_lineage(result.values).is_partial
-        ):
+        elif result.values.get(schema.TERM_KEY) == target[schema.TERM_KEY] and any(
+            result.values.get(key) != target.get(key)
+            for key in result.values | target
+            if key != schema.LEASE_KEY
+        ):  # The store is partial, or has a damaged value that `stored` did not show.
             take_over_store(environment, store, result.values, target, on_end, index + 1)
         else:
             on_end(result.values)

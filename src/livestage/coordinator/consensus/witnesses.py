@@ -77,9 +77,7 @@ class Witnesses:
         """Return all known witnesses that the copy lacks or cannot verify."""
         copy = self._copy
         forwarded = [witness for peer in self._peers.heartbeats.values() for witness in peer.witnesses]
-        lacking = [
-            item for item in (*copy.get_witnesses(), *forwarded) if not copy.lineage.contains(item.position)
-        ]
+        lacking = [item for item in (*copy.get_witnesses(), *forwarded) if not copy.contains(item.position)]
         return [*lacking, *self.get_unverifiable_reports().values()]
 
     def describe_other_history(self) -> str | None:
@@ -141,5 +139,5 @@ class Witnesses:
         is_stored = any(witness in copy.get_witnesses() for witness in reported)
         check_invariant(not is_stored, "an unverifiable witness is neither stored nor forwarded")
         if self._waiter is not None:
-            is_own = self._copy.lineage.contains(self._waiter[0].position)
+            is_own = self._copy.contains(self._waiter[0].position)
             check_invariant(is_own, "a transaction waits for a witness only after the copy has it")

@@ -100,10 +100,11 @@ class AsyncioStore(abc.ABC):
             abort_process(error)
 
     def _encode_key(self, key: str) -> bytes:
-        return self._prefix + key.encode()
+        return self._prefix + key.encode(errors="surrogateescape")
 
     def _decode_key(self, key: bytes) -> str:
-        return key[len(self._prefix) :].decode()
+        """A damaged key must survive the round trip, so that a takeover can delete it."""
+        return key[len(self._prefix) :].decode(errors="surrogateescape")
 
     def _get_key_range(self, key_prefix: str) -> tuple[bytes, bytes]:
         return get_prefix_range(self._encode_key(key_prefix))

@@ -95,7 +95,7 @@ class SqliteStore(AsyncioStore):
         with connection:
             is_applied = all(
                 connection.execute(
-                    "SELECT value FROM entries WHERE key = ?", [self._encode_key(key)]
+                    "SELECT CAST(value AS BLOB) FROM entries WHERE key = ?", [self._encode_key(key)]
                 ).fetchone()
                 == (None if expected is None else (expected,))
                 for key, expected in transaction.compares.items()
@@ -109,7 +109,8 @@ class SqliteStore(AsyncioStore):
                 self._decode_key(key): value
                 for key_prefix in transaction.reads
                 for key, value in connection.execute(
-                    "SELECT key, value FROM entries WHERE key >= ? AND key < ? ORDER BY key",
+                    # One flipped bit in a row's header turns a blob into text.
+                    "SELECT key, CAST(value AS BLOB) FROM entries WHERE key >= ? AND key < ? ORDER BY key",
                     self._get_key_range(key_prefix),
                 )
             }
