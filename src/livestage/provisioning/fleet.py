@@ -171,6 +171,18 @@ def write_worker_list(fleet: Fleet, worker_names: Sequence[str]) -> None:
         _set_config_key(path, "workers", worker_names)
 
 
+def write_sqlite_path(directory: Path, fleet: FleetConfig) -> None:
+    """Point the coordinators at the SQLite file of `directory`, which can be a copy or have been moved."""
+    store = _get_sqlite_store(directory.absolute(), fleet)
+    for path in _get_paths(directory, fleet).coordinator_config_paths.values():
+        _set_config_key(path, "store", {"kind": store.kind, "path": store.path})
+
+
+def _get_sqlite_store(directory: Path, fleet: FleetConfig) -> StoreConfig:
+    # The path is absolute, so that moving one coordinator's directory cannot give it a store of its own.
+    return StoreConfig(kind="sqlite", path=str(Path(fleet.data_root or directory) / "metadata.sqlite"))
+
+
 def write_coordinator_list(directory: Path, fleet: FleetConfig) -> None:
     """Set the coordinators in the files of workers, operators and etcd, and keep their other keys.
 
@@ -264,7 +276,7 @@ class _NodeWriter:
             members, data_directory = self._fleet.coordinators, f"{self._get_data_directory(name)}-etcd"
             store = write_etcd_config(directory, coordinator, members, self._manifest.job_id, data_directory)
         else:
-            store = self._fleet.external_store or self._get_sqlite_store()
+            store = self._fleet.external_store or _get_sqlite_store(self._directory, self._fleet)
         config = CoordinatorConfig(
             name=name,
             manifest=MANIFEST_NAME,
@@ -278,12 +290,6 @@ class _NodeWriter:
             is_added=is_added,
         )
         save_config(directory / "coordinator.toml", config)
-
-    def _get_sqlite_store(self) -> StoreConfig:
-        # The path is absolute, so that moving one coordinator's directory cannot give it a store of its own.
-        return StoreConfig(
-            kind="sqlite", path=str(Path(self._fleet.data_root or self._directory) / "metadata.sqlite")
-        )
 
     def _create_node_directory(self, name: str) -> Path:
         directory = self._directory / "nodes" / name

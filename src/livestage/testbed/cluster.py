@@ -176,7 +176,10 @@ class LocalCluster:
                     f"{field} = {value!r}: the cluster in {self.directory} has {previous_value!r}; "
                     "use another directory for a new job"
                 )
-        fleet_files.update_fleet(self.directory, self._describe_fleet(previous.coordinators[0].host))
+        fleet = self._describe_fleet(previous.coordinators[0].host)
+        fleet_files.update_fleet(self.directory, fleet)
+        if self.store == "sqlite":
+            fleet_files.write_sqlite_path(self.directory, fleet)
 
     def _describe_fleet(self, loopback_host: str) -> FleetConfig:
         def get_host(name: str) -> str:

@@ -21,7 +21,7 @@ from livestage.protocol.errors import check_invariant
 from livestage.protocol.replication import StoreWitness
 from livestage.protocol.text import format_names
 from livestage.protocol.timeouts import TIMEOUTS
-from livestage.protocol.witness import Witness, describe_witness
+from livestage.protocol.witness import Position, Witness, describe_witness
 
 WITNESS_COUNT = 8
 """How many workers get a witness that a transaction waits for. All others get one each second."""
@@ -39,11 +39,15 @@ class Witnesses:
         self._unverifiable: dict[str, Witness] = {}
         """The last witness of each node whose last one was unverifiable."""
         self._review_basis: object = None
+        self._reported_positions: dict[str, Position] = {}
+        """Of each node's last witness."""
         self._waiter: tuple[Witness, Callable[[], None]] | None = None
 
     def handle_report(self, node: str, witness: Witness) -> Verdict:
         """Take the witness that a worker or a coordinator has on its disk."""
         verdict = self._copy.add_witness(witness)
+        if node in self._reported_positions or len(self._reported_positions) < 2 * MAX_REGISTRATION_COUNT:
+            self._reported_positions[node] = witness.position
         if verdict is not Verdict.UNVERIFIABLE:
             self._unverifiable.pop(node, None)
         elif node in self._unverifiable or len(self._unverifiable) < MAX_REGISTRATION_COUNT:
@@ -105,7 +109,9 @@ class Witnesses:
             if self._waiter is waiter:
                 environment, workers = self._context.environment, self._peers.list_workers()
                 for worker in environment.random.sample(workers, min(WITNESS_COUNT, len(workers))):
-                    environment.send(worker, StoreWitness(witness, is_awaited=True))
+                    # A worker that overwrote another history's witness would keep that history's state.
+                    if self._copy.contains(self._reported_positions.get(worker, Position())):
+                        environment.send(worker, StoreWitness(witness, is_awaited=True))
                 environment.call_later(TIMEOUTS.tick_s, send_witness)
 
         self.release_waiter()
