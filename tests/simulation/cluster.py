@@ -12,7 +12,7 @@ from livestage.coordinator.machine import Coordinator
 from livestage.protocol.coordinator_set import CoordinatorSet
 from livestage.protocol.digests import compute_digest
 from livestage.protocol.errors import CorruptDataError
-from livestage.protocol.job import JobConfig, JobManifest, StageManifest
+from livestage.protocol.job import COMPUTE_VERSION, JobConfig, JobManifest, StageManifest
 from livestage.protocol.nodes import (
     CoordinatorConfig,
     CoordinatorEndpoint,
@@ -214,6 +214,7 @@ def _build_manifest(settings: Settings, reference: ReferenceExecution) -> JobMan
     config = JobConfig(
         name="simulation",
         model="simulation:HashModel",
+        compute_version=COMPUTE_VERSION,
         stage_count=shape.stage_count,
         microbatch_count=settings.microbatch_count,
         data_parallel_size=settings.data_parallel_size,

@@ -9,7 +9,11 @@ from pathlib import Path
 import torch
 from torch import nn
 
-from livestage.compute.guards.generators import seed_generators
+from livestage.compute.guards.generators import (
+    get_python_generator_states,
+    seed_generators,
+    set_python_generator_states,
+)
 from livestage.compute.guards.global_flags import read_flags, use_flags
 from livestage.compute.guards.host_inputs import HostInputs, RecordedInputs, SubstitutedInputs
 from livestage.compute.guards.repetition import (
@@ -18,7 +22,12 @@ from livestage.compute.guards.repetition import (
     create_host_input_error,
     suppress_output,
 )
-from livestage.compute.model import PipelineModel, isolate_from_host, load_model
+from livestage.compute.model import (
+    PipelineModel,
+    generator_states_after_import,
+    isolate_from_host,
+    load_model,
+)
 from livestage.compute.numerics import activate_profile, get_core_count
 from livestage.compute.partition.stage import ModuleStage
 from livestage.compute.state.attributes import StoredAttributes
@@ -37,6 +46,7 @@ from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvalidInputError, InvariantError, check_invariant
 from livestage.protocol.job import JobConfig
 from livestage.protocol.records import LossMode, Reduction, StepSpec
+from livestage.protocol.releases import Release, get_release
 from livestage.protocol.schedule import iterate_passes
 from livestage.protocol.state import StateImage
 from livestage.storage.snapshots import SnapshotReader
@@ -76,6 +86,7 @@ class TorchStageExecutor:
         expects_pins: bool = True,
         image_pool: ImagePool | None = None,
         revision_number: int = 0,
+        is_of_first_release: bool = False,
     ) -> None:
         """With `expects_pins`, memory for one more image is kept ready."""
         check_invariant(0 <= stage < config.stage_count, f"stage {stage} is not below {config.stage_count}")
@@ -86,6 +97,9 @@ class TorchStageExecutor:
         self._revision_number = revision_number
         activate_profile(get_core_count())
         self._model = model or construct_model(config)
+        self._is_of_first_release = self._uses_import_seeds = is_of_first_release
+        """Version 0.1 built a stage with NumPy's and Python's generators as the model's import left them."""
+        self._has_build_draws = False
         self._is_built = False
         self._has_version = False
         self._passes: StepPasses | None = None
@@ -108,9 +122,13 @@ class TorchStageExecutor:
             isolate_from_host(config.model, seed),
             use_flags(read_flags()),
         ):
+            if self._uses_import_seeds:
+                set_python_generator_states(generator_states_after_import[config.model.partition(":")[0]])
             load_model(config)  # A constructor that seeds NumPy or `random` determines what the build draws.
             torch.default_generator.manual_seed(seed)
+            generator_states = get_python_generator_states()
             module = self._model.build_stage(self._stage, config.stage_count)
+            self._has_build_draws = generator_states != get_python_generator_states()
             if not isinstance(module, nn.Module):
                 raise InvalidInputError(f"build_stage returned {module!r}; expected an nn.Module")
             if config.training_mode is True:
@@ -204,6 +222,7 @@ class TorchStageExecutor:
     def begin_step(self, spec: StepSpec, batch: Buffer) -> None:
         check_invariant(self._has_version, "begin_step was called before initialize or load")
         check_invariant(self._passes is None, f"step {spec.step} began while another step was in progress")
+        self._select_build(self._is_of_first_release and get_release(spec) is Release.CURRENT)
         state = self.built.state
         if not (self._has_new_cache_entries or self.is_replaying):
             state.global_variables.accept_changes()
@@ -211,6 +230,13 @@ class TorchStageExecutor:
             state.attributes.restore(self._host_attributes[0])
         self._begin_run(spec, None if spec.is_sharded else 0, batch, reads_host=not self.is_replaying)
         self._slices = GradientSlices(self.built, spec) if spec.is_sharded else None
+
+    def _select_build(self, uses_import_seeds: bool) -> None:
+        """The image lacks the attributes that the build drew."""
+        if self._has_build_draws and uses_import_seeds != self._uses_import_seeds:
+            image, self._uses_import_seeds = self.capture(), uses_import_seeds
+            self._build()
+            self.load(image)
 
     def begin_shard(self, shard: int, batch: Buffer) -> None:
         spec = self.passes.spec

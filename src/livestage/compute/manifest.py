@@ -25,6 +25,7 @@ from livestage.compute.sources import compute_code_digest as compute_code_digest
 from livestage.compute.step.losses import UnsplittableError
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.job import COMPUTE_VERSION, JobConfig, JobManifest
+from livestage.protocol.releases import is_of_first_release
 from livestage.protocol.revisions import FIXED_JOB_KEYS, check_fixed_values
 from livestage.protocol.state import StageExecutor, StateImage
 from livestage.storage.snapshots import SnapshotReader
@@ -118,7 +119,9 @@ def _resolve_split(config: JobConfig) -> JobConfig:
 def create_initial_image(manifest: JobManifest, stage: int, snapshot: Path | None = None) -> StateImage:
     """Return version 0 of `stage`. `snapshot` replaces the path of the job's `initial_snapshot`."""
     manifest = relocate_initial_snapshot(manifest, snapshot)
-    executor = TorchStageExecutor(manifest.config, stage, expects_pins=False)
+    executor = TorchStageExecutor(
+        manifest.config, stage, expects_pins=False, is_of_first_release=is_of_first_release(manifest)
+    )
     load_initial_state(executor, manifest, stage)
     return executor.capture()
 

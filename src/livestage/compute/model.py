@@ -14,6 +14,7 @@ import numpy.typing as npt
 import torch
 from torch import nn
 
+from livestage.compute.guards.generators import get_python_generator_states
 from livestage.compute.guards.global_flags import lock_profile
 from livestage.compute.guards.host_inputs import LoadingInputs
 from livestage.compute.guards.interception import rebind_imported_functions
@@ -219,6 +220,10 @@ def create_tied_weights_error(first_name: str, second_name: str) -> InvalidInput
     )
 
 
+generator_states_after_import: dict[str, tuple[Any, Any]] = {}
+"""By the name of a model's module."""
+
+
 @contextlib.contextmanager
 def isolate_from_host(model_name: str, seed: int) -> Iterator[None]:
     """Make the import, the constructor or the build that the block runs equal in every process."""
@@ -234,6 +239,8 @@ def import_model_class(model_name: str) -> type[PipelineModel]:
     try:
         with isolate_from_host(model_name, seed=0):
             model_class = getattr(importlib.import_module(module_name), class_name, None)
+        if module_name not in generator_states_after_import:
+            generator_states_after_import[module_name] = get_python_generator_states()
     except ImportError as error:
         raise InvalidInputError(f"model is {model_name!r}, which cannot be imported: {error}") from error
     if not (isinstance(model_class, type) and issubclass(model_class, PipelineModel)):

@@ -6,7 +6,8 @@ from msgspec import Struct
 
 from livestage.protocol.errors import CorruptDataError, InvariantError
 from livestage.protocol.executors import TemplateRefusalError
-from livestage.protocol.records import Reduction, StepSpec
+from livestage.protocol.records import Reduction
+from livestage.protocol.releases import ReleaseSpec
 from livestage.protocol.state import StateDescriptor
 
 Method = Literal[
@@ -53,7 +54,7 @@ class Request(Struct, frozen=True, array_like=True):
     external_image_count: int
     """The worker's images outside this executor's pool."""
     index: int = 0
-    spec: StepSpec | None = None
+    spec: ReleaseSpec | None = None
     total: Reduction | None = None
     image: ImageReference | None = None
     piece_sizes: tuple[int, ...] = ()

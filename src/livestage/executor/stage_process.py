@@ -26,6 +26,7 @@ from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvariantError
 from livestage.protocol.executors import TemplateRefusalError
 from livestage.protocol.job import JobManifest
+from livestage.protocol.releases import is_of_first_release
 from livestage.protocol.state import StateDescriptor, StateImage
 from livestage.storage.memory import retain_freed_memory
 from livestage.storage.shared_memory import SharedMemory
@@ -80,6 +81,7 @@ class _StageServer:
             expects_pins=not self._is_replaying,
             image_pool=self._pool,
             revision_number=number,
+            is_of_first_release=is_of_first_release(self._manifest),
         )
         executor.is_replaying = self._is_replaying
         return executor

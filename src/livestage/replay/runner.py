@@ -22,10 +22,10 @@ from livestage.protocol.revisions import apply_revision
 from livestage.protocol.state import StateDescriptor, StateImage
 from livestage.replay.executors import uses_own_interpreter
 from livestage.replay.mailbox import Channels
-from livestage.replay.origin import choose_origin
+from livestage.replay.origin import Origin, choose_origin
 from livestage.replay.rollbacks import find_restored_versions
 from livestage.replay.stages import ReplayPlan, StageFailure, StageFinished, run_stages
-from livestage.replay.verification import StageReport, verify_step
+from livestage.replay.verification import ReplayMismatchError, StageReport, verify_step
 from livestage.storage.log import LogDamageError, LogReader
 from livestage.storage.log_format import BASE_SNAPSHOT_FILE, MANIFEST_FILE, TRIM_FILE
 from livestage.storage.memory import create_memory_file
@@ -102,6 +102,32 @@ def replay_states(
     core_count = count_usable_cores() if core_count is None else core_count
     if core_count < 1:
         raise InvalidInputError(f"core_count is {core_count}; expected at least 1")
+    upgrade_steps: list[int] = []
+    while True:
+        try:
+            return _replay_steps(
+                log, log_directory, origin, last_step, core_count, upgrade_steps, on_progress
+            )
+        except _LaterReleaseError as error:
+            upgrade_steps.append(error.step)
+
+
+@dataclass
+class _LaterReleaseError(Exception):
+    """`step` differs from the log, but a later release than the assumed one can have committed it."""
+
+    step: int
+
+
+def _replay_steps(
+    log: LogReader,
+    log_directory: Path,
+    origin: Origin,
+    last_step: int,
+    core_count: int,
+    upgrade_steps: list[int],
+    on_progress: ProgressCallback | None,
+) -> ReplayResult:
     stages = log.manifest.stages
     process_count = choose_process_count(len(stages), core_count)
     restored_versions = find_restored_versions(log, origin.step, last_step)
@@ -121,6 +147,7 @@ def replay_states(
             thread_count=choose_thread_count(log.manifest, core_count // process_count),
             parent_pid=os.getpid(),
             restored_versions=restored_versions,
+            upgrade_steps=upgrade_steps,
         )
         collector = _ReportCollector([_start_process(stack, plan, index) for index in range(process_count)])
         for record, _ in log.iterate_entries(origin.step + 1, last_step):
@@ -129,7 +156,12 @@ def replay_states(
                     record.step, "the stage count or the step's batch_digest is inconsistent"
                 )
             revision = record.spec.full_plan.revision
-            verify_step(record, collector.wait_for_step(record.step, len(stages)))
+            try:
+                verify_step(record, collector.wait_for_step(record.step, len(stages)))
+            except ReplayMismatchError:
+                if len(plan.list_untried_releases(log.manifest, record.spec)) > 1:
+                    raise _LaterReleaseError(record.step) from None
+                raise
             if on_progress is not None:
                 on_progress(record.step, last_step)
         descriptors = collector.wait_for_images(last_step, len(stages))

@@ -19,7 +19,9 @@ from typing import NamedTuple
 from livestage.compute.numerics import activate_profile
 from livestage.protocol.digests import Buffer, compute_digest
 from livestage.protocol.errors import LivestageError
-from livestage.protocol.records import Reduction, Revision
+from livestage.protocol.job import JobManifest
+from livestage.protocol.records import Reduction, Revision, StepSpec
+from livestage.protocol.releases import Release, list_releases, select_release
 from livestage.protocol.revisions import apply_revision
 from livestage.protocol.schedule import get_pass
 from livestage.protocol.state import StateDescriptor
@@ -57,6 +59,13 @@ class ReplayPlan:
     thread_count: int
     parent_pid: int
     restored_versions: frozenset[int]
+    upgrade_steps: Sequence[int]
+    """The steps from which the next release is assumed to have computed the job."""
+
+    def list_untried_releases(self, initial: JobManifest, spec: StepSpec) -> list[Release]:
+        """The first is the one to run `spec` with."""
+        releases = list_releases(initial, spec)
+        return releases[min(sum(step <= spec.step for step in self.upgrade_steps), len(releases) - 1) :]
 
 
 class _StageReplay:
@@ -119,7 +128,8 @@ class _StageReplay:
             self._report = StageReport(self.step, self.stage)
             self._batch = batch
             self._select_revision(self._record.spec.full_plan.revision)
-            self._executor.begin_step(self._record.spec, b"" if self._record.spec.is_sharded else batch)
+            release = self._plan.list_untried_releases(self._log.manifest, spec := self._record.spec)[0]
+            self._executor.begin_step(select_release(spec, release), b"" if spec.is_sharded else batch)
             if not self._record.spec.is_skipped:
                 self._begin_shard(0)
                 return

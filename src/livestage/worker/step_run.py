@@ -12,6 +12,7 @@ from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import CorruptDataError
 from livestage.protocol.messages import MAIN_STREAM, VERIFIED_GENERATION, Direction, StreamPayload
 from livestage.protocol.records import REDUCTION_SIZE, Reduction, StageCommit, StageResult
+from livestage.protocol.releases import Release, select_release
 from livestage.protocol.state import StateImage
 from livestage.storage.step_records import StepRecord
 from livestage.worker.actions import TaskFinished
@@ -31,7 +32,12 @@ class RunPhase(enum.IntEnum):
 
 class StepRun:
     def __init__(
-        self, context: StageContext, record: StepRecord, generation: int, inputs: dict[int, StreamPair]
+        self,
+        context: StageContext,
+        record: StepRecord,
+        generation: int,
+        inputs: dict[int, StreamPair],
+        release: Release,
     ) -> None:
         """`record` has what has arrived of its content, and receives the rest. `inputs` is by stream."""
         self.phase = RunPhase.COMPUTING
@@ -63,7 +69,9 @@ class StepRun:
             self._add_input(
                 MAIN_STREAM, Direction.BACKWARD, len(self._main.microbatches), Reduction().encode()
             )
-        context.outbox.start_task(BeginStep(self.spec, b"" if self.spec.rollback else record.batch))
+        context.outbox.start_task(
+            BeginStep(select_release(self.spec, release), b"" if self.spec.rollback else record.batch)
+        )
 
     @property
     def has_all_inputs(self) -> bool:

@@ -29,6 +29,7 @@ from livestage.protocol.messages import (
     View,
 )
 from livestage.protocol.records import StageCommit, StepSpec
+from livestage.protocol.releases import Release, list_releases
 from livestage.protocol.state import StageExecutor, StateImage
 from livestage.protocol.timeouts import TIMEOUTS, compute_backoff
 from livestage.storage.step_records import StepRecord
@@ -84,6 +85,8 @@ class Stepper:
         """By step and stream, for steps that have not started."""
         self._is_resumed = False
         self._failed_step = 0
+        self._mismatches = (0, 0)
+        """A committed step, and how often its committed inputs have given another result."""
         self._retry_time = -math.inf
         self._is_load_due = False
 
@@ -145,7 +148,7 @@ class Stepper:
     def replay_step(self, record: StepRecord) -> None:
         check_invariant(record.spec.step == self.next_step, "a state accepts only the next step")
         inputs = self._early_inputs.pop(self.next_step, {})
-        self.run = StepRun(self._context, record, self._generation, inputs)
+        self.run = StepRun(self._context, record, self._generation, inputs, self._get_release(record.spec))
         self.outputs[self.run.step] = self.run.outputs
         self._use_inputs(self.run)
 
@@ -202,6 +205,10 @@ class Stepper:
                 commit.get_voted_result()
             )
             if run.spec == commit.spec and (is_stream_wrong or run.record.matches_commit(commit)):
+                self._mismatches = run.step, self._count_mismatches(run.step) + 1
+                if self._get_release(run.spec) is not Release.CURRENT:
+                    self._roll_back(run.step)
+                    return
                 report.record_corruption(f"the committed inputs of step {run.step} gave another result")
             self._retry_step(run.step)
         elif is_durable:
@@ -264,6 +271,14 @@ class Stepper:
             first_step, last_step = next(iter(self.outputs)), next(reversed(self.outputs))
             check_invariant(last_step == self.next_step - (not run), "the newest step has outputs")
             check_invariant(len(self.outputs) == last_step - first_step + 1, "the outputs have no gap")
+
+    def _count_mismatches(self, step: int) -> int:
+        return self._mismatches[1] if self._mismatches[0] == step else 0
+
+    def _get_release(self, spec: StepSpec) -> Release:
+        """After each mismatch, a step runs as the next earlier release that can have committed it did."""
+        releases = list_releases(self._context.manifest, spec)
+        return releases[-1 - self._count_mismatches(spec.step) % len(releases)]
 
     def _use_inputs(self, run: StepRun) -> None:
         try:

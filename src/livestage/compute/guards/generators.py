@@ -51,6 +51,17 @@ def _derive_seed(seed: int, name: object) -> int:
     return int.from_bytes(compute_digest(f"{seed}/{name}".encode())[:4], "little")
 
 
+def get_python_generator_states() -> tuple[Any, Any]:
+    """Return the states of the default generators of NumPy and `random`, in a form that `==` compares."""
+    name, keys, *values = np.random.get_state()
+    return (name, tuple(keys), *values), random.getstate()
+
+
+def set_python_generator_states(states: tuple[Any, Any]) -> None:
+    np.random.set_state(states[0])
+    random.setstate(states[1])
+
+
 def seed_default_generators(seed: int) -> None:
     torch.default_generator.manual_seed(seed)
     # All three are Mersenne Twisters, so equal seeds would give correlated streams.

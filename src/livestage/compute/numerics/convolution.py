@@ -1,10 +1,11 @@
-"""Native float32 convolutions, with the bits of the kernels that PyTorch uses without oneDNN.
+"""Native float32 convolutions. Without oneDNN, PyTorch runs several operators for each group or row.
 
-Those run several operators for each group and, with dilation, for each row and channel.
+The bits are those of PyTorch's kernels, except in the bias's gradient for a strided output gradient.
 """
 
 import enum
 from collections.abc import Callable, Sequence
+from contextvars import ContextVar
 from typing import Any
 
 import torch
@@ -12,6 +13,8 @@ from torch import Tensor
 
 from livestage.compute.numerics import _native
 
+are_native_convolutions_enabled = ContextVar("are_native_convolutions_enabled", default=True)
+"""False in the steps of the releases that had none."""
 _MIN_DEPTHWISE_GROUP_COUNT = 4
 """The depthwise kernel is vectorized over the groups."""
 
@@ -38,6 +41,7 @@ class _Convolution:
             input = input.contiguous()
         if (
             is_transposed
+            or not are_native_convolutions_enabled.get()
             or not input.dtype == weight.dtype == torch.float32
             or not input.ndim - 2 == weight.ndim - 2 == len(stride) == len(padding) == len(dilation) in (1, 2)
             or min(*stride, *dilation, self.group_count, input.numel(), weight.numel(), min(padding) + 1) < 1

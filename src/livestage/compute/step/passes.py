@@ -19,6 +19,7 @@ from livestage.compute.guards.host_inputs import HostInputs
 from livestage.compute.guards.step_guard import ExactStepGuard, StepGuard
 from livestage.compute.model import PipelineModel
 from livestage.compute.numerics import _native
+from livestage.compute.numerics.convolution import are_native_convolutions_enabled
 from livestage.compute.numerics.fast_operators import are_fast_operators_enabled
 from livestage.compute.numerics.threaded_operators import install_threaded_operators
 from livestage.compute.state.stage_state import StageState
@@ -50,6 +51,7 @@ from livestage.protocol.digests import Buffer, compute_digest
 from livestage.protocol.errors import CorruptDataError, InvariantError
 from livestage.protocol.job import JobConfig
 from livestage.protocol.records import LossMode, StepSpec
+from livestage.protocol.releases import Release, get_release
 from livestage.protocol.schedule import StagePass, get_microbatch_rows, get_pass, get_shard_microbatches
 
 MODEL_CODE_LOCK = threading.RLock()
@@ -139,6 +141,9 @@ class StepPasses:
         self._is_int8 = spec.full_plan.matmul_precision == "int8"
         if self._is_int8:
             install_threaded_operators()
+        self._has_native_convolutions = (
+            spec.loss_mode is not LossMode.MICROBATCH_MEAN and get_release(spec) is not Release.AC6E081
+        )
         self._has_fixes = stage.config.has_compute_fixes
         self._is_built_in = is_built_in_forecaster(stage.model)
         self._pass_count = 0
@@ -165,9 +170,11 @@ class StepPasses:
     def run_model_code(self, phase: Phase, index: int = 0) -> Iterator[None]:
         with MODEL_CODE_LOCK, self._create_guard_context(phase, index):
             token = are_fast_operators_enabled.set(self._is_int8)
+            convolution_token = are_native_convolutions_enabled.set(self._has_native_convolutions)
             try:
                 yield
             finally:
+                are_native_convolutions_enabled.reset(convolution_token)
                 are_fast_operators_enabled.reset(token)
 
     def _create_guard_context(self, phase: Phase, index: int) -> contextlib.AbstractContextManager[None]:

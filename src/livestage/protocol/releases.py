@@ -1,0 +1,54 @@
+"""Which release's arithmetic computed a committed step, where the log does not say.
+
+Release 5548648 changed the rounding of convolutions, and ac6e081 the seeds of a build, without a mark in the
+log. A job that an earlier release started can have steps of each. Only their digests tell them apart, so
+whoever repeats such a step tries the releases that can have committed it.
+"""
+
+import enum
+
+import msgspec
+from msgspec import UNSET
+
+from livestage.protocol.job import JobManifest
+from livestage.protocol.records import LossMode, StepSpec
+
+
+class Release(enum.IntEnum):
+    """In order of time."""
+
+    AC6E081 = 0
+    """PyTorch's convolutions."""
+    R5548648 = 1
+    """Differs from `CURRENT` only in a job of version 0.1 whose model seeds a generator at import."""
+    CURRENT = 2
+    """Of every new step, and of every step whose plan says how it was computed."""
+
+
+class ReleaseSpec(StepSpec, frozen=True, array_like=True):
+    """An argument of an executor. It is never logged or sent to another node."""
+
+    release: Release = Release.CURRENT
+
+
+def select_release(spec: StepSpec, release: Release) -> StepSpec:
+    return (
+        spec if release is Release.CURRENT else ReleaseSpec(**msgspec.structs.asdict(spec), release=release)
+    )
+
+
+def get_release(spec: StepSpec) -> Release:
+    return spec.release if isinstance(spec, ReleaseSpec) else Release.CURRENT
+
+
+def is_of_first_release(manifest: JobManifest) -> bool:
+    return manifest.microbatch_count is UNSET
+
+
+def list_releases(initial: JobManifest, spec: StepSpec) -> list[Release]:
+    """Return the releases that can have committed `spec`, and that compute it differently."""
+    # Release 5548648 introduced `training_mode` and revisions.
+    is_old_job = initial.config.training_mode is UNSET and not initial.config.has_compute_fixes
+    if not is_old_job or spec.full_plan.revision is not None or spec.loss_mode is LossMode.MICROBATCH_MEAN:
+        return [Release.CURRENT]
+    return list(Release) if is_of_first_release(initial) else [Release.AC6E081, Release.CURRENT]
