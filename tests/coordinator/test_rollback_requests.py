@@ -1,30 +1,215 @@
-"""The leader orders consecutive rollbacks."""
+"""A rollback happens completely or leaves no trace, and does not stop training for long."""
+
+from collections.abc import Iterator
 
 import pytest
 
+from livestage.coordinator.errors import ConflictError
+from livestage.coordinator.leader.rollbacks import MAX_PENDING_S
 from livestage.protocol.api import RollbackRequest
-from livestage.protocol.records import Rollback
+from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.messages import ObjectKind, ReadRequest, ReadResponse, Vote
+from livestage.protocol.records import ControlKind, Rollback
 from tests.coordinator.calls import call_method, wait_until
-from tests.simulation import restores
-from tests.simulation.simulation import create_simulation
+from tests.coordinator.test_trim_requests import request_trim
+from tests.simulation.network import LinkFault
+from tests.simulation.restores import RollbackCommand
+from tests.simulation.scenarios import resume_feed, stop_feed
+from tests.simulation.settings import Settings
+from tests.simulation.simulation import Simulation, create_simulation
 from tests.simulation.test_commands import send_request
 
 
-def test_cancelled_rollback_keeps_the_skips_of_the_previous_one(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(restores, "KILL_PROBABILITY", 0)
-    with create_simulation() as simulation:
+@pytest.fixture
+def simulation() -> Iterator[Simulation]:
+    with create_simulation(settings=Settings(max_pending_batches=16)) as simulation:
         simulation.warm_up()
-        cluster, digests = simulation.cluster, simulation.cluster.reference.state_digests
-        send_request(simulation, "pause")
-        simulation.scheduler.run_for(10)
-        operator = restores.RollbackOperator(cluster)
-        wait_until(simulation, lambda: cluster.get_status().pending_rollback_version is not None)
-        last_skipped_step = cluster.get_status().tail
-        wait_until(simulation, lambda: cluster.get_status().rollbacks)
-        operator.is_stopped, status = True, cluster.get_status()
-        assert status.head + 1 < last_skipped_step
-        request = RollbackRequest(1, 1, status.last_rollback_id)
-        call_method(simulation, "request_rollback", request, Rollback(1, digests[1]))
-        send_request(simulation, "resume")
-        wait_until(simulation, lambda: simulation.history.head >= last_skipped_step)
-        assert digests[last_skipped_step] == digests[status.rollbacks[0][0]]
+        wait_until(simulation, lambda: simulation.history.head > 14)
+        yield simulation
+
+
+def get_state(simulation: Simulation):
+    return simulation.cluster.get_leader().process.machine.node.leader.state
+
+
+def cut_links(simulation: Simulation, senders: list[str], receivers: list[str]) -> LinkFault:
+    fault = LinkFault(frozenset(senders), frozenset(receivers), loss_probability=1.0)
+    return simulation.cluster.network.add_fault(fault)
+
+
+def start_blocked_rollback(simulation: Simulation, ranges=()) -> tuple[RollbackCommand, LinkFault]:
+    """Return once the rollback has its step, for which the votes of one holder are lost."""
+    holder = simulation.cluster.get_holders(0)[-1].name
+    fault = LinkFault(frozenset([holder]), None, lambda m: isinstance(m, Vote), loss_probability=1.0)
+    simulation.cluster.network.add_fault(fault)
+    command = RollbackCommand(simulation.cluster, 2, ranges)
+    wait_until(simulation, lambda: get_state(simulation).get_pending_rollback())
+    return command, fault
+
+
+def list_retrained_digests(simulation: Simulation) -> list[bytes]:
+    batches = simulation.history.batches.values()
+    return [batch.batch_digest for batch in batches if batch.producer.startswith("retrain-")]
+
+
+@pytest.mark.parametrize("ending", ["kill", "interrupt", "timeout"])
+def test_cancelled_rollback_of_an_idle_job_leaves_no_trace(simulation: Simulation, ending: str) -> None:
+    stop_feed(simulation)
+    history, progress = simulation.history, get_state(simulation).progress
+    head = history.head
+    command, fault = start_blocked_rollback(simulation, ((3, 5),))
+    {"kill": command.node.kill, "interrupt": command.interrupt_command, "timeout": lambda: None}[ending]()
+    stall_s = wait_until(simulation, lambda: simulation.cluster.get_status().pending_rollback_version is None)
+    assert stall_s < {"kill": 11, "interrupt": 1, "timeout": MAX_PENDING_S + 1}[ending]
+    simulation.cluster.network.remove_fault(fault)
+    simulation.scheduler.run_for(5)
+    assert (history.head, len(history.batches), history.rollback_steps) == (head, head, {})
+    assert progress.spike_baselines[0].sample_count > 10
+    assert get_state(simulation).progress.spike_baselines == progress.spike_baselines
+    resume_feed(simulation)
+    simulation.require_progress("cancellation")
+    simulation.finish()
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_rollback_does_not_commit_after_its_command_ends_during_the_download(
+    simulation: Simulation, is_killed: bool
+) -> None:
+    cluster = simulation.cluster
+    command = RollbackCommand(cluster, 2, ((3, 5),))
+    slow_holder = cluster.get_holders(0)[-1].name
+    fault = cut_links(
+        simulation, [command.node.name, *(node.name for node in cluster.workers)], [slow_holder]
+    )
+    fault.matches = lambda message: isinstance(message, ReadResponse)
+    simulation.scheduler.run_for(3)
+    command.node.kill() if is_killed else command.interrupt_command()
+    simulation.scheduler.run_for(0.1)
+    cluster.network.remove_fault(fault)
+    simulation.scheduler.run_for(15)
+    assert (cluster.get_status().pending_rollback_version, simulation.history.rollback_steps) == (None, {})
+
+
+@pytest.mark.parametrize("is_stage_cut_off", [False, True])
+def test_training_continues_while_holders_cannot_get_the_state(
+    simulation: Simulation, is_stage_cut_off: bool
+) -> None:
+    cluster = simulation.cluster
+    command, holders = RollbackCommand(cluster, 2), [node.name for node in cluster.get_holders(1)]
+    if is_stage_cut_off:
+        cut_links(simulation, [command.node.name], holders)
+    else:
+        fault = cut_links(simulation, [command.node.name, *holders], holders[-1:])
+        fault.matches = lambda message: isinstance(message, ReadResponse)
+    while command.result is None:
+        assert simulation.scheduler.now < 120
+        head = simulation.history.head
+        wait_until(simulation, lambda head=head: simulation.history.head > head, timeout_s=2)
+    assert holders[-1] in command.result.failure
+
+
+def test_holder_without_a_link_to_the_command_gets_the_state_from_its_stage(simulation: Simulation) -> None:
+    command = RollbackCommand(simulation.cluster, 2)
+    cut_links(simulation, [command.node.name], [simulation.cluster.get_holders(0)[0].name])
+    wait_until(simulation, lambda: command.result)
+    assert command.result.step
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_last_learning_rate_applies_from_the_first_step_after_a_pause(
+    simulation: Simulation, is_cancelled: bool
+) -> None:
+    send_request(simulation, "pause")
+    simulation.scheduler.run_for(4)
+    head = simulation.history.head
+    command, fault = start_blocked_rollback(simulation)
+    assert call_method(simulation, "apply_control", ControlKind.SCALE_LEARNING_RATE, 0.5).step == head + 1
+    command.interrupt_command() if is_cancelled else simulation.cluster.network.remove_fault(fault)
+    wait_until(simulation, lambda: command.result)
+    simulation.scheduler.run_for(2)
+    head = simulation.history.head
+    call_method(simulation, "apply_control", ControlKind.SCALE_LEARNING_RATE, 0.01)
+    send_request(simulation, "resume")
+    wait_until(simulation, lambda: simulation.history.head > head + 4)
+    commits = simulation.history.commits
+    assert {commits[step].spec.learning_rate_scale for step in range(head + 1, head + 5)} == {0.01}
+
+
+def test_leaders_retrain_every_batch_once_without_the_command_and_no_trim_deletes_one(
+    simulation: Simulation,
+) -> None:
+    cluster, history = simulation.cluster, simulation.history
+    wait_until(simulation, lambda: history.head > 70, timeout_s=60)
+    stop_feed(simulation)
+    send_request(simulation, "pause")
+    command, fault = start_blocked_rollback(simulation, ((3, 12), (15, 50)))
+    command.node.kill()
+    cluster.network.remove_fault(fault)
+    wait_until(simulation, lambda: cluster.get_status().retrain_batch_count == 46 - 16)
+    assert "waits to be retrained" in request_trim(simulation, cluster.get_leader(), history.head).refusal
+    error = call_method(simulation, "submit_batch", f"retrain-{history.head}", 17, b"batch", 1)
+    assert isinstance(error, ConflictError)
+    send_request(simulation, "resume")
+    resume_feed(simulation)
+    for batch_count in (20, 30):
+        wait_until(simulation, lambda count=batch_count: len(list_retrained_digests(simulation)) >= count)
+        cluster.kill_node(leader := cluster.get_leader(), is_power_loss=True)
+        cluster.start_node(leader)
+    simulation.finish()
+    expected = [history.batches[step].batch_digest for step in (*range(3, 13), *range(15, 51))]
+    assert list_retrained_digests(simulation) == expected
+
+
+def test_new_leader_commits_the_pending_rollback_of_an_idle_job(simulation: Simulation) -> None:
+    stop_feed(simulation)
+    head = simulation.history.head
+    command, fault = start_blocked_rollback(simulation, ((3, 4),))
+    resume_feed(simulation)
+    simulation.scheduler.run_for(1)
+    simulation.cluster.kill_node(simulation.cluster.get_leader())
+    simulation.cluster.network.remove_fault(fault)
+    wait_until(simulation, lambda: command.result)
+    assert (command.result.step, command.result.last_skipped_step) == (head + 1, head + 1)
+    simulation.cluster.start_stopped_nodes()
+    simulation.finish()
+
+
+@pytest.mark.parametrize("ranges", [((2, 3),), ((4, 3),), ((3, 5), (5, 6)), ((6, 7), (3, 4)), ((3, 1000),)])
+def test_invalid_retrained_ranges_are_refused(simulation: Simulation, ranges) -> None:
+    target = Rollback(2, simulation.cluster.reference.state_digests[2])
+    result = call_method(simulation, "request_rollback", RollbackRequest(2, 1, 0, 0, ranges), target)
+    assert isinstance(result, InvalidInputError)
+
+
+def test_state_is_served_only_to_holders_of_its_stage(simulation: Simulation) -> None:
+    cluster, readers = simulation.cluster, set()
+    command, _ = start_blocked_rollback(simulation)
+    request = ReadRequest(1, 1, ObjectKind.STATE, 2, 0, 64, cluster.reference.state_digests[2][1])
+
+    def record_reader(sender: object, peer: str, response: ReadResponse) -> None:
+        if response.request_id == 1 and response.payload:
+            readers.add(peer)
+
+    cluster.network.observers[ReadResponse] = record_reader
+    for worker in cluster.workers:
+        for server in (command.node, cluster.get_holders(1)[0]):
+            server.receive(worker.name, request)
+    simulation.scheduler.run_for(1)
+    assert readers == set(simulation.history.get_holders(1))
+
+
+def test_cancelled_rollback_keeps_the_skips_of_the_previous_one(simulation: Simulation) -> None:
+    cluster, digests = simulation.cluster, simulation.cluster.reference.state_digests
+    send_request(simulation, "pause")
+    simulation.scheduler.run_for(10)
+    RollbackCommand(cluster, 2)
+    wait_until(simulation, lambda: get_state(simulation).get_pending_rollback())
+    last_skipped_step = cluster.get_status().tail
+    wait_until(simulation, lambda: cluster.get_status().rollbacks)
+    status = cluster.get_status()
+    assert status.head + 1 < last_skipped_step
+    request = RollbackRequest(1, 1, status.last_rollback_id, 0)
+    call_method(simulation, "request_rollback", request, Rollback(1, digests[1]))
+    send_request(simulation, "resume")
+    wait_until(simulation, lambda: simulation.history.head >= last_skipped_step)
+    assert digests[last_skipped_step] == digests[status.rollbacks[0][0]]

@@ -30,7 +30,7 @@ def run_race(rollback_delay_s: float, is_follower: bool) -> tuple[bool, bool]:
         stop_feed(simulation)
         leader = simulation.cluster.get_leader()
         target = Rollback(2, simulation.cluster.reference.state_digests[2])
-        arguments = (RollbackRequest(2, 1, 0), target, lambda result: None)
+        arguments = (RollbackRequest(2, 1, 0, 0), target, lambda result: None)
         simulation.scheduler.call_later(
             1 + rollback_delay_s, leader.process.machine.request_rollback, *arguments
         )

@@ -4,12 +4,12 @@ from collections import defaultdict
 
 from msgspec.structs import replace
 
-from livestage.coordinator.leader.rollbacks import EMPTY_BATCH
 from livestage.protocol.coordinator_set import CoordinatorSet
 from livestage.protocol.digests import compute_secure_digest
 from livestage.protocol.errors import LivestageError
 from livestage.protocol.messages import Vote
 from livestage.protocol.records import (
+    EMPTY_BATCH,
     ROLLBACK_PRODUCER,
     BatchRecord,
     CommitRecord,
@@ -32,11 +32,23 @@ class BatchChecker:
         self._cluster = cluster
         self._steps: dict[tuple[str, int], int] = {}
         cluster.history.batch_listeners.append(self.check_batch_record)
+        cluster.history.commit_listeners.append(self.record_retrained_batches)
         cluster.history.coordinator_listeners.append(self.check_coordinator_change)
 
     def record_submission(self, producer: str, sequence: int, payload: bytes) -> None:
         self.payloads[producer, sequence] = payload
         self.submit_times[producer, sequence] = self._cluster.scheduler.now
+
+    def record_retrained_batches(self, record: CommitRecord) -> None:
+        """A rollback's commit submits the batches that its command named, in place of an earlier one's."""
+        history = self._cluster.history
+        if record.spec.rollback is not None:
+            for key in [
+                key for key in self.payloads if key[0].startswith("retrain-") and key not in self._steps
+            ]:
+                del self.payloads[key]
+            for sequence, step in enumerate(history.retrained_steps[history.rollback_id], 1):
+                self.record_submission(f"retrain-{record.step}", sequence, self.get_payload(step))
 
     def get_payload(self, step: int) -> bytes:
         record = self._cluster.history.batches[step]
@@ -44,11 +56,8 @@ class BatchChecker:
 
     def check_batch_record(self, record: BatchRecord) -> None:
         key, tail = (record.producer, record.sequence), len(self._cluster.history.batches)
-        if (
-            record.producer == ROLLBACK_PRODUCER
-            and record.row_count == 0
-            and record.sequence <= len(self._cluster.history.rollback_tails)
-        ):
+        is_rollback = record.step in self._cluster.history.rollback_steps.values()
+        if is_rollback and (record.producer, record.row_count) == (ROLLBACK_PRODUCER, 0):
             self.record_submission(*key, EMPTY_BATCH)
         if record.step != tail + 1:
             raise Violation("P6", f"batch {key} was given step {record.step}, but the tail is {tail}")
@@ -226,9 +235,10 @@ class ControlChecker:
                 self._is_paused = control.kind is ControlKind.PAUSE
         is_skipped = any(control.kind is ControlKind.SKIP_STEP for control in record.controls)
         if record.spec.rollback is not None:
-            self._last_rollback_step = max(record.step, *self._cluster.history.rollback_tails.values())
+            history = self._cluster.history
+            self._last_rollback_step = max(record.step, history.rollback_tails[history.rollback_id])
         is_in_rollback = record.step <= self._last_rollback_step
-        is_skipped |= is_in_rollback or record.batch.producer == ROLLBACK_PRODUCER
+        is_skipped |= is_in_rollback
         if (self._is_paused and not is_in_rollback) or (
             record.spec.learning_rate_scale,
             record.spec.is_skipped,

@@ -31,8 +31,16 @@ class History:
         self.members: dict[str, Member] = {}
         self.start_times: dict[int, float] = {}
         """Each worker incarnation's start."""
+        self.has_rollbacks = False
+        """An operator gives rollbacks, so each trim needs the leader's permission."""
+        self.rollback_id = 0
+        """The attempt that was stored last."""
         self.rollback_tails: dict[int, int] = {}
-        """By attempt, in order, the tail before the transaction that began a rollback."""
+        """By attempt, the tail before the transaction that gave it a step."""
+        self.rollback_steps: dict[int, int] = {}
+        """By attempt, the step of each committed rollback."""
+        self.retrained_steps: dict[int, list[int]] = {}
+        """By attempt, what its command asked for."""
         self.batch_listeners: list[Callable[[BatchRecord], None]] = []
         self.commit_listeners: list[Callable[[CommitRecord], None]] = []
         self.promotion_listeners: list[Callable[[str, int], None]] = []
@@ -82,7 +90,9 @@ class History:
     def record_write(self, puts: dict[str, bytes]) -> None:
         settings = schema.decode_value(puts, schema.SETTINGS_KEY, schema.Settings, schema.Settings())
         if settings.rollback is not None:
-            self.rollback_tails.setdefault(settings.rollback.attempt_id, len(self.batches))
+            self.rollback_id = settings.rollback.attempt_id
+            if settings.rollback.step:
+                self.rollback_tails.setdefault(self.rollback_id, len(self.batches))
         for key in sorted(puts):
             if key.startswith(schema.BATCH_PREFIX):
                 self._record_batch(_decode_batch(puts[key]))
@@ -110,6 +120,10 @@ class History:
 
     def _record_commit(self, record: CommitRecord) -> None:
         self._scheduler.log_event("store", "simulator.commit", step=record.step, voters=record.voters)
+        if record.spec.rollback is not None:
+            self.rollback_steps[self.rollback_id] = record.step
+            if record.step not in self.batches:
+                self._record_batch(record.batch)
         for listener in self.commit_listeners:
             listener(record)
         self.commits[record.step], self.head = record, record.step

@@ -62,7 +62,23 @@ class Operations:
 
     def perform_log_trim(self) -> None:
         """Give each running coordinator a base snapshot of the head, and have it trim its log."""
-        step = self._cluster.trimmed_step = self._cluster.history.head
+        cluster, step = self._cluster, self._cluster.history.head
+
+        def handle_response(refusal: str | None) -> None:
+            if refusal is not None:
+                cluster.scheduler.log_event("operator", "simulator.log_trim_refused", refusal=refusal)
+            elif step >= cluster.trimmed_step:
+                cluster.scheduler.call_later(0, self._trim_logs, step)
+
+        if not cluster.history.has_rollbacks:
+            self._trim_logs(step)
+        elif (node := cluster.get_leader()) and step <= (
+            leader := node.process.machine.node.leader
+        ).state.head:
+            leader.controls.request_trim(step, handle_response)
+
+    def _trim_logs(self, step: int) -> None:
+        self._cluster.trimmed_step = step
         header = msgspec.json.encode({"__metadata__": {"step": str(step)}})
         parts = [len(header).to_bytes(8, "little"), header]
         for node in self._cluster.coordinators:

@@ -36,7 +36,7 @@ FIRST_SINGLE_COMPUTATION_SEED = 2_000_000
 FIRST_REVISED_SEED = 3_000_000
 """From this seed on, an operator also updates the job every few seconds, until the faults heal."""
 FIRST_ROLLBACK_SEED = 4_000_000
-"""From this seed on, an operator also rolls the job back during the faults."""
+"""From this seed on, an operator also rolls the job back during the faults, and trims the log meanwhile."""
 COORDINATOR_CHANGE_SEEDS = range(5_000_000, 6_000_000)
 """These have the profile `coordinators`, and neither shards, updates nor rollbacks."""
 
@@ -62,7 +62,11 @@ def disturb_cluster(simulation: Simulation, duration_s: float) -> None:
     mean_gap_s, end_s = generator.choice((0.3, 1.0, 2.5)), scheduler.now + duration_s
     seed = simulation.cluster.seed
     has_rollbacks = seed >= FIRST_ROLLBACK_SEED and seed not in COORDINATOR_CHANGE_SEEDS
-    operator = RollbackOperator(simulation.cluster) if has_rollbacks else None
+    operator = (
+        RollbackOperator(simulation.cluster, Operations(simulation).perform_log_trim)
+        if has_rollbacks
+        else None
+    )
     while scheduler.now < end_s:
         generator.choice(actions)()
         scheduler.run_for(min(generator.expovariate(1 / mean_gap_s), duration_s))

@@ -171,7 +171,7 @@ RULES = {
         "P6: .* is on 1 disks",
         (
             Substitution(
-                Sequencer.add_accepted_batches, "self._context.coordinator_set.is_majority(names)", "names"
+                Sequencer._is_on_majority, "self._context.coordinator_set.is_majority(names)", "names"
             ),
         ),
     ),

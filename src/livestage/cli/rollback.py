@@ -1,7 +1,9 @@
 """`livestage rollback`."""
 
-import itertools
 import re
+import signal
+import sys
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
@@ -9,7 +11,7 @@ import typer
 
 from livestage.cli.options import ConfigOption, JsonOption, WorkDirectoryOption, create_client
 from livestage.cli.output import print_json, show_phases
-from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.errors import InvalidInputError, LivestageError
 
 app = typer.Typer()
 
@@ -53,23 +55,60 @@ def roll_back_job(
                 "and skip the batches that are queued when the rollback starts?"
             )
             typer.confirm(question, abort=True, err=True)
-        from livestage.client.rollback import restore_images, retrain_steps
-        from livestage.replay.recovery import rebuild_states
+        from livestage.client import rollback
 
-        with show_phases() as report_progress:
-            result = rebuild_states(client, to_step, from_snapshot, work_directory, report_progress)
-            steps = restore_images(
-                client,
-                to_step,
-                result.images,
-                on_progress=lambda sent, total: report_progress("Sending MB", sent >> 20, total >> 20),
-            )
-        batch_count = retrain_steps(client, sorted(set(itertools.chain(*ranges))), f"retrain-{steps.start}")
+        for signal_number in (signal.SIGTERM, signal.SIGHUP):
+            if signal.getsignal(signal_number) == signal.SIG_DFL:
+                signal.signal(signal_number, signal.default_int_handler)
+        steps, batch_count, waiting_count = range(0), 0, 0
+
+        def record_waiting_count(count: int) -> None:
+            nonlocal waiting_count
+            waiting_count = count
+            report_progress("Queueing batches", batch_count - count, batch_count)
+
+        try:
+            from livestage.replay.load_trial import check_images_load
+            from livestage.replay.recovery import rebuild_states
+
+            with show_phases() as report_progress:
+                manifest = client.get_current_manifest()
+                ranges = rollback.check_retrained_steps(client, manifest, ranges)
+                batch_count = waiting_count = sum(map(len, ranges))
+                images = rebuild_states(
+                    client, to_step, from_snapshot, work_directory, report_progress
+                ).images
+                check_images_load(manifest, to_step, images)
+                steps = rollback.restore_images(
+                    client,
+                    to_step,
+                    images,
+                    manifest.revision or 0,
+                    ranges,
+                    partial(report_progress, "Loading"),
+                )
+                if not is_json:
+                    print(
+                        f"Step {steps.start} has the state of step {to_step}. "
+                        f"Training continues at step {steps.stop}.",
+                        flush=True,
+                    )
+                if batch_count:
+                    rollback.wait_for_retraining(client, steps.start, record_waiting_count)
+        except rollback.UnknownOutcomeError:
+            raise
+        except (LivestageError, OSError, KeyboardInterrupt):
+            if not steps:  # Otherwise the leader queues the remaining batches without this command.
+                print("The rollback was not applied, and the job is unchanged.", file=sys.stderr)
+                raise
     if is_json:
         print_json(
             {"step": steps.start, "last_skipped_step": steps[-1], "retrained_batch_count": batch_count}
         )
-    else:
-        print(f"Step {steps.start} has the state of step {to_step}. Training continues at step {steps.stop}.")
-        if ranges:
-            print(f"{batch_count} batches were submitted again.")
+    elif waiting_count:
+        print(
+            f"{batch_count} batches are trained on again. The leader adds the last {waiting_count} to the "
+            "queue as it has space; `livestage status` counts them."
+        )
+    elif retrained:
+        print(f"{batch_count} batches were submitted again.")

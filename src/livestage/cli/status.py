@@ -85,9 +85,11 @@ def _describe_rows(status: ClusterStatus) -> Iterator[tuple[str, str]]:
         need = "still need" if status.is_earlier_revision_needed else "no longer need"
         yield "Revision", f"{status.revision}, from step {status.revision_step}; holders {need} earlier code"
     if status.pending_rollback_version is not None:
-        yield "Rollback", f"steps wait while the holders load step {status.pending_rollback_version}"
+        yield "Rollback", f"the holders load step {status.pending_rollback_version}"
     elif status.rollbacks:
         yield "Rollback", "the last restored step {} as step {}".format(*status.rollbacks[-1])
+    if status.retrain_batch_count:
+        yield "Retraining", f"{status.retrain_batch_count} batches wait for space in the queue"
     figures = [f"{status.head} committed", f"{status.tail - status.head} waiting"]
     if status.last_commit_time is not None:
         figures.insert(

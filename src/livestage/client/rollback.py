@@ -1,4 +1,4 @@
-"""Has the job continue from the images of an earlier step, and submits chosen batches again."""
+"""Has the job continue from the images of an earlier step, and train on chosen batches again."""
 
 import contextlib
 import secrets
@@ -6,58 +6,130 @@ import time
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 
+from msgspec.structs import replace
+
 from livestage.client.api_client import ApiClient
-from livestage.client.errors import UnavailableError, WaitTimeoutError
+from livestage.client.errors import ConflictError, UnavailableError
 from livestage.client.offer import STATUS_TIMEOUT_S
 from livestage.client.peer import Peer
-from livestage.protocol.api import RollbackRequest
+from livestage.protocol.api import RollbackProgress, RollbackRequest
+from livestage.protocol.batches import validate_batch
+from livestage.protocol.errors import InvalidInputError, LivestageError
+from livestage.protocol.job import JobManifest
 from livestage.protocol.state import StateImage
+from livestage.protocol.status import ClusterStatus, JobState
+from livestage.protocol.timeouts import TIMEOUTS
 from livestage.transfer.offers import OFFER_INTERVAL_S
 from livestage.transfer.rollback_offers import RollbackServer
 
-DEFAULT_ROLLBACK_TIMEOUT_S = 300.0
+ProgressCallback = Callable[[int, int], None]
+
+
+class UnknownOutcomeError(LivestageError):
+    """The rollback has happened completely or not at all, and the leader could not be asked which."""
+
+
+def check_retrained_steps(client: ApiClient, manifest: JobManifest, ranges: Iterable[range]) -> list[range]:
+    """Return the steps of `ranges` whose batches have rows, in order. Raise unless `manifest` accepts all."""
+    checked: list[range] = []
+    step = 0
+    for steps in sorted(ranges, key=lambda steps: steps.start):
+        step = max(step, steps.start)
+        while step < steps.stop:
+            for record, batch in client.get_log_entries(step, steps[-1]):
+                step = record.step + 1
+                if not record.batch.row_count:
+                    continue
+                try:
+                    validate_batch(batch, manifest.batch_schema)
+                except InvalidInputError as error:
+                    raise InvalidInputError(
+                        f"--retrain: the current revision rejects the batch of step {record.step}: {error}"
+                    ) from error
+                is_adjacent = checked and checked[-1].stop == record.step
+                checked.append(range(checked.pop().start if is_adjacent else record.step, step))
+    return checked
 
 
 def restore_images(
     client: ApiClient,
     version: int,
     images: Sequence[StateImage],
-    timeout_s: float = DEFAULT_ROLLBACK_TIMEOUT_S,
-    on_progress: Callable[[int, int], None] = lambda sent_bytes, total_bytes: None,
+    revision: int,
+    retrained_ranges: Sequence[range] = (),
+    on_progress: ProgressCallback = lambda ready_count, holder_count: None,
 ) -> range:
     """Return the step that restored `version`, with the later steps whose queued batches are skipped.
 
-    `timeout_s` limits the time without a read. If the call fails, the leader cancels a pending rollback.
+    `revision` is the one that has loaded `images` and accepted the batches. After any exception but
+    `UnknownOutcomeError`, including `KeyboardInterrupt`, the job is unchanged.
     """
-    status, total_bytes = client.get_status(), sum(len(image.data) for image in images)
-    request = RollbackRequest(version, 1 + secrets.randbits(52), status.last_rollback_id)
-    server: RollbackServer | None = None
-    with Peer(client.config.tls, status.job_id) as peer:
-        while not (progress := client.request_rollback(request)).step:
-            if server is None and progress.spec is not None:
-                server = RollbackServer(peer.environment, progress.spec, images)
-                peer.call(partial(peer.environment.set_message_handler, server.handle_message))
-            if server is not None:
-                if time.monotonic() - max(server.read_times) > timeout_s:
-                    raise WaitTimeoutError(
-                        f"not every holder loaded step {version} within timeout_s = {timeout_s:g}"
-                        f"{peer.describe_connection_errors()}. Status: {status.summary}"
-                    )
-                peer.update_addresses(status)
-                peer.call(partial(server.send_offers, status))
-                on_progress(min(server.sent_bytes, total_bytes), total_bytes)
-            time.sleep(OFFER_INTERVAL_S)
-            with contextlib.suppress(UnavailableError):
-                status = client.get_status(STATUS_TIMEOUT_S)
+    status = client.get_status()
+    if status.pending_rollback_version is not None:
+        raise ConflictError(f"a rollback to step {status.pending_rollback_version} is in progress")
+    ranges = tuple((steps.start, steps[-1]) for steps in retrained_ranges)
+    request = RollbackRequest(version, 1 + secrets.randbits(52), status.last_rollback_id, revision, ranges)
+    try:
+        progress = _serve_images(client, request, images, status, on_progress)
+    except BaseException:
+        if not (progress := _cancel_rollback(client, request, len(status.rollbacks))).step:
+            raise
     return range(progress.step, progress.last_skipped_step + 1)
 
 
-def retrain_steps(client: ApiClient, steps: Iterable[int], producer: str) -> int:
-    """Submit the logged batches of `steps` again, as a new `producer`. Return their number."""
-    sequence = 0
-    for step in steps:
-        ((record, batch),) = client.get_log_entries(step, step)
-        if record.batch.row_count:
-            sequence += 1
-            client.submit_batch(batch, producer, sequence, timeout_s=None)
-    return sequence
+def wait_for_retraining(client: ApiClient, step: int, on_progress: Callable[[int], None]) -> None:
+    """Return once the rollback in `step` has queued all batches, or a job that does not train is full."""
+    batch_count, change_time = 0, time.monotonic()
+    while (status := client.get_status()).retrain_batch_count or status.head < step:
+        if status.retrain_batch_count != batch_count:
+            batch_count, change_time = status.retrain_batch_count, time.monotonic()
+            on_progress(batch_count)
+        elif status.state is not JobState.RUNNING and time.monotonic() - change_time > TIMEOUTS.demotion_s:
+            return
+        time.sleep(OFFER_INTERVAL_S)
+    on_progress(0)
+
+
+def _serve_images(
+    client: ApiClient,
+    request: RollbackRequest,
+    images: Sequence[StateImage],
+    status: ClusterStatus,
+    on_progress: ProgressCallback,
+) -> RollbackProgress:
+    with Peer(client.config.tls, status.job_id) as peer:
+        server = RollbackServer(peer.environment, request.version, images)
+        peer.call(partial(peer.environment.set_message_handler, server.handle_message))
+        while not (progress := client.request_rollback(request)).step:
+            if progress.failure is not None:
+                raise ConflictError(
+                    f"the rollback was cancelled: {progress.failure}{peer.describe_connection_errors()}"
+                )
+            peer.update_addresses(status)
+            peer.call(partial(server.send_offers, status, progress.offered_workers))
+            on_progress(progress.ready_count, progress.holder_count)
+            time.sleep(OFFER_INTERVAL_S)
+            with contextlib.suppress(UnavailableError):
+                status = client.get_status(STATUS_TIMEOUT_S)
+    return progress
+
+
+def _cancel_rollback(client: ApiClient, request: RollbackRequest, earlier_count: int) -> RollbackProgress:
+    """Return the final result, which has a step if the commit came first."""
+    request = replace(request, is_cancelled=True)
+    try:
+        try:
+            while not ((progress := client.request_rollback(request)).step or progress.failure):
+                time.sleep(TIMEOUTS.tick_s)
+            return progress
+        except (ConflictError, InvalidInputError):  # A later rollback or a trim has ended this attempt.
+            if all(
+                version != request.version for version, _ in client.get_status().rollbacks[earlier_count:]
+            ):
+                return RollbackProgress()
+            raise
+    except (LivestageError, KeyboardInterrupt) as error:
+        raise UnknownOutcomeError(
+            f"the result of the rollback is unknown: {str(error) or 'interrupted'}. "
+            "It happens completely, with its --retrain batches, or not at all; `livestage status` says which"
+        ) from error

@@ -11,8 +11,17 @@ from livestage.coordinator.consensus.lineage import Lineage
 from livestage.coordinator.members import Member
 from livestage.coordinator.spikes import SpikeBaseline
 from livestage.protocol.commands import CommandHistory
+from livestage.protocol.digests import compute_secure_digest
 from livestage.protocol.errors import InvalidInputError
-from livestage.protocol.records import BatchRecord, CommitRecord, ControlRecord, Revision, Rollback
+from livestage.protocol.records import (
+    EMPTY_BATCH,
+    ROLLBACK_PRODUCER,
+    BatchRecord,
+    CommitRecord,
+    ControlRecord,
+    Revision,
+    Rollback,
+)
 
 T = TypeVar("T")
 
@@ -73,9 +82,36 @@ class StoredRollback(Struct, frozen=True):
     attempt_id: int
     target: Rollback
     step: int
+    """0 while the holders download the state."""
     last_skipped_step: int
-    """The batches up to this step were queued when the rollback began."""
+    """The batches up to this step were queued when the rollback got its step."""
     is_cancelled: bool = False
+    failure: str | None = None
+    """Why it was cancelled."""
+    revision: int | None = None
+    retrained_ranges: tuple[tuple[int, int], ...] = ()
+    """With `revision`, as in `RollbackRequest`."""
+
+    @property
+    def is_loading(self) -> bool:
+        return self.step == 0
+
+
+class Retraining(Struct, frozen=True):
+    """The steps whose batches `producer` submits again, with the numbers after `previous_sequence`."""
+
+    producer: str
+    previous_sequence: int
+    ranges: tuple[tuple[int, int], ...]
+
+    def list_ranges(self, last_sequence: int) -> list[range]:
+        """Return the steps that remain once the producer has reached `last_sequence`."""
+        submitted_count, remaining = last_sequence - self.previous_sequence, []
+        for first_step, last_step in self.ranges:
+            if steps := range(first_step + submitted_count, last_step + 1):
+                remaining.append(steps)
+            submitted_count = max(0, submitted_count - (last_step + 1 - first_step))
+        return remaining
 
 
 class Settings(Struct, frozen=True):
@@ -93,6 +129,8 @@ class Settings(Struct, frozen=True):
     """The newest."""
     base_step: int = 0
     """The newest step behind which a coordinator may have trimmed. No rollback restores an earlier one."""
+    retraining: Retraining | None = None
+    """Of the last committed rollback."""
 
     @property
     def last_skipped_step(self) -> int:
@@ -203,6 +241,34 @@ class StoredState:
         """Return the rollback that step `head + 1` makes."""
         rollback = self.settings.rollback
         return None if rollback is None or rollback.is_cancelled or rollback.step <= self.head else rollback
+
+    def get_active_rollback(self) -> StoredRollback | None:
+        """Return the rollback that is loading or pending."""
+        rollback = self.settings.rollback
+        is_loading = rollback is not None and rollback.is_loading and not rollback.is_cancelled
+        return rollback if is_loading else self.get_pending_rollback()
+
+    def get_batch_record(self, step: int) -> BatchRecord:
+        """Return the batch of an uncommitted step up to `last_step`."""
+        if step == self.last_step > self.tail:
+            sequence = self.get_last_sequence(ROLLBACK_PRODUCER) + 1
+            return BatchRecord(step, compute_secure_digest(EMPTY_BATCH), 0, ROLLBACK_PRODUCER, sequence)
+        return self.batches[step]
+
+    def get_last_sequence(self, producer: str) -> int:
+        return self.producers[producer].sequence if producer in self.producers else 0
+
+    def list_retrained_ranges(self) -> list[range]:
+        """Return the steps whose batches a committed rollback has yet to add to the queue."""
+        retraining = self.settings.retraining
+        return (
+            [] if retraining is None else retraining.list_ranges(self.get_last_sequence(retraining.producer))
+        )
+
+    @property
+    def last_step(self) -> int:
+        """The tail, or the step of a pending rollback that found no batch. Only its commit stores that."""
+        return max(self.tail, self.settings.last_skipped_step)
 
     @property
     def term(self) -> int:

@@ -8,7 +8,7 @@ from msgspec import Meta, Struct
 from livestage.protocol.coordinator_set import CoordinatorSet
 from livestage.protocol.job import JobManifest
 from livestage.protocol.nodes import NodeName
-from livestage.protocol.records import CommitRecord, ControlKind, StepSpec
+from livestage.protocol.records import CommitRecord, ControlKind
 
 MAX_JSON_BODY_BYTES = 256 << 10
 MAX_WAIT_S = 30.0
@@ -140,14 +140,23 @@ class RollbackRequest(_Request, frozen=True):
     """Random, and the same in every request of one rollback."""
     previous_id: Count
     """`ClusterStatus.last_rollback_id`, so the request takes effect once and in order."""
+    revision: Count | None = None
+    """The number of the revision that has loaded the state, and has accepted the retrained batches."""
+    retrained_ranges: tuple[tuple[PositiveCount, PositiveCount], ...] = ()
+    """The first and the last step of each, in ascending order."""
+    is_cancelled: bool = False
 
 
 class RollbackProgress(Struct, frozen=True):
     step: int = 0
     last_skipped_step: int = 0
     """With `step`, set once the step that restores the version is committed."""
-    spec: StepSpec | None = None
-    """Of that step, while it waits for its step records."""
+    failure: str | None = None
+    """Set once the rollback is cancelled."""
+    offered_workers: tuple[str, ...] = ()
+    """The holders that need the state from the client."""
+    ready_count: int = 0
+    holder_count: int = 0
 
 
 class RecoverRequest(OrderedRequest, frozen=True):

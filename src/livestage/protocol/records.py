@@ -12,7 +12,8 @@ from livestage.protocol.digests import Buffer, compute_secure_digest
 from livestage.protocol.job import BoundaryBits, GradientBits, MatmulPrecision
 
 ROLLBACK_PRODUCER = "(rollback)"
-"""Of the batch without rows that the leader adds if a rollback finds none queued."""
+"""Of the batch without rows that a rollback's step has if none is queued."""
+EMPTY_BATCH = (2).to_bytes(8, "little") + b"{}"
 _REDUCTION_LAYOUT = struct.Struct("<dd")
 REDUCTION_SIZE = _REDUCTION_LAYOUT.size
 

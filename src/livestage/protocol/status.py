@@ -260,6 +260,8 @@ class ClusterFacts(CoordinatorFacts, frozen=True, kw_only=True):
     last_rollback_id: int = 0
     spike_count: int = 0
     last_spike_step: int | None = None
+    retrain_batch_count: int = 0
+    """The batches of `rollback --retrain` that the leader has yet to queue."""
 
 
 class ClusterStatus(ClusterFacts, frozen=True, kw_only=True):

@@ -1,15 +1,11 @@
-"""Serves the step records of a rollback to one holder of each stage, from which the others read them."""
+"""Serves the images of a rollback, each only to the holders of its stage."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from livestage.protocol.environment import Environment
-from livestage.protocol.messages import Message, ObjectKind, ReadRequest, ReadResponse, RecordOffer
-from livestage.protocol.records import StepSpec
+from livestage.protocol.messages import Message, ObjectKind, ReadRequest, ReadResponse, RollbackOffer
 from livestage.protocol.state import StateImage
 from livestage.protocol.status import ClusterStatus
-from livestage.protocol.streams import PayloadStream
-from livestage.storage.step_records import StepRecord, encode_step_record
-from livestage.transfer.offers import WIDE_OFFER_DELAY_S
 from livestage.transfer.pins import create_refusal, is_range_valid
 
 
@@ -23,35 +19,21 @@ def read_image_range(request: ReadRequest, stage: int, image: memoryview | None)
 
 
 class RollbackServer:
-    def __init__(self, environment: Environment, spec: StepSpec, images: Sequence[StateImage]) -> None:
+    def __init__(self, environment: Environment, version: int, images: Sequence[StateImage]) -> None:
         self._environment = environment
-        self._step = spec.step
+        self._version = version
         self._images = images
-        self._headers = [
-            encode_step_record(StepRecord(stage, spec, image.data, PayloadStream(), PayloadStream()))[0]
-            for stage, image in enumerate(images)
-        ]
-        self.read_times = [environment.get_time()] * len(images)
-        self.sent_bytes = 0
+        self._holder_stages: dict[str, int] = {}
 
-    def send_offers(self, status: ClusterStatus) -> None:
-        for stage, read_time in zip(status.stages, self.read_times, strict=True):
-            is_idle = self._environment.get_time() - read_time > WIDE_OFFER_DELAY_S
-            for name in stage.holders if is_idle else stage.holders[:1]:
-                self._environment.send(name, RecordOffer(self._step))
+    def send_offers(self, status: ClusterStatus, names: Iterable[str]) -> None:
+        self._holder_stages = {name: stage.stage for stage in status.stages for name in stage.holders}
+        for name in filter(self._holder_stages.__contains__, names):
+            self._environment.send(name, RollbackOffer(self._version))
 
     def handle_message(self, sender: str, request: Message) -> None:
-        if not (isinstance(request, ReadRequest) and 0 <= request.stage < len(self._images)):
+        if not isinstance(request, ReadRequest):
             return
-        header, data = self._headers[request.stage], self._images[request.stage].data
-        size, response = len(header) + len(data), create_refusal(request)
-        is_record = (request.kind, request.version) == (ObjectKind.STEP_RECORD, self._step)
-        if is_record and is_range_valid(request, request.stage, size):
-            start, end = request.offset, request.offset + request.length
-            payload = b"".join(
-                (header[start:end], data[max(0, start - len(header)) : max(0, end - len(header))])
-            )
-            response = ReadResponse(request.request_id, size, memoryview(payload))
-            self.read_times[request.stage] = self._environment.get_time()
-            self.sent_bytes += len(payload)
+        stage, response = self._holder_stages.get(sender), create_refusal(request)
+        if stage is not None and (request.kind, request.version) == (ObjectKind.STATE, self._version):
+            response = read_image_range(request, stage, self._images[stage].data)
         self._environment.send(sender, response)

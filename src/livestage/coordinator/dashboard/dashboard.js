@@ -79,7 +79,7 @@ function renderFigures() {
 function renderRevision() {
   const [restoredStep, rollbackStep] = status.rollbacks.at(-1)?.map(formatInteger) ?? [];
   setContent("pending-rollback", status.pending_rollback_version !== null
-    && `Rolling back: steps wait while the holders load step ${formatInteger(status.pending_rollback_version)}.`);
+    && `Rolling back: the holders load step ${formatInteger(status.pending_rollback_version)}.`);
   setContent("revision", [
     status.revision && `Revision ${status.revision} applies from step ${formatInteger(status.revision_step)}.`,
     status.is_earlier_revision_needed && "Holders still need the earlier code.",

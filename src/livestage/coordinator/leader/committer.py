@@ -145,7 +145,8 @@ class Committer:
             if record is not None and vote.generation >= record.generation:
                 return self._check_vote(name, stage, vote, record)
         elif (
-            vote.step <= min(state.tail, state.head + PIPELINE_DEPTH) and vote.generation == state.generation
+            vote.step <= min(state.last_step, state.head + PIPELINE_DEPTH)
+            and vote.generation == state.generation
         ):
             key, job = (vote.step, vote.generation), self._context.job
             if key not in self._vote_sets:
@@ -214,7 +215,7 @@ class Committer:
             previous_hash=state.commits[state.head].compute_hash()
             if state.head
             else compute_genesis_hash(job_id),
-            batch=state.batches[step],
+            batch=state.get_batch_record(step),
             spec=create_step_spec(state, step, self._context.manifest),
             reduction=quorums[0].reduction,
             results=tuple(quorum.result for quorum in quorums),

@@ -1,8 +1,8 @@
 """Operator commands that change steps or settings.
 
 Views list at most `PIPELINE_DEPTH` steps after the head. A pause or a learning-rate change takes effect
-at the first step that no view of any term can have listed, so it invalidates no work. Only a skip
-changes a step that may have started, and it increments the generation.
+at the first step that no view of any term can have listed, so it invalidates no work. Only a skip,
+and a learning-rate change during a pending rollback, change a listed step. They increment the generation.
 """
 
 from collections.abc import Callable, Sequence
@@ -21,6 +21,7 @@ from livestage.protocol.records import ControlKind, ControlRecord, StepSpec
 from livestage.protocol.schedule import plan_step
 from livestage.protocol.snapshots import find_discarding_rollback
 from livestage.protocol.status import SKIPPABLE_HALT_REASONS, Halt
+from livestage.storage import log_format
 
 PIPELINE_DEPTH = 2
 MAX_PENDING_CONTROLS = 256
@@ -54,30 +55,52 @@ def create_step_spec(state: StoredState, step: int, manifest: JobManifest) -> St
     is_skipped = any(control.kind is ControlKind.SKIP_STEP for control in get_step_controls(state, step))
     is_skipped |= step <= state.settings.last_skipped_step
     rollback = state.get_pending_rollback()
-    spec = plan_step(manifest, state.batches[step], get_learning_rate_scale(state, step), is_skipped)
+    spec = plan_step(manifest, state.get_batch_record(step), get_learning_rate_scale(state, step), is_skipped)
     baseline = state.progress.spike_baselines[step - state.head - 1]
     plan = replace(
         spec.full_plan,
         revision=state.settings.revision,
         rollback=rollback.target if rollback is not None and rollback.step == step else None,
-        spike_limit=baseline.get_limit(manifest.config.spike_factor),
+        spike_limit=None if rollback else baseline.get_limit(manifest.config.spike_factor),
     )
     return replace(spec, plan=plan)
 
 
 def get_last_runnable_step(state: StoredState) -> int:
-    last_step = min(state.tail, state.head + PIPELINE_DEPTH)
+    return _get_last_runnable_step(state, state.settings.last_skipped_step)
+
+
+def _get_last_runnable_step(state: StoredState, last_skipped_step: int) -> int:
+    last_step = min(max(state.tail, last_skipped_step), state.head + PIPELINE_DEPTH)
     if (pause_step := state.settings.pause_step) is None:
         return last_step
     # A rollback and its skipped steps train on nothing, so they also run during a pause.
-    return min(last_step, max(pause_step - 1, state.settings.last_skipped_step, state.head))
+    return min(last_step, max(pause_step - 1, last_skipped_step, state.head))
+
+
+def find_trim_refusal(state: StoredState, step: int) -> str | None:
+    """Return why the snapshot of `step` cannot become the base of the log."""
+    if (rollback_step := find_discarding_rollback(step, state.progress.rollbacks)) is not None:
+        return (
+            f"the snapshot has step {step}, which the rollback in step {rollback_step} discarded; "
+            "export a new one"
+        )
+    if (active := state.get_active_rollback()) is not None and active.target.version < step:
+        return f"the snapshot has step {step}, and a rollback to step {active.target.version} is in progress"
+    ranges = state.list_retrained_ranges()
+    if ranges and ranges[0].start < step - log_format.TRIM_MARGIN_STEPS:
+        return (
+            f"the batch of step {ranges[0].start} waits to be retrained after a rollback; "
+            "repeat the command when `livestage status` lists none"
+        )
+    return None
 
 
 class Controls:
-    def __init__(self, context: Context, state: StoredState, on_step_skipped: Callable[[], None]) -> None:
+    def __init__(self, context: Context, state: StoredState, on_step_changed: Callable[[], None]) -> None:
         self._context = context
         self._state = state
-        self._on_step_skipped = on_step_skipped
+        self._on_step_changed = on_step_changed
         self._commands: list[Callable[[Draft], None]] = []
 
     def request_control(
@@ -117,16 +140,8 @@ class Controls:
         """Pass `None` once it is stored that no rollback discards `step`, and otherwise the refusal."""
 
         def add_base_step(draft: Draft) -> None:
-            state, refusal = self._state, None
-            rollbacks = list(state.progress.rollbacks)
-            if (pending := state.get_pending_rollback()) is not None:
-                rollbacks.append((pending.target.version, pending.step))
-            if (rollback_step := find_discarding_rollback(step, rollbacks)) is not None:
-                refusal = (
-                    f"the snapshot has step {step}, which the rollback in step {rollback_step} discarded; "
-                    "export a new one"
-                )
-            elif step > state.settings.base_step:
+            state, refusal = self._state, find_trim_refusal(self._state, step)
+            if refusal is None and step > state.settings.base_step:
                 add_settings(draft, state, base_step=step)
             draft.on_applied.append(lambda: callback(refusal))
 
@@ -142,16 +157,20 @@ class Controls:
         return True
 
     def _add_future_control(self, draft: Draft, kind: ControlKind, scale: float | None) -> int:
-        pause_step = self._state.settings.pause_step
-        control = ControlRecord(kind, get_last_runnable_step(self._state) + 1, scale)
+        state, pause_step = self._state, self._state.settings.pause_step
+        # A pending rollback can be cancelled, so it does not postpone the control.
+        last_skipped_step = 0 if state.get_pending_rollback() else state.settings.last_skipped_step
+        control = ControlRecord(kind, _get_last_runnable_step(state, last_skipped_step) + 1, scale)
         if kind is not ControlKind.SCALE_LEARNING_RATE:
             is_pause = kind is ControlKind.PAUSE
             if is_pause == (pause_step is not None):
                 return control.step
-            if pause_step is not None:  # A pending rollback can be cancelled, and its step then trains.
+            if pause_step is not None:
                 control = ControlRecord(kind, max(pause_step, self._state.head + 1))
             pause_step = control.step if is_pause else None
         self._add_control(draft, control, pause_step)
+        if kind is ControlKind.SCALE_LEARNING_RATE and control.step <= get_last_runnable_step(state):
+            self._add_generation(draft)
         return control.step
 
     def _add_skip(self, draft: Draft, step: int, halt: Halt | None, is_slow: bool) -> int:
@@ -170,10 +189,15 @@ class Controls:
                 f"step {step} was not skipped: that would not end a halt with reason {halt.reason.value}. "
                 "`livestage status` says what does"
             )
-        draft.counters[schema.GENERATION_KEY] = state.generation + 1
-        draft.on_applied.append(self._on_step_skipped)
+        if state.get_pending_rollback() is not None:
+            raise ConflictError(f"step {step} was not skipped: it is the step of a pending rollback")
+        self._add_generation(draft)
         self._add_control(draft, control, state.settings.pause_step)
         return step
+
+    def _add_generation(self, draft: Draft) -> None:
+        draft.counters[schema.GENERATION_KEY] = self._state.generation + 1
+        draft.on_applied.append(self._on_step_changed)
 
     def _add_control(self, draft: Draft, control: ControlRecord, pause_step: int | None) -> None:
         controls = tuple(other for other in self._state.settings.controls if other.step > self._state.head)

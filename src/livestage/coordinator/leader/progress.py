@@ -11,7 +11,8 @@ def add_commit(progress: Progress, record: CommitRecord, spike_factor: float | N
     baseline, next_baseline = progress.spike_baselines
     progress = replace(progress, spike_baselines=(next_baseline, next_baseline))
     if (rollback := record.spec.rollback) is not None:
-        return replace(progress, rollbacks=(*progress.rollbacks, (rollback.version, record.step)))
+        rollbacks = (*progress.rollbacks, (rollback.version, record.step))
+        return replace(progress, rollbacks=rollbacks, spike_baselines=Progress().spike_baselines)
     if record.spec.is_skipped:
         return progress
     if not record.reduction.is_finite:

@@ -49,7 +49,7 @@ class Revisions:
             waiting_workers = self._check_workers(proposal)
             if self._rejects_queued_batches():
                 raise ConflictError(
-                    f"the new batch schema may reject the {self._state.tail - self._state.head} queued "
+                    f"the new batch schema may reject the {self._count_queued_batches()} queued "
                     "batches; stop the producers, and repeat the command when they are committed"
                 )
         except ConflictError:
@@ -59,8 +59,10 @@ class Revisions:
         return RevisionProgress(waiting_workers=waiting_workers)
 
     def handle_tick(self) -> None:
-        if not self.is_due and self._context.get_time() - self._request_time > TIMEOUTS.demotion_s:
-            self.proposal = None
+        """A due revision that waits behind a pending rollback also ends with its client."""
+        can_expire = not self.is_due or self._state.get_pending_rollback() is not None
+        if can_expire and self._context.get_time() - self._request_time > TIMEOUTS.demotion_s:
+            self.proposal, self.is_due = None, False
 
     def add_revision(self, draft: Draft) -> bool:
         """Call it only while `is_due`."""
@@ -83,8 +85,12 @@ class Revisions:
             + changes,
         )
 
+    def _count_queued_batches(self) -> int:
+        state = self._state
+        return state.tail - state.head + sum(map(len, state.list_retrained_ranges()))
+
     def _rejects_queued_batches(self) -> bool:
-        return self._state.tail > self._state.head and not accepts_schema(
+        return self._count_queued_batches() > 0 and not accepts_schema(
             self._proposed_manifest.batch_schema, self._context.manifest.batch_schema
         )
 

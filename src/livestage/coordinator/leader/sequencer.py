@@ -5,13 +5,19 @@ import math
 import statistics
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import partial
 
 from msgspec.structs import replace
 
 from livestage.coordinator import schema
 from livestage.coordinator.consensus.peers import Peers
 from livestage.coordinator.context import Context
-from livestage.coordinator.errors import BackpressureError, ResultCallback, SequenceConflictError
+from livestage.coordinator.errors import (
+    BackpressureError,
+    ConflictError,
+    ResultCallback,
+    SequenceConflictError,
+)
 from livestage.coordinator.log.access import LogAccess
 from livestage.coordinator.log.batch_replica import MAX_CONCURRENT_DOWNLOADS
 from livestage.coordinator.log.pending_batches import PendingBatches
@@ -20,15 +26,17 @@ from livestage.coordinator.transactions import Draft, TransactionWriter
 from livestage.protocol.digests import compute_secure_digest
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.inheritance import Inheritance
-from livestage.protocol.records import BatchRecord, CommitRecord
+from livestage.protocol.records import EMPTY_BATCH, BatchRecord, CommitRecord
 from livestage.protocol.replication import BatchStored, FetchBatch, StoreBatch
 from livestage.protocol.timeouts import TIMEOUTS
+from livestage.storage.log import LogEntry
 from livestage.transfer.batch_fetcher import MAX_PUSHED_BATCH_BYTES
 
 MAX_PENDING_BYTES = 512 << 20
 MAX_PRODUCER_COUNT = 4096
 MAX_BATCHES_PER_TRANSACTION = 24
 MAX_ARCHIVED_PER_TRANSACTION = 48
+_RESERVED_MESSAGE = "the next step is reserved for a pending rollback"
 
 
 @dataclass
@@ -63,6 +71,8 @@ class Sequencer:
         self._last_batches = dict(state.producers)
         """Like `state.producers`, with the batches that wait."""
         self._last_step = state.tail
+        self._is_step_reserved = False
+        """The only batch that waits is the empty one of a pending rollback, whose commit stores it."""
         self._inheritances: list[tuple[Inheritance, ResultCallback[None]]] = []
 
     def submit_batch(
@@ -75,6 +85,10 @@ class Sequencer:
             callback(BackpressureError("a predecessor job's sequence numbers are being stored"))
         elif last is not None and sequence <= last_sequence:
             self._handle_resubmission(last, sequence, batch_digest, payload, callback)
+        elif self._is_retraining_producer(producer):
+            callback(
+                ConflictError(f"producer {producer!r} is in use by the leader, for `rollback --retrain`")
+            )
         elif sequence > last_sequence + 1:
             message = f"producer {producer!r} submitted sequence {sequence}, expected {last_sequence + 1}"
             # A deposed leader does not know the producer's last sequence number.
@@ -85,30 +99,52 @@ class Sequencer:
                     f"producer {producer!r} exceeds the limit of {MAX_PRODUCER_COUNT} producers"
                 )
             )
-        elif self._last_step - self._state.head >= self._context.config.max_pending_batches:
-            callback(
-                BackpressureError(
-                    f"max_pending_batches ({self._context.config.max_pending_batches}) is reached"
-                )
-            )
-        elif self._pending.byte_count + len(payload) > MAX_PENDING_BYTES:
-            callback(
-                BackpressureError(f"pending batches have reached the limit of {MAX_PENDING_BYTES} bytes")
-            )
+        elif (error := self._find_backpressure(len(payload))) is not None:
+            callback(error)
         else:
-            self._last_step += 1
-            record = self._last_batches[producer] = BatchRecord(
-                self._last_step, batch_digest, row_count, producer, sequence
-            )
-            batch = self._batches[record.step] = _Replication(record, callbacks=[callback])
-            for name in self._get_live_coordinators():
-                self._send_copy(batch, name, payload)
+            record = BatchRecord(self._last_step + 1, batch_digest, row_count, producer, sequence)
+            self._append_batch(record, payload, [callback])
 
-    def fill_empty_queue(self, producer: str, payload: memoryview) -> None:
-        """Submit a batch without rows, unless one is queued or waits."""
-        if self._last_step == self._state.head:
-            last = self._last_batches.get(producer)
-            self.submit_batch(producer, last.sequence + 1 if last else 1, payload, 0, lambda result: None)
+    def submit_logged_batch(self, producer: str, entry: LogEntry) -> bool:
+        """Submit the batch of `entry` as the next of `producer`. Return whether the queue had space."""
+        if self._inheritances or self._find_backpressure(len(entry.batch)) is not None:
+            return False
+        sequence = self.get_last_sequence(producer) + 1
+        record = replace(entry.record.batch, step=self._last_step + 1, producer=producer, sequence=sequence)
+        self._append_batch(record, memoryview(entry.batch), [])
+        return True
+
+    def get_last_sequence(self, producer: str) -> int:
+        """Unlike the stored number, it includes the batches that wait."""
+        return self._last_batches[producer].sequence if producer in self._last_batches else 0
+
+    def count_queued_batches(self, producer: str) -> int:
+        return sum(batch.record.producer == producer for batch in self._batches.values())
+
+    def update_reserved_step(self) -> None:
+        """Follow the start and the cancellation of a pending rollback that found no batch."""
+        state = self._state
+        if self._is_step_reserved == (is_reserved := state.last_step > state.tail):
+            return
+        dropped = [self._batches.pop(step) for step in range(state.tail + 1, self._last_step + 1)]
+        self._is_step_reserved, self._last_step = is_reserved, state.tail
+        self._last_batches = dict(state.producers)
+        if is_reserved:
+            self._append_batch(state.get_batch_record(state.last_step), memoryview(EMPTY_BATCH), [])
+        for callback in (callback for batch in dropped for callback in batch.callbacks):
+            callback(BackpressureError(_RESERVED_MESSAGE))
+
+    def can_commit_step(self) -> bool:
+        """Return whether a majority has the batch of step `head + 1`."""
+        return not self._is_step_reserved or self._is_on_majority(self._batches[self._last_step])
+
+    def add_commit(self, draft: Draft, record: CommitRecord) -> None:
+        if self._is_step_reserved:
+            draft.counters[schema.TAIL_KEY] = record.step
+            draft.puts[schema.get_producer_key(record.batch.producer)] = encode_value(record.batch)
+            draft.on_applied.append(self._create_acknowledgement(self._batches[record.step]))
+        else:
+            draft.deletes.append(get_step_key(schema.BATCH_PREFIX, record.step))
 
     def inherit_producers(self, inheritance: Inheritance, callback: ResultCallback[None]) -> None:
         """Advance each producer to its batch of a predecessor job, unless it is that far already."""
@@ -126,7 +162,7 @@ class Sequencer:
                 self._writer.request_write()
 
     def handle_commit(self, record: CommitRecord) -> None:
-        self._state.commits[record.step] = record
+        self._state.commits[record.step], self._is_step_reserved = record, False
         del self._state.batches[record.step], self._batches[record.step]
 
     def handle_tick(self) -> None:
@@ -146,12 +182,13 @@ class Sequencer:
 
     def add_accepted_batches(self, draft: Draft) -> None:
         """Append the waiting batches that a majority has stored, and then any inherited ones."""
+        if self._is_step_reserved:
+            return
         if self._inheritances and self._last_step == self._state.tail:
             self._add_inheritance(draft, *self._inheritances[0])
         for step in range(self._state.tail + 1, self._last_step + 1)[:MAX_BATCHES_PER_TRANSACTION]:
             batch = self._batches[step]
-            names = [name for name in batch.stored_by if batch.stored_by[name] == self._get_incarnation(name)]
-            if not self._context.coordinator_set.is_majority(names):
+            if not self._is_on_majority(batch):
                 return
             draft.counters[schema.TAIL_KEY] = step
             value = encode_value(batch.record)
@@ -178,6 +215,31 @@ class Sequencer:
                 del self._state.commits[deleted_step]
 
         draft.on_applied.append(forget_records)
+
+    def _is_retraining_producer(self, producer: str) -> bool:
+        retraining = self._state.settings.retraining
+        return bool(retraining and retraining.producer == producer and self._state.list_retrained_ranges())
+
+    def _find_backpressure(self, byte_count: int) -> BackpressureError | None:
+        if self._is_step_reserved:
+            return BackpressureError(_RESERVED_MESSAGE)
+        if self._last_step - self._state.head >= (max_count := self._context.config.max_pending_batches):
+            return BackpressureError(f"max_pending_batches ({max_count}) is reached")
+        if self._pending.byte_count + byte_count > MAX_PENDING_BYTES:
+            return BackpressureError(f"pending batches have reached the limit of {MAX_PENDING_BYTES} bytes")
+        return None
+
+    def _append_batch(
+        self, record: BatchRecord, payload: memoryview, callbacks: list[ResultCallback[int]]
+    ) -> None:
+        self._last_step, self._last_batches[record.producer] = record.step, record
+        batch = self._batches[record.step] = _Replication(record, callbacks=callbacks)
+        for name in self._get_live_coordinators():
+            self._send_copy(batch, name, payload)
+
+    def _is_on_majority(self, batch: _Replication) -> bool:
+        names = [name for name in batch.stored_by if batch.stored_by[name] == self._get_incarnation(name)]
+        return self._context.coordinator_set.is_majority(names)
 
     def _add_inheritance(
         self, draft: Draft, inheritance: Inheritance, callback: ResultCallback[None]
@@ -258,6 +320,9 @@ class Sequencer:
                 self._pending.store_batch(record.step, batch_digest, payload)
                 callback(record.step)
 
+        def answer_accepted(record: BatchRecord, result: int | LivestageError) -> None:
+            answer(result if isinstance(result, LivestageError) else record)
+
         if sequence == last.sequence and last.step <= self._state.tail:
             answer(last)
             return
@@ -268,6 +333,6 @@ class Sequencer:
                 if step <= self._state.tail:
                     answer(record)
                 else:
-                    self._batches[step].callbacks.append(lambda _: answer(record))  # noqa: B023
+                    self._batches[step].callbacks.append(partial(answer_accepted, record))
                 return
         self._log.find_batch_record(min(latest_step, self._state.head), last.producer, sequence, answer)

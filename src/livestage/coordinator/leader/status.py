@@ -79,9 +79,8 @@ def collect_facts(
         spike_count=state.progress.spike_count,
         last_spike_step=state.progress.last_spike_step,
         rollbacks=state.progress.rollbacks,
-        pending_rollback_version=pending.target.version
-        if (pending := state.get_pending_rollback())
-        else None,
+        pending_rollback_version=pending.target.version if (pending := state.get_active_rollback()) else None,
+        retrain_batch_count=sum(map(len, state.list_retrained_ranges())),
         last_rollback_id=state.settings.rollback.attempt_id if state.settings.rollback else 0,
         revision_step=state.settings.revision_step,
         is_earlier_revision_needed=any(

@@ -25,6 +25,7 @@ from livestage.coordinator.leader.membership import Membership, MembershipChange
 from livestage.coordinator.leader.migrations import Migrations
 from livestage.coordinator.leader.progress import add_commit
 from livestage.coordinator.leader.reruns import Reruns
+from livestage.coordinator.leader.retraining import Retrainer
 from livestage.coordinator.leader.revisions import Revisions
 from livestage.coordinator.leader.rollbacks import Rollbacks
 from livestage.coordinator.leader.sequencer import Sequencer
@@ -79,7 +80,8 @@ class Leader:
         self.tickets = TicketIssuer(context, state)
         self.controls = Controls(context, state, self.committer.discard_votes)
         self.revisions = Revisions(context, state, self.fleet)
-        self.rollbacks = Rollbacks(context, state, self.sequencer)
+        self._retrainer = Retrainer(context, state, self.sequencer, log)
+        self.rollbacks = Rollbacks(context, state, self.fleet, self._retrainer)
         self.coordinator_changes = CoordinatorChanges(context, state, peers)
         self.migrations = Migrations(context, state, self.fleet)
         self.health = Health(context, state, peers, self.fleet, self.clock, self.committer)
@@ -120,6 +122,7 @@ class Leader:
 
     def start(self) -> None:
         self._replica.add_records(self.state.commits.values())
+        self.sequencer.update_reserved_step()
         self._add_runnable_steps()
         self._views.publish_members(self.fleet.workers)
         self._handle_applied()
@@ -184,6 +187,7 @@ class Leader:
         self._reruns.handle_tick()
         self.revisions.handle_tick()
         self.rollbacks.handle_tick()
+        self._retrainer.submit_batches()
         self._report_missed_deadlines()
         self._add_runnable_steps()
         self._views.publish_members()
@@ -201,7 +205,8 @@ class Leader:
     def check_invariants(self) -> None:
         head, runnable_step = self.state.head, self.clock.runnable_step
         check_invariant(
-            head <= runnable_step <= min(self.state.tail, head + PIPELINE_DEPTH), "views list stored steps"
+            head <= runnable_step <= min(self.state.last_step, head + PIPELINE_DEPTH),
+            "views list stored steps",
         )
         for part in (self.fleet, self.committer, self.migrations):
             part.check_invariants()
@@ -233,11 +238,17 @@ class Leader:
         proposers = [self._add_commit, self._add_membership_change][:: -1 if self._was_commit_last else 1]
         any(
             propose(draft)
-            for propose in (self._add_new_plans, self.controls.add_command, *proposers, self._add_floor)
+            for propose in (
+                self._add_new_plans,
+                self._add_rollback_change,
+                self.controls.add_command,
+                *proposers,
+                self._add_floor,
+            )
         )
         self._was_commit_last = schema.HEAD_KEY in draft.counters
         self.tickets.add_tickets(draft)
-        if self.coordinator_changes.add_change(draft):
+        if schema.TAIL_KEY not in draft.counters and self.coordinator_changes.add_change(draft):
             return
         self.sequencer.add_accepted_batches(draft)
         # Archiving joins another write. Confirmations of the term do not count, or polling would prevent it.
@@ -247,12 +258,21 @@ class Leader:
             self._write_time = self.context.get_time()
 
     def _add_new_plans(self, draft: Draft) -> bool:
-        if not (self._add_revision(draft) or self.rollbacks.add_change(draft)):
+        if not self._add_revision(draft):
             return False
         self._add_progress(draft, replace(self.state.progress, spike_baselines=Progress().spike_baselines))
+        self._add_generation(draft)
+        return True
+
+    def _add_rollback_change(self, draft: Draft) -> bool:
+        """Only the start and the cancellation of a pending rollback change the plans of steps."""
+        if (stored := self.rollbacks.add_change(draft)) is not None and not stored.is_loading:
+            self._add_generation(draft)
+        return stored is not None
+
+    def _add_generation(self, draft: Draft) -> None:
         draft.counters[schema.GENERATION_KEY] = self.state.generation + 1
         draft.on_applied.append(self._handle_new_plans)
-        return True
 
     def _add_revision(self, draft: Draft) -> bool:
         """A revision discards the running step, so it waits for the next commit if one is coming."""
@@ -270,6 +290,7 @@ class Leader:
         return self.revisions.add_revision(draft)
 
     def _handle_new_plans(self) -> None:
+        self.sequencer.update_reserved_step()
         self.clock.limit_runnable_steps(get_last_runnable_step(self.state))
         self.committer.discard_votes()
         self.assignments.discard_steps()
@@ -278,14 +299,16 @@ class Leader:
 
     def _add_commit(self, draft: Draft) -> bool:
         state = self.state
-        if state.head == self.clock.runnable_step:
+        if state.head == self.clock.runnable_step or not self.sequencer.can_commit_step():
             return False
         if (record := self.committer.propose_commit()) is not None:
             progress = replace(state.progress, retention_floor=self._compute_retention_floor())
             progress = add_commit(progress, record, self.context.job.spike_factor)
             draft.counters[schema.HEAD_KEY] = record.step
             draft.puts[get_step_key(schema.COMMIT_PREFIX, record.step)] = encode_value(record)
-            draft.deletes.append(get_step_key(schema.BATCH_PREFIX, record.step))
+            self.sequencer.add_commit(draft, record)
+            if (rollback := state.get_pending_rollback()) is not None:
+                self._retrainer.add_retraining(draft, rollback)
             self._add_progress(draft, progress)
             draft.on_applied.append(partial(self._handle_commit, record))
         elif self.committer.phase is VotePhase.RERUN_DUE:
@@ -306,8 +329,10 @@ class Leader:
         return True
 
     def _add_floor(self, draft: Draft) -> bool:
-        """Raise the floor without a commit, if that lets a learner be promoted."""
+        """Raise the floor without a commit, for a promotion, or so that holders free space for a rollback."""
         awaited_floor = min(self.fleet.iterate_awaited_floors(), default=None)
+        if self.state.get_active_rollback() is not None:
+            awaited_floor = self.state.progress.retention_floor + 1
         if awaited_floor is not None and (floor := self._compute_retention_floor()) >= awaited_floor:
             draft.counters[schema.MEMBERSHIP_VERSION_KEY] = self.state.membership_version + 1
             self._add_progress(draft, replace(self.state.progress, retention_floor=floor))
@@ -355,6 +380,7 @@ class Leader:
 
     def _handle_applied(self) -> None:
         self._on_stored(self.state)
+        self._retrainer.submit_batches()
         self._publish_steps()
 
     def _publish_steps(self) -> None:
@@ -363,8 +389,9 @@ class Leader:
             self._views.publish_steps()
 
     def _get_batch(self, step: int) -> memoryview | None:
-        batch = self.state.batches.get(step)
-        return None if batch is None else self._pending.get_payload(step, batch.batch_digest)
+        if not self.state.head < step <= self.state.last_step:
+            return None
+        return self._pending.get_payload(step, self.state.get_batch_record(step).batch_digest)
 
     def _add_runnable_steps(self) -> None:
         """A small batch goes ahead of the views, on the same connections."""
@@ -398,7 +425,7 @@ class Leader:
             not has_learners or now - membership.change_time >= TIMEOUTS.restart_s
         )
         is_overdue = now - self._startable_time >= 2 * TIMEOUTS.absence_s
-        return self.state.tail > 0 and (is_complete or is_quiet or is_overdue)
+        return self.state.last_step > 0 and (is_complete or is_quiet or is_overdue)
 
     def _report_missed_deadlines(self) -> None:
         unix_time = self.context.environment.get_unix_time()

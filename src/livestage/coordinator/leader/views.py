@@ -18,7 +18,7 @@ from livestage.coordinator.leader.throttle import Throttle
 from livestage.coordinator.schema import StoredState
 from livestage.protocol.messages import NO_VERSION, Heartbeat, Peer, Role, View
 from livestage.protocol.quorum import QUORUM_SIZE
-from livestage.protocol.records import StepSpec
+from livestage.protocol.records import Rollback, StepSpec
 from livestage.protocol.shards import StepAssignment
 from livestage.protocol.timeouts import TIMEOUTS
 
@@ -78,6 +78,7 @@ class Views:
         self._stages: dict[int, _StageView] = {}
         self._learner_floors: dict[int, int] = {}
         self._specs: tuple[StepSpec, ...] = ()
+        self._rollback: Rollback | None = None
         self._job_view: object = None
         self._fleet_view: object = None
         """What concerns workers without a stage too."""
@@ -124,7 +125,9 @@ class Views:
         self._specs = tuple(create_step_spec(state, step, self._context.manifest) for step in steps)
         self._assignments.add_runnable_steps()
         floor = state.progress.retention_floor
-        job_view = (state.head, state.generation, floor, self._specs, self._reruns.first_step)
+        active = state.get_active_rollback()
+        self._rollback = None if active is None else active.target
+        job_view = (state.head, state.generation, floor, self._specs, self._reruns.first_step, self._rollback)
         if job_view != self._job_view:
             self._is_compute_bound = fleet.is_compute_bound(self._clock.step_time_s)
         fleet_view = (state.settings.revoked, state.settings.revision, self._revisions.proposal)
@@ -193,6 +196,7 @@ class Views:
             revision=state.settings.revision,
             revision_step=state.settings.revision_step,
             proposal=self._revisions.proposal,
+            rollback=None if stage is None else self._rollback,
             is_step_slow=own.is_step_slow,
             should_restart_call=member.name in own.restarting_holders,
             is_copy_deferred=member.name in own.deferred_learners,

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from livestage.coordinator.api.http import OPERATION_TIMEOUT_S, await_callback
 from livestage.coordinator.context import TICK_INTERVAL_S
 from livestage.coordinator.errors import UnavailableError
+from livestage.coordinator.leader.controls import find_trim_refusal
 from livestage.coordinator.log.base_snapshot import RESERVED_DISK_BYTES, compute_scrub_interval
 from livestage.coordinator.machine import Coordinator
 from livestage.coordinator.snapshots import policy
@@ -183,7 +184,10 @@ class SnapshotKeeper:
             self._context.storage.snapshot_steps,
             self._coordinator.get_node().base_snapshot.step,
         )
-        return policy.rank_retained_steps(steps, base_step, self._find_next_base(), self._get_rollbacks())
+        revision_step = self._coordinator.get_node().copy.get_state().settings.revision_step
+        return policy.rank_retained_steps(
+            steps, base_step, self._find_next_base(), self._get_rollbacks(), revision_step
+        )
 
     async def _delete_snapshots(self) -> None:
         if not (steps := self._context.storage.snapshot_steps):
@@ -197,14 +201,14 @@ class SnapshotKeeper:
     async def _apply_retention(self) -> None:
         node, step = self._coordinator.get_node(), self._find_next_base()
         state = node.copy.get_state()
-        if state.get_pending_rollback() is not None:
+        if state.get_active_rollback() is not None:
             return
         if node.base_snapshot.step > state.settings.base_step:  # An earlier version has trimmed this log.
             await self._reserve_base_step(node.base_snapshot.step)
         retention_steps = self._manifest.config.log_retention_steps or math.inf
         if step is None or not node.base_snapshot.step < step <= node.log.head - retention_steps:
             return
-        if await self._verify_snapshot(step):
+        if find_trim_refusal(state, step) is None and await self._verify_snapshot(step):
             await self.trim_log(self.directory.get_path(step), step)
 
     async def _scrub_snapshot(self) -> None:

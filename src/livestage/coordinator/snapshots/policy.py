@@ -63,13 +63,18 @@ def find_next_base(
 
 
 def rank_retained_steps(
-    steps: Sequence[int], base_step: int, next_base: int | None, rollbacks: Rollbacks
+    steps: Sequence[int], base_step: int, next_base: int | None, rollbacks: Rollbacks, revision_step: int = 0
 ) -> list[int]:
     """Return the snapshots to keep. A disk without space loses the last one first."""
     ranked = sorted(
         (step for step in steps if step > base_step),
         key=lambda step: (find_discarding_rollback(step, rollbacks) is not None, -step),
     )[:KEEP_COUNT]
+    if base_step < revision_step:
+        # From these, a rollback replays the current revision's steps without earlier code.
+        revised = sorted(step for step in steps if step >= revision_step)
+        usable = [step for step in revised if find_discarding_rollback(step, rollbacks) is None]
+        ranked = list(dict.fromkeys([*ranked, *usable[:1], *revised[:1]]))
     if next_base is None or next_base <= base_step:
         return ranked
     return list(dict.fromkeys([*ranked[:1], next_base, *ranked]))
