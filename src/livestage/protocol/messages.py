@@ -144,6 +144,8 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     """The ticks since the previous heartbeat at which none was due."""
     proposal_result: ProposalResult | None = None
     rollback: RollbackReport | None = None
+    uptime_s: Annotated[float, Meta(ge=0)] = 0.0
+    """Since the process started. 0 once it has a view, since only its registration needs it."""
 
 
 class Vote(Message, frozen=True):

@@ -14,7 +14,7 @@ from typing import BinaryIO
 
 from livestage.protocol.digests import Buffer
 from livestage.protocol.environment import FileSystem
-from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.errors import CorruptDataError, InvalidInputError
 
 TEMPORARY_SUFFIX = ".tmp"
 _BLOCK_SIZE = 4096
@@ -34,6 +34,22 @@ def allocate_buffer(size: int) -> memoryview:
     with contextlib.suppress(OSError):  # The kernel has no transparent huge pages.
         region.madvise(mmap.MADV_HUGEPAGE)
     return memoryview(region)
+
+
+@contextlib.contextmanager
+def suppress_errno(error_number: int) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if error.errno != error_number:
+            raise
+
+
+def read_small_file(file_system: FileSystem, path: str) -> memoryview:
+    """Return all of `path`. A bad sector raises `CorruptDataError`, like any other damage."""
+    with suppress_errno(errno.EIO):
+        return file_system.read(path)
+    raise CorruptDataError(f"{path}: {os.strerror(errno.EIO)}")
 
 
 def write_file_atomically(file_system: FileSystem, path: str, parts: Sequence[Buffer]) -> None:
@@ -88,7 +104,8 @@ class LocalFileSystem:
         new_parents = [parent for parent in root.absolute().parents if not parent.exists()]
         root.mkdir(parents=True, exist_ok=True, mode=0o700)
         for directory in (root.absolute(), *new_parents):
-            with contextlib.suppress(PermissionError):  # Opening a directory needs read permission.
+            # Opening a directory needs read permission.
+            with contextlib.suppress(PermissionError), suppress_errno(errno.EROFS):
                 _sync_path(directory.parent)
 
     def create_directory(self, path: str) -> None:

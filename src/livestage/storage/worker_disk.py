@@ -9,6 +9,7 @@
 Stages have 3 digits, and versions and steps 12. A file gets its final name only once it is durable.
 """
 
+import errno
 import re
 from dataclasses import dataclass
 
@@ -16,7 +17,7 @@ from msgspec import Struct
 
 from livestage.protocol.environment import FileSystem
 from livestage.protocol.errors import CorruptDataError, InvalidInputError
-from livestage.storage.files import TEMPORARY_SUFFIX, write_file_atomically
+from livestage.storage.files import TEMPORARY_SUFFIX, read_small_file, suppress_errno, write_file_atomically
 from livestage.storage.headers import HeaderFormat
 
 CHECKPOINT_DIRECTORY = "checkpoints"
@@ -59,7 +60,7 @@ def open_worker_disk(file_system: FileSystem, job_id: str) -> tuple[int | None, 
     """Prepare the directory. Return the stage that it has a checkpoint of, and any damage repaired."""
     damage = None
     try:
-        identity, _ = _IDENTITY_FORMAT.decode(file_system.read(_IDENTITY_PATH), _IDENTITY_PATH)
+        identity, _ = _IDENTITY_FORMAT.decode(read_small_file(file_system, _IDENTITY_PATH), _IDENTITY_PATH)
     except (FileNotFoundError, CorruptDataError) as error:
         # Another job's state cannot be mistaken for this one's, since commit records verify it.
         damage = str(error) if isinstance(error, CorruptDataError) else None
@@ -75,8 +76,9 @@ def open_worker_disk(file_system: FileSystem, job_id: str) -> tuple[int | None, 
             f"data_directory belongs to job {identity.job_id}, but the manifest has job_id {job_id}; "
             "set another data_directory"
         )
-    file_system.create_directory(CHECKPOINT_DIRECTORY)
-    file_system.create_directory(RECORD_DIRECTORY)
+    with suppress_errno(errno.EROFS):
+        file_system.create_directory(CHECKPOINT_DIRECTORY)
+        file_system.create_directory(RECORD_DIRECTORY)
     matches = map(_FILE_NAME.fullmatch, file_system.list_directory(CHECKPOINT_DIRECTORY))
     return next((int(match[1]) for match in matches if match and match[3] == "checkpoint"), None), damage
 
@@ -100,18 +102,25 @@ def move_stage_files(file_system: FileSystem, target_directory: str) -> None:
 
 
 def claim_stage_files(file_system: FileSystem, stage: int) -> StageFiles:
-    """Delete temporary files and the files of other stages, and list the rest."""
+    """Delete temporary files and the files of other stages, and list the rest.
+
+    The stage's files are also listed on a read-only file system, since they may be its last copy.
+    """
     files = StageFiles([], {})
     for directory in (CHECKPOINT_DIRECTORY, RECORD_DIRECTORY):
         for name in file_system.list_directory(directory):
             path = f"{directory}/{name}"
             match = _FILE_NAME.fullmatch(name)
-            if name.endswith(TEMPORARY_SUFFIX) or (match and int(match[1]) != stage):
+            if name.endswith(TEMPORARY_SUFFIX):
+                with suppress_errno(errno.EROFS):
+                    file_system.delete(path)
+            elif match and int(match[1]) != stage:
                 file_system.delete(path)
             elif match and match[2] and match[3] == "checkpoint":
                 files.checkpoint_versions.append(int(match[2]))
             elif match and match[2] and match[3] == "record":
                 files.record_sizes[int(match[2])] = file_system.get_size(path)
         # The previous process may have been killed between a rename and its sync.
-        file_system.sync_directory(directory)
+        with suppress_errno(errno.EROFS):
+            file_system.sync_directory(directory)
     return files

@@ -148,7 +148,7 @@ class Checkpointer:
             self._delete_versions([other for other in self.versions if other < version])
             return
         self._context.report.record_read_error(result)
-        if is_file_lost(result, view):
+        if is_file_lost(result, view, has_alternative=len(self.versions) > 1):
             self._delete_versions([version])
         else:
             self._retry_time = self._context.outbox.now + TIMEOUTS.retry_s

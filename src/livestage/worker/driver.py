@@ -65,10 +65,15 @@ class Worker:
         deadline = self.machine.drain_deadline
         return deadline is not None and (self.is_released or self._environment.get_time() >= deadline)
 
-    def start(self) -> None:
-        """Raises `InvalidInputError` if the data directory belongs to another job or format version."""
+    def start(self, uptime_s: float = 0.0) -> None:
+        """Raises `InvalidInputError` if the data directory belongs to another job or format version.
+
+        `uptime_s` is the time for which the process has already run.
+        """
+        start_time = self._environment.get_time() - uptime_s
         disk_stage, damage = open_worker_disk(self._file_system, self._job_id)
-        self._perform_actions(self.machine.start(disk_stage, damage, read_witness(self._file_system)))
+        witness = read_witness(self._file_system)
+        self._perform_actions(self.machine.start(disk_stage, damage, witness, start_time))
         self._handle_tick()
 
     def start_drain(self, timeout_s: float) -> None:

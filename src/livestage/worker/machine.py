@@ -85,12 +85,16 @@ class WorkerMachine:
         self._periodic_heartbeat: tuple[Heartbeat | None, float] = (None, -math.inf)
         """The last one that a tick sent, and its time."""
         self._skipped_tick_count = 0
+        self._start_time = 0.0
 
     @property
     def is_released(self) -> bool:
         return self.view is not None and self.view.role is Role.RELEASED
 
-    def start(self, disk_stage: int | None, damage: str | None, witness: Witness) -> list[Action]:
+    def start(
+        self, disk_stage: int | None, damage: str | None, witness: Witness, start_time: float
+    ) -> list[Action]:
+        self._start_time = start_time
         self._witnesses.set_durable_witness(witness)
         self._disk_stage = disk_stage
         if damage is not None:
@@ -316,4 +320,5 @@ class WorkerMachine:
             proposal_result=self._revisions.proposal_result,
             witness=self._witnesses.durable_witness,
             coordinator_set_version=self._coordinators.version,
+            uptime_s=0.0 if view else max(0.0, self._outbox.now - self._start_time),
         )

@@ -5,6 +5,7 @@ import contextlib
 import gc
 import signal
 import sys
+import time
 from functools import partial
 from pathlib import Path
 
@@ -30,6 +31,7 @@ _MIN_DISK_STATE_COUNT = 2.2
 
 def run_worker(config: WorkerConfig) -> int:
     """Run until a drain ends or SIGINT arrives. Return the exit code."""
+    start_time = time.monotonic()
     manifest = load_manifest(Path(config.manifest))
     retain_freed_memory()
     sys.setswitchinterval(_GIL_SWITCH_INTERVAL_S)
@@ -48,7 +50,7 @@ def run_worker(config: WorkerConfig) -> int:
     with contextlib.closing(installations), lock_directory(data_directory):
         refusal = installations.find_refusal(installations.current)
         gc.freeze()  # Keeps the imported modules out of every full collection.
-        run_event_loop(_serve(config, manifest, file_system, installations, refusal))
+        run_event_loop(_serve(config, manifest, file_system, installations, refusal, start_time))
     return 0
 
 
@@ -65,6 +67,7 @@ async def _serve(
     file_system: LocalFileSystem,
     installations: TemplateInstallations,
     refusal: str | None,
+    start_time: float,
 ) -> None:
     environment = AsyncioEnvironment(
         config.name, config.tls, manifest.job_id, max_bandwidth_mbps=config.max_bandwidth_mbps
@@ -96,7 +99,7 @@ async def _serve(
     try:
         environment.set_message_handler(worker.handle_message)
         environment.listen(config.address, config.listen_host)
-        worker.start()
+        worker.start(time.monotonic() - start_time)
         environment.log_event("worker_started", incarnation=worker.incarnation, refusal=refusal)
         await signal_received.wait()
         while not worker.should_exit:

@@ -162,7 +162,8 @@ class RecordStore:
             return
         self._loaded.pop(step, None)
         self._context.report.record_read_error(result)
-        if is_file_lost(result, view):
+        # The adjacent stages still have the inputs of a step after the retention floor.
+        if is_file_lost(result, view, has_alternative=step > view.retention_floor):
             self.sizes.pop(step, None)  # The step's next execution replaces the file.
         else:
             self._read_retry_time = self._context.outbox.now + TIMEOUTS.retry_s

@@ -60,8 +60,11 @@ class Report:
             self._disk_errors.pop(kind, None)
 
 
-def is_file_lost(error: Exception, view: View) -> bool:
-    """Return whether to give up a file that failed to read. The stage's only copy is worth a retry."""
+def is_file_lost(error: Exception, view: View, has_alternative: bool = False) -> bool:
+    """Return whether to give up a file that failed to read. The stage's only copy is worth a retry.
+
+    `has_alternative` says that the worker can reach the head without the file and without other holders.
+    """
     if not isinstance(error, OSError) or isinstance(error, FileNotFoundError):
         return True
-    return error.errno == errno.EIO and bool(view.get_other_holders())
+    return error.errno == errno.EIO and (has_alternative or bool(view.get_other_holders()))

@@ -23,6 +23,7 @@ from livestage.worker.gradient_server import GradientServer
 from livestage.worker.partial_copy import CopyTask
 from livestage.worker.pin_source import SpillTask
 from livestage.worker.publication import Publication
+from livestage.worker.record_fetcher import MAX_ATTEMPT_COUNT
 from livestage.worker.record_store import RecordTask
 from livestage.worker.rollback_loader import DigestImage, RollbackLoader
 from livestage.worker.stage_builder import BuildTask, StageBuilder
@@ -125,7 +126,7 @@ class StageSession:
                 self._catch_up.copy.handle_task(event)
             case BuildTask():
                 if (
-                    image := self._builder.handle_task(event)
+                    image := self._builder.handle_task(event, self.view)
                 ) is not None and not keeper.checkpointer.versions:
                     self.stepper.load_state(0, image)
             case ReadCheckpoint(version=version):
@@ -348,7 +349,9 @@ class StageSession:
             )
         step, run = stepper.next_step, stepper.run
         has_inputs = self._inputs.record_fetcher.has_record(step) or (run is not None and run.has_all_inputs)
-        return versions[-1] if versions[-1] >= step and not has_inputs else None  # It skips a damaged record.
+        # It skips a damaged record, or a step whose code has been replaced.
+        can_replay = has_inputs and stepper.failed_attempt_count < MAX_ATTEMPT_COUNT
+        return versions[-1] if versions[-1] >= step and not can_replay else None
 
     def _describe_state(self) -> OwnState:
         stepper, records = self.stepper, self._keeper.records

@@ -31,9 +31,13 @@ class StageBuilder:
         self._context = context
         self._initialize_time = -math.inf
         """When version 0 may be created. Infinite while that runs."""
+        self._has_wrong_digest = False
 
     def can_initialize(self, view: View) -> bool:
-        return not (view.head or view.revision or self._context.manifest.config.initial_snapshot)
+        """A revision's code may give another version 0, so it is tried once, and only without a source."""
+        if view.revision is not None and (self._has_wrong_digest or view.get_other_holders()):
+            return False
+        return not (view.head or self._context.manifest.config.initial_snapshot)
 
     def prepare_executor(self) -> None:
         """Build the module, and leave memory for an image, while that image is read or copied."""
@@ -44,7 +48,7 @@ class StageBuilder:
             self._initialize_time = math.inf
             self._context.outbox.start_task(_CreateInitialState())
 
-    def handle_task(self, event: TaskFinished) -> StateImage | None:
+    def handle_task(self, event: TaskFinished, view: View) -> StateImage | None:
         """Return version 0 if `event` created it. A server that cannot build the stage refuses the job."""
         context, result = self._context, event.result
         if isinstance(event.task, _CreateInitialState):
@@ -56,6 +60,9 @@ class StageBuilder:
             )
             if digest == expected:
                 return result
+            self._has_wrong_digest = True
+            if view.revision is not None:
+                return None
             result = CorruptDataError(
                 f"its initial state has digest {digest.hex()}; expected {expected.hex()}"
             )
