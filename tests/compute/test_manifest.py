@@ -10,7 +10,7 @@ from torch import nn
 from livestage.compute.manifest import build_manifest, create_initial_image, find_refusal
 from livestage.compute.model import load_model, split_sequential
 from livestage.protocol.errors import InvalidInputError
-from livestage.protocol.job import TensorSchema
+from livestage.protocol.job import COMPUTE_VERSION, TensorSchema
 from tests.compute.models import create_batch, create_job
 from tests.compute.pipeline import LocalPipeline
 
@@ -143,7 +143,7 @@ def test_job_starts_from_plain_pytorch_weights(tmp_path):
 
 @pytest.mark.parametrize("optimizer", ["adamw", "sgd"])
 def test_successor_job_continues_with_the_optimizer_state(tmp_path, optimizer):
-    original = LocalPipeline(create_job(optimizer=optimizer))
+    original = LocalPipeline(replace(create_job(optimizer=optimizer), compute_version=COMPUTE_VERSION))
     for seed in range(3):
         original.run_step(create_batch(seed))
     path = original.export(tmp_path / "full.safetensors", full_state=True)

@@ -7,6 +7,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 import torch
+from msgspec import UNSET, UnsetType
 from torch import nn
 
 from livestage.compute.guards.generators import (
@@ -22,6 +23,8 @@ from livestage.compute.guards.repetition import (
     create_host_input_error,
     suppress_output,
 )
+from livestage.compute.guards.torchscript import disable_script_optimization
+from livestage.compute.guards.uninitialized import UninitializedTensors
 from livestage.compute.model import (
     PipelineModel,
     generator_states_after_import,
@@ -32,7 +35,8 @@ from livestage.compute.numerics import activate_profile, get_core_count
 from livestage.compute.partition.stage import ModuleStage
 from livestage.compute.state.attributes import StoredAttributes
 from livestage.compute.state.images import ImagePool
-from livestage.compute.state.resplit import create_resplit_image
+from livestage.compute.state.resplit import create_resplit_image, has_moved_attributes
+from livestage.compute.state.revision_merge import NewBuild, RevisionContext
 from livestage.compute.state.stage_state import StageState
 from livestage.compute.state.successor import create_successor_image
 from livestage.compute.step.dense_block import is_built_in_forecaster
@@ -44,7 +48,7 @@ from livestage.compute.step.shard_limits import check_no_repetition_needed, chec
 from livestage.compute.training_mode import set_training_mode
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvalidInputError, InvariantError, check_invariant
-from livestage.protocol.job import JobConfig
+from livestage.protocol.job import JobConfig, LegacyRevision
 from livestage.protocol.records import LossMode, Reduction, StepSpec
 from livestage.protocol.releases import Release, get_release
 from livestage.protocol.schedule import iterate_passes
@@ -86,6 +90,7 @@ class TorchStageExecutor:
         expects_pins: bool = True,
         image_pool: ImagePool | None = None,
         revision_number: int = 0,
+        legacy_revision: LegacyRevision | UnsetType = UNSET,
         is_of_first_release: bool = False,
     ) -> None:
         """With `expects_pins`, memory for one more image is kept ready."""
@@ -94,7 +99,7 @@ class TorchStageExecutor:
         self._stage = stage
         self._expects_pins = expects_pins
         self._image_pool = image_pool
-        self._revision_number = revision_number
+        self._revision = RevisionContext(revision_number, legacy_revision or None, self._build_variant)
         activate_profile(get_core_count())
         self._model = model or construct_model(config)
         self._is_of_first_release = self._uses_import_seeds = is_of_first_release
@@ -121,13 +126,18 @@ class TorchStageExecutor:
             seed_generators(seed),
             isolate_from_host(config.model, seed),
             use_flags(read_flags()),
+            disable_script_optimization() if config.has_compute_fixes else contextlib.nullcontext(),
         ):
             if self._uses_import_seeds:
                 set_python_generator_states(generator_states_after_import[config.model.partition(":")[0]])
             load_model(config)  # A constructor that seeds NumPy or `random` determines what the build draws.
             torch.default_generator.manual_seed(seed)
             generator_states = get_python_generator_states()
-            module = self._model.build_stage(self._stage, config.stage_count)
+            # Only a snapshot can give an uninitialized buffer its values.
+            uninitialized = UninitializedTensors()
+            is_loaded = config.has_compute_fixes and config.initial_snapshot is not None
+            with uninitialized if is_loaded else contextlib.nullcontext():
+                module = self._model.build_stage(self._stage, config.stage_count)
             self._has_build_draws = generator_states != get_python_generator_states()
             if not isinstance(module, nn.Module):
                 raise InvalidInputError(f"build_stage returned {module!r}; expected an nn.Module")
@@ -141,7 +151,13 @@ class TorchStageExecutor:
             else:
                 gradients.mode.copies_operands = config.has_compute_fixes
             state = StageState(
-                self._model, module, config, self._expects_pins, self._image_pool, self._revision_number
+                self._model,
+                module,
+                config,
+                self._expects_pins,
+                self._image_pool,
+                self._revision,
+                uninitialized.contains_tensor,
             )
             with torch.enable_grad():
                 flags = read_flags()
@@ -152,6 +168,19 @@ class TorchStageExecutor:
             state.attributes.enable_write_tracking()
         self.built = BuiltStage(config, self._stage, self._model, module, state, gradients, flags)
         self._is_built, self._has_version = True, False
+
+    def _build_variant(self, config: JobConfig) -> NewBuild:
+        variables = self.built.state.global_variables
+        variables.accept_changes()
+        try:
+            with use_flags(read_flags()):
+                executor = TorchStageExecutor(
+                    config, self._stage, expects_pins=False, is_of_first_release=self._uses_import_seeds
+                )
+                executor._build()
+        finally:
+            variables.discard_changes()
+        return NewBuild(executor.built.state.initial, executor.built.state.module_state.get_buffers())
 
     @property
     def module(self) -> nn.Module:
@@ -189,7 +218,10 @@ class TorchStageExecutor:
             state.initialize(None)
         else:
             with SnapshotReader(Path(self._config.initial_snapshot)) as reader:
-                if reader.is_full_state:
+                if reader.is_full_state and self._config.has_compute_fixes:
+                    with MODEL_CODE_LOCK:
+                        state.initialize_successor(self._read_successor_image(reader), reader.step or 0)
+                elif reader.is_full_state:
                     self.load(self._read_successor_image(reader))
                 else:
                     state.initialize(reader)
@@ -199,11 +231,15 @@ class TorchStageExecutor:
     def _read_successor_image(self, reader: SnapshotReader) -> StateImage:
         state, stage = self.built.state, self._stage
         names = [name for entry in state.module_state.entries for name in (entry.name, *entry.aliases)]
-        if reader.stage_count == self._config.stage_count and reader.list_module_tensors(stage) == names:
-            return create_successor_image(state, reader.read_image(stage))
         layers = self._config.stage_layers or ()
         other_layers = {name for other in layers for name in other if name not in layers[stage]}
-        return create_resplit_image(state, reader, other_layers)
+        has_fixes = self._config.has_compute_fixes
+        if reader.stage_count == self._config.stage_count and reader.list_module_tensors(stage) == names:
+            if not has_fixes:
+                return create_successor_image(state, reader.read_image(stage))
+            if not has_moved_attributes(state, reader, stage, other_layers):
+                return reader.read_image(stage)
+        return create_resplit_image(state, reader, other_layers, has_fixes)
 
     def load(self, image: StateImage) -> None:
         if not self._is_built:
@@ -212,7 +248,8 @@ class TorchStageExecutor:
             self.built.state.global_variables.discard_changes()  # `begin_step` would accept them unchecked.
         self._end_step()
         self._host_attributes = None
-        self.built.state.load(image)
+        with MODEL_CODE_LOCK:  # Another revision's image runs the scheduler.
+            self.built.state.load(image)
         self._has_version = True
 
     def capture(self) -> StateImage:
@@ -224,6 +261,8 @@ class TorchStageExecutor:
         check_invariant(self._passes is None, f"step {spec.step} began while another step was in progress")
         self._select_build(self._is_of_first_release and get_release(spec) is Release.CURRENT)
         state = self.built.state
+        with MODEL_CODE_LOCK:
+            state.assume_update_count(spec.step)
         if not (self._has_new_cache_entries or self.is_replaying):
             state.global_variables.accept_changes()
         if self._host_attributes is not None:

@@ -26,7 +26,7 @@ from livestage.compute.step.losses import UnsplittableError
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.job import COMPUTE_VERSION, JobConfig, JobManifest
 from livestage.protocol.releases import is_of_first_release
-from livestage.protocol.revisions import FIXED_JOB_KEYS, check_fixed_values
+from livestage.protocol.revisions import FIXED_JOB_KEYS, check_fixed_values, describe_legacy_revision
 from livestage.protocol.state import StageExecutor, StateImage
 from livestage.storage.snapshots import SnapshotReader
 
@@ -95,8 +95,11 @@ def build_revised_manifest(
     config = replace(config, compute_version=COMPUTE_VERSION)
     check_fixed_values(old, config, FIXED_JOB_KEYS)
     trial_config = replace(config, initial_snapshot=None, training_mode=config.training_mode is True)
+    manifest = build_manifest(trial_config, on_stage)
+    has_same_code = (config.model, manifest.fingerprint) == (old.model, current.fingerprint)
     return replace(
-        build_manifest(trial_config, on_stage),
+        manifest,
+        legacy_revision=describe_legacy_revision(current, config.options) if has_same_code else msgspec.UNSET,
         job_id=current.job_id,
         config=config,
         stages=current.stages,

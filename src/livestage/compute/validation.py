@@ -33,7 +33,9 @@ class ValidationExecutor(TorchStageExecutor):
 
     def __init__(self, manifest: JobManifest, stage: int) -> None:
         config = msgspec.structs.replace(manifest.config, matmul_precision="float32")
-        super().__init__(config, stage, revision_number=manifest.revision or 0)
+        super().__init__(
+            config, stage, revision_number=manifest.revision or 0, legacy_revision=manifest.legacy_revision
+        )
 
     def prepare(self) -> None:
         """Also fault in the memory for `load`, so that the pin lasts only as long as a plain copy."""

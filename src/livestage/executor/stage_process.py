@@ -81,6 +81,7 @@ class _StageServer:
             expects_pins=not self._is_replaying,
             image_pool=self._pool,
             revision_number=number,
+            legacy_revision=self._manifest.legacy_revision,
             is_of_first_release=is_of_first_release(self._manifest),
         )
         executor.is_replaying = self._is_replaying

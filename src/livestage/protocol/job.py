@@ -121,6 +121,14 @@ class StageManifest(Struct, frozen=True):
     """Bytes sent to the next stage for the model's example batch."""
 
 
+class LegacyRevision(Struct, frozen=True):
+    """A job's last revision without `compute_version`. Its images do not say how their stage was built."""
+
+    number: int
+    options_patch: dict[str, Any]
+    """Turns the options of the manifest into that revision's. See `revisions.apply_patch`."""
+
+
 class JobManifest(Struct, frozen=True, kw_only=True):
     """Immutable. Stored as `manifest.json` beside every node's configuration and in every log."""
 
@@ -139,6 +147,8 @@ class JobManifest(Struct, frozen=True, kw_only=True):
     """The state digests of a full-state `initial_snapshot`. New hyperparameters give version 0 other ones."""
     revision: int | UnsetType = UNSET
     """Set by `revisions.apply_revision`. The stored manifest is always the initial one."""
+    legacy_revision: LegacyRevision | UnsetType = UNSET
+    """Set while the model's code and libraries are still those of that revision."""
 
     @property
     def state_bytes(self) -> int:

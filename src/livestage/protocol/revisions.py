@@ -8,10 +8,10 @@ from collections.abc import Iterator
 from typing import Any
 
 import msgspec
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
 from livestage.protocol.errors import InvalidInputError
-from livestage.protocol.job import JobManifest
+from livestage.protocol.job import JobManifest, LegacyRevision
 from livestage.protocol.records import Revision
 
 MAX_PATCH_LENGTH = 8192
@@ -45,7 +45,7 @@ def get_revision_number(revision: Revision | None) -> int:
 def apply_revision(initial: JobManifest, revision: Revision | None) -> JobManifest:
     if revision is None:
         return initial
-    document = _apply_patch(_create_document(initial), msgspec.json.decode(revision.patch))
+    document = apply_patch(_create_document(initial), msgspec.json.decode(revision.patch))
     return msgspec.convert(document | {"revision": revision.number}, JobManifest)
 
 
@@ -63,6 +63,17 @@ def create_revision(initial: JobManifest, revised: JobManifest) -> Revision:
     return Revision(revised.revision or 0, patch)
 
 
+def describe_legacy_revision(current: JobManifest, options: dict[str, Any]) -> LegacyRevision | UnsetType:
+    """Return the `legacy_revision` of a revision that follows `current` with its code and with `options`."""
+    if not current.config.has_compute_fixes:
+        number, legacy_options = current.revision or 0, current.config.options
+    elif (legacy := current.legacy_revision) is not UNSET:
+        number, legacy_options = legacy.number, apply_patch(current.config.options, legacy.options_patch)
+    else:
+        return UNSET
+    return LegacyRevision(number, _create_patch(options, legacy_options))
+
+
 def check_fixed_values(old: object, new: object, names: tuple[str, ...]) -> None:
     for name in names:
         if (value := getattr(new, name)) != (expected := getattr(old, name)):
@@ -73,7 +84,10 @@ def check_fixed_values(old: object, new: object, names: tuple[str, ...]) -> None
 
 def describe_changes(old: JobManifest, new: JobManifest) -> list[str]:
     """Return one line for each job key, fingerprint probe and batch tensor that differs."""
-    return list(_iterate_changes("", _create_document(old), _create_document(new)))
+    documents = (
+        _create_document(msgspec.structs.replace(item, legacy_revision=UNSET)) for item in (old, new)
+    )
+    return list(_iterate_changes("", *documents))
 
 
 def _iterate_changes(path: str, old: Any, new: Any) -> Iterator[str]:
@@ -105,16 +119,16 @@ def _create_patch(old: dict[str, Any], new: dict[str, Any]) -> dict[str, Any]:
         if isinstance(value, dict) and isinstance(old.get(key), dict):
             nested = _create_patch(old[key], value)
             # Model code can depend on the order of its options.
-            if _encode_value(_apply_patch(old[key], nested)) == _encode_value(value):
+            if _encode_value(apply_patch(old[key], nested)) == _encode_value(value):
                 patch[key] = nested
     return patch
 
 
-def _apply_patch(document: dict[str, Any], patch: dict[str, Any]) -> dict[str, Any]:
+def apply_patch(document: dict[str, Any], patch: dict[str, Any]) -> dict[str, Any]:
     result = dict(document)
     for key, change in patch.items():
         if isinstance(change, dict):
-            result[key] = _apply_patch(document[key], change)
+            result[key] = apply_patch(document[key], change)
         elif change:
             result[key] = change[0]
         else:

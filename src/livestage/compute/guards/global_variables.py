@@ -43,9 +43,11 @@ def list_user_classes(model: PipelineModel, module: nn.Module) -> list[type]:
 
 
 class _GlobalGraph(ObjectGraph):
-    def __init__(self, module_names: Collection[str], packages: Collection[str]) -> None:
+    def __init__(self, module_names: Collection[str], packages: Collection[str], is_extended: bool) -> None:
         self._module_names = module_names
         super().__init__({name: sys.modules.get(name) for name in sorted(module_names)}, packages)
+        if is_extended:
+            self.extend_coverage()
 
     def _enter_object(self, path: str, value: Any) -> Iterator[tuple[str, Any]]:
         if isinstance(value, staticmethod | classmethod):
@@ -61,7 +63,9 @@ class _GlobalGraph(ObjectGraph):
 
 
 class GlobalVariables:
-    def __init__(self, model: PipelineModel, module: nn.Module) -> None:
+    def __init__(self, model: PipelineModel, module: nn.Module, is_extended: bool = False) -> None:
+        """`is_extended` selects `ObjectGraph.extend_coverage`."""
+        self._is_extended = is_extended
         classes = list_user_classes(model, module)
         self.packages = {str(get_user_package(item)) for item in classes}
         prefixes = tuple(f"{name}." for name in list_source_modules(type(model)))
@@ -70,7 +74,7 @@ class GlobalVariables:
         rebind_imported_functions(self._module_names)
         self._get_source_index = functools.cache(functools.partial(SourceIndex, self._module_names))
         self.logged_values = LoggedValues(self._get_source_index)
-        self._graph = _GlobalGraph(self._module_names, self.packages)
+        self._graph = _GlobalGraph(self._module_names, self.packages, is_extended)
         self._memoized_functions = {
             path: value
             for path, value in self._graph.objects.items()
@@ -97,7 +101,7 @@ class GlobalVariables:
 
     def accept_changes(self) -> None:
         if self._find_effective_changes():
-            self._graph = _GlobalGraph(self._module_names, self.packages)
+            self._graph = _GlobalGraph(self._module_names, self.packages, self._is_extended)
         for path in self._list_grown_functions():
             self._accepted_sizes[path] = self._memoized_functions[path].cache_info().currsize
 

@@ -11,6 +11,8 @@ from livestage.compute.guards.global_flags import Flags, refuse_flag_changes, us
 from livestage.compute.guards.host_inputs import HostInputs
 from livestage.compute.guards.parameter_hooks import SuspendedHooks
 from livestage.compute.guards.parameter_writes import ParameterWrites
+from livestage.compute.guards.torchscript import disable_script_optimization
+from livestage.compute.guards.uninitialized import zero_new_tensors
 from livestage.compute.state.object_graph import Change
 from livestage.compute.state.stage_state import StageState
 from livestage.compute.step.gradients import StageGradients
@@ -104,7 +106,11 @@ class ExactStepGuard(StepGuard):
             state.attributes.track_reads(),
             refuse_flag_changes(self._flags),
             self._host_inputs.intercept(),
+            contextlib.ExitStack() as stack,
         ):
+            if state.has_compute_fixes:
+                stack.enter_context(disable_script_optimization())
+                stack.enter_context(zero_new_tensors())
             yield
 
     @contextlib.contextmanager

@@ -25,6 +25,7 @@ from livestage.compute.state.attribute_values import (
 )
 from livestage.compute.state.object_graph import (
     MISSING,
+    SCHEDULE_ROOTS,
     Change,
     NamespaceNode,
     Node,
@@ -58,10 +59,11 @@ class StoredAttributes:
     """After `capture`, the attributes that the step may have read before it wrote them."""
 
     def get_carried_values(self) -> dict[str, Any]:
+        """Omits the parameter groups and the scheduler."""
         return {
             path if name is None else f"{path}.{name}": data
             for path, name, data in self.values
-            if data != ["discarded"]
+            if data != ["discarded"] and not path.startswith(SCHEDULE_ROOTS)
         }
 
 
@@ -128,11 +130,12 @@ class AttributeState:
 
     def capture(self, has_canonical_nans: bool = False) -> StoredAttributes:
         changes = self.graph.find_changes()
-        input_paths = {change.path for change in changes if self._is_step_input(change)}
+        schedule_paths = {change.path for change in changes if change.path.startswith(SCHEDULE_ROOTS)}
+        input_paths = {change.path for change in changes if self._is_step_input(change)} - schedule_paths
         values = []
         tensors: list[torch.Tensor] = []
         for change in changes:
-            is_input = change.path in input_paths
+            is_input = change.path in input_paths or change.path in schedule_paths
             # A cache is written before it is read, but a carried length or flag vouches for it.
             is_kept = is_input or ((input_paths or self._was_read(change)) and not change.holds_graph)
             tensor_count = len(tensors)
@@ -184,14 +187,16 @@ class AttributeState:
             and self._tracked[id(change.node.target)].reads[change.name] is change.initial
         )
 
-    def restore(self, stored: StoredAttributes) -> None:
+    def restore(self, *parts: StoredAttributes) -> None:
+        """A value in a later part replaces that in an earlier one."""
         self.graph.restore_initial()
         self._carried.clear()
-        for path, name, data in stored.values:
-            value = decode_attribute(data, self.graph, stored.tensors)
-            self.graph.nodes[path].write_value(name, value)
-            if value is not DISCARDED:
-                self._carried.add((path, name))
+        for stored in parts:
+            for path, name, data in stored.values:
+                value = decode_attribute(data, self.graph, stored.tensors)
+                self.graph.nodes[path].write_value(name, value)
+                if value is not DISCARDED:
+                    self._carried.add((path, name))
         for tracked in self._tracked.values():
             tracked.reads.clear()
             tracked.overwritten_names.clear()

@@ -38,8 +38,8 @@ class ModuleState:
         _check_no_shared_memory({entries[key].name: tensor for key, tensor in tensors.items()})
         self.entries = tuple(entries.values())
         self.parameters = {entries[id(parameter)]: parameter for parameter in module.parameters()}
-        self._buffers = {entries[id(buffer)]: buffer for buffer in module.buffers()}
-        self._buffer_memory = {entry: buffer.detach() for entry, buffer in self._buffers.items()}
+        self.buffers = {entries[id(buffer)]: buffer for buffer in module.buffers()}
+        self._buffer_memory = {entry: buffer.detach() for entry, buffer in self.buffers.items()}
         self._attributes = [
             (owner, name, None if buffer is None else entries[id(buffer)])
             for owner in module.modules()
@@ -71,18 +71,18 @@ class ModuleState:
         self.set_buffers(values)
 
     def load_buffers(self, image: ImageBuffer) -> None:
-        self.set_buffers({entry: image.get_tensor(entry) for entry in self._buffers})
+        self.set_buffers({entry: image.get_tensor(entry) for entry in self.buffers})
 
     def set_buffers(self, values: Mapping[TensorEntry, torch.Tensor]) -> None:
-        for entry, buffer in self._buffers.items():
+        for entry, buffer in self.buffers.items():
             # Model code may have assigned a view of some other tensor to `data`.
             buffer.data = self._buffer_memory[entry].copy_(values[entry])
         for owner, name, own_entry in self._attributes:
             if not self._is_attribute(owner._buffers.get(name), own_entry):
-                owner._buffers[name] = None if own_entry is None else self._buffers[own_entry]
+                owner._buffers[name] = None if own_entry is None else self.buffers[own_entry]
 
     def _is_attribute(self, value: torch.Tensor | None, entry: TensorEntry | None) -> bool:
-        built = None if entry is None else self._buffers[entry]
+        built = None if entry is None else self.buffers[entry]
         return (
             value is not built
             and (entry is None or entry.kind is TensorKind.BUFFER)
@@ -96,7 +96,7 @@ class ModuleState:
         for owner, name, entry in self._attributes:
             value = owner._buffers[name]
             if self._is_attribute(value, entry):
-                value = None if entry is None else self._buffers[entry]
+                value = None if entry is None else self.buffers[entry]
             actual = None if value is None else (get_dtype_name(value, repr(name)), tuple(value.shape))
             expected = None if entry is None else (entry.dtype, entry.shape)
             if actual != expected:

@@ -19,12 +19,15 @@ from torch import nn
 from torch.utils._pytree import tree_leaves
 
 from livestage.compute.guards.generators import get_generator_state, is_generator, set_generator_state
+from livestage.compute.state.slots import SlotNamespace
 from livestage.compute.tensors import read_tensor_bytes
 from livestage.protocol.digests import compute_digest
 
 MISSING: Any = object()
 """The value of an attribute that does not exist."""
 SCALAR_TYPES = frozenset({type(None), bool, int, float, str, bytes})
+GROUPS_ROOT, SCHEDULER_ROOT = SCHEDULE_ROOTS = ("groups", "scheduler")
+"""The starts of the paths of the nodes that only the parameter groups and the scheduler refer to."""
 
 _LIBRARY_PACKAGES = frozenset({"torch", "numpy", "livestage", *sys.stdlib_module_names})
 _STATEFUL_TYPES = (nn.Module, torch.optim.Optimizer, torch.optim.lr_scheduler.LRScheduler)
@@ -147,18 +150,19 @@ class BufferNode(NamespaceNode):
     """The buffers of `module` that are new or resized, such as caches. `ModuleState` stores the others."""
 
     def __init__(self, path: str, module: nn.Module) -> None:
-        self.module, self._built = module, dict(module._buffers)
+        self.module, self.built_buffers = module, dict(module._buffers)
         super().__init__(path, None, module._buffers)
 
     def read_content(self) -> dict[str, Any]:
         return {
             name: value
             for name, value in super().read_content().items()
-            if name not in self._built or describe_buffer(value) != describe_buffer(self._built[name])
+            if name not in self.built_buffers
+            or describe_buffer(value) != describe_buffer(self.built_buffers[name])
         }
 
     def write_value(self, name: str | None, value: Any) -> None:
-        super().write_value(name, self._built.get(str(name), MISSING) if value is MISSING else value)
+        super().write_value(name, self.built_buffers.get(str(name), MISSING) if value is MISSING else value)
 
 
 class ContainerNode(Node):
@@ -295,17 +299,66 @@ class ObjectGraph:
         self.paths: dict[int, str] = {}
         """By the `id` of each value of `objects`."""
         self._packages = packages
-        excluded_ids = set(map(id, excluded))
+        self._excluded = {id(item): item for item in excluded}
+        self._is_extended = False
         for root in roots.items():
-            queue = deque([root])
-            while queue:
-                path, value = queue.popleft()
-                if type(value) in (tuple, torch.Size):
-                    queue.extend((f"{path}[{index}]", item) for index, item in enumerate(value))
-                elif type(value) not in SCALAR_TYPES and id(value) not in self.paths:
-                    self.objects[path], self.paths[id(value)] = value, path
-                    if id(value) not in excluded_ids:
-                        queue.extend(self._enter_object(path, value))
+            self._add_objects([root])
+        self._copy_views()
+
+    def extend_coverage(self, packages: Collection[str] = (), roots: Mapping[str, Any] = {}) -> None:
+        """Also enter slots, named tuples and the like, `packages`, and `roots` even if they are excluded.
+
+        No path changes, so the attributes that a revision without `compute_version` stored still apply.
+        """
+        self._is_extended, self._packages = True, {*self._packages, *packages}
+        for path, value in list(self.objects.items()):
+            if id(value) not in self._excluded:
+                if packages and path not in self.nodes:
+                    self._add_objects(list(self._enter_object(path, value)))
+                self._add_objects(list(self._enter_further_members(path, value)))
+        for path, value in roots.items():
+            if value is not None:
+                self.objects[path] = value
+                self.paths.setdefault(id(value), path)
+                self._add_objects(
+                    [*self._enter_object(path, value), *self._enter_further_members(path, value)]
+                )
+        self._copy_views()
+
+    def _add_objects(self, roots: Iterable[tuple[str, Any]]) -> None:
+        queue = deque(roots)
+        while queue:
+            path, value = queue.popleft()
+            if type(value) in (tuple, torch.Size):
+                queue.extend((f"{path}[{index}]", item) for index, item in enumerate(value))
+            elif type(value) not in SCALAR_TYPES and id(value) not in self.paths:
+                self.objects[path], self.paths[id(value)] = value, path
+                if id(value) not in self._excluded:
+                    queue.extend(self._enter_object(path, value))
+                    if self._is_extended:
+                        queue.extend(self._enter_further_members(path, value))
+
+    def _enter_further_members(self, path: str, value: Any) -> Iterator[tuple[str, Any]]:
+        classes = [base for base in type(value).__mro__ if get_user_package(base) in self._packages]
+        if isinstance(value, tuple):
+            yield from ((f"{path}[{index}]", item) for index, item in enumerate(value))
+        elif isinstance(value, types.MethodType):
+            yield f"{path}.__func__", value.__func__
+        elif isinstance(value, types.FunctionType) and get_user_package(value) in self._packages:
+            yield f"{path}.__kwdefaults__", value.__kwdefaults__
+            if path not in self.nodes:
+                yield from self._enter_attributes(path, value)
+        has_attributes = isinstance(value, nn.Parameter) or (
+            classes and isinstance(value, list | deque | set | dict)
+        )
+        if has_attributes and type(namespace := getattr(value, "__dict__", None)) is dict:
+            yield from self._add_node(NamespaceNode(f"{path}.__dict__", None, namespace))
+        if (slots := SlotNamespace(value, classes)).descriptors:
+            # Reads are tracked for one node of an object.
+            own_path, target = (f"{path}.__slots__", None) if path in self.nodes else (path, value)
+            yield from self._add_node(NamespaceNode(own_path, target, slots))
+
+    def _copy_views(self) -> None:
         self._copies = {node: _ViewCopy(node.views) for node in self.nodes.values() if node.views}
         self._whole_copy = _ViewCopy(view for node in self._copies for view in node.views)
         self._viewless_nodes = [node for node in self.nodes.values() if not node.views]
@@ -366,8 +419,11 @@ class ObjectGraph:
     def add_namespace(self, path: str, namespace: dict[Any, Any]) -> None:
         """Also watch the string keys of an excluded dict."""
         node = NamespaceNode(path, None, namespace)
-        self._add_node(node)
-        self._viewless_nodes.append(node)
+        node.views = ()  # Its other items change in every step.
+        children = self._add_node(node)
+        if self._is_extended:
+            self._add_objects(children)
+        self._copy_views()
 
     def _list_suspects(self) -> list[Node]:
         if self._whole_copy.is_current():

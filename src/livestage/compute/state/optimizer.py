@@ -14,6 +14,7 @@ from livestage.compute.partition.outline import create_outline, unsplit_builders
 from livestage.compute.partition.stage import ModuleStage
 from livestage.compute.partition.tied_parameters import find_tied_parameters
 from livestage.compute.state.object_graph import ObjectGraph, get_user_package
+from livestage.compute.state.values import ExactValues, are_values_equal
 from livestage.compute.tensors import get_dtype_name
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig
@@ -141,21 +142,63 @@ class StageOptimizer:
             self.state.setdefault(parameters[parameter_name], {})[key] = value
 
     def get_values(self) -> dict[str, Any]:
+        return {"types": self.get_type_names(), "optimizer": self.get_state_values(), **self.get_settings()}
+
+    def get_settings(self) -> dict[str, Any]:
         return {
-            "types": self._get_type_names(),
             "groups": [{key: group[key] for key in group if key != "params"} for group in self.groups],
-            "optimizer": {name: value for name, value in self._list_state() if not torch.is_tensor(value)},
             "scheduler": None if self.scheduler is None else self.scheduler.state_dict(),
         }
 
-    def _get_type_names(self) -> list[str]:
+    def get_state_values(self) -> dict[str, Any]:
+        values = {name: value for name, value in self._list_state() if not torch.is_tensor(value)}
+        return ExactValues(values) if self._config.has_compute_fixes else values
+
+    def get_type_names(self) -> list[str]:
         return [type(self.optimizer).__name__, type(self.scheduler).__name__]
 
+    def check_optimizer_class(self, values: dict[str, Any]) -> None:
+        if (name := type(self.optimizer).__name__) != (stored_name := values["types"][0]):
+            raise InvalidInputError(
+                f"the stored state is of optimizer {stored_name}, but the model has {name}; "
+                "start a new job from a weights-only export"
+            )
+
+    def check_state_keys(self) -> None:
+        """Refuse the items of `state` that neither the image's tensors nor its values or attributes cover."""
+        for owner, values in self.state.items():
+            is_of_other_stage = isinstance(owner, nn.Parameter) and owner.is_meta
+            if type(owner) is str or is_of_other_stage or (isinstance(values, dict) and not values):
+                continue
+            if owner not in self._names or not isinstance(values, dict):
+                raise InvalidInputError(
+                    f"the optimizer's state maps a {type(owner).__name__} to a {type(values).__name__}, "
+                    "which another holder could not restore; map parameters to dicts, or use string keys"
+                )
+            if keys := [key for key in values if type(key) is not str or "/" in key]:
+                raise InvalidInputError(
+                    f"the optimizer's state of {self._names[owner]!r} has the key {keys[0]!r}, which another "
+                    "holder could not restore; use strings without '/'"
+                )
+
+    def load_scheduler_state(self, state: dict[str, Any]) -> bool:
+        """Return whether it differed, as it does if the scheduler has objects of another library."""
+        if self.scheduler is None or are_values_equal(self.scheduler.state_dict(), state):
+            return False
+        self.scheduler.load_state_dict(state)
+        return True
+
+    def load_state_values(self, values: Mapping[str, Any]) -> None:
+        """The inverse of `get_state_values`. It removes the tensors from `state`."""
+        for parameter in self._names:
+            self.state.pop(parameter, None)
+        self.set_state(values)
+
     def load_values(self, values: dict[str, Any]) -> None:
-        """The inverse of `get_values`. It removes the tensors from `state`."""
+        """The inverse of `get_values`, for a job without `compute_version`."""
         self._settings.restore_initial()  # Removes whatever a later version added.
         stored = (values["types"], len(values["groups"]))
-        if stored != (expected := (self._get_type_names(), len(self.groups))):
+        if stored != (expected := (self.get_type_names(), len(self.groups))):
             raise InvalidInputError(
                 f"the stored optimizer, scheduler and group count are {stored}, but the model has {expected}"
             )
@@ -163,6 +206,4 @@ class StageOptimizer:
             self.scheduler.load_state_dict(values["scheduler"])
         for group, stored_group in zip(self.groups, values["groups"], strict=True):
             group.update(stored_group)
-        for parameter in self._names:
-            self.state.pop(parameter, None)
-        self.set_state(values["optimizer"])
+        self.load_state_values(values["optimizer"])

@@ -1,4 +1,4 @@
-"""Gives a stored optimizer state the hyperparameters and the schedule of a new revision or job."""
+"""Gives a stored optimizer state the hyperparameters of a revision or job without `compute_version`."""
 
 import inspect
 from typing import Any
@@ -9,7 +9,7 @@ from livestage.compute.state.optimizer import StageOptimizer
 from livestage.compute.state.values import decode_values, encode_values
 from livestage.protocol.errors import InvalidInputError
 
-_HYPERPARAMETERS = frozenset(
+HYPERPARAMETERS = frozenset(
     {
         *("lr", "weight_decay", "momentum", "betas"),
         *("initial_lr", "max_lr", "min_lr", "base_momentum", "max_momentum", "base_lrs", "min_lrs"),
@@ -29,12 +29,7 @@ class Reconfiguration:
     def merge_values(self, stored: dict[str, Any]) -> dict[str, Any]:
         """Return what replaces parts of `stored`. The optimizer must load values afterwards."""
         optimizer = self._optimizer
-        name, stored_name = type(optimizer.optimizer).__name__, stored["types"][0]
-        if name != stored_name:
-            raise InvalidInputError(
-                f"the stored state is of optimizer {stored_name}, but the model has {name}; "
-                "start a new job from a weights-only export"
-            )
+        optimizer.check_optimizer_class(stored)
         scheduler = optimizer.scheduler
         is_plateau = isinstance(scheduler, ReduceLROnPlateau)
         position = None if is_plateau else _find_position(stored["scheduler"] or {})
@@ -77,7 +72,7 @@ def _find_position(scheduler_state: dict[str, Any]) -> int | None:
 def select_running_values(owner: object, stored: dict[str, Any]) -> dict[str, Any]:
     """Return the items that are no hyperparameters of `owner`, such as a step count."""
     constructors = (vars(base).get("__init__") for base in type(owner).__mro__)
-    names = _HYPERPARAMETERS.union(
+    names = HYPERPARAMETERS.union(
         *(inspect.signature(item).parameters for item in constructors if inspect.isfunction(item))
     )
     return {key: value for key, value in stored.items() if key not in names or key == "last_epoch"}

@@ -5,11 +5,14 @@ from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
+from livestage.compute.state.baseline import Baseline
+from livestage.compute.state.object_graph import GROUPS_ROOT, SCHEDULE_ROOTS
 from livestage.compute.state.optimizer import StageOptimizer
 from livestage.compute.state.reconfiguration import select_running_values
 from livestage.compute.state.resplit_attributes import AttributeMerger
-from livestage.compute.state.stage_state import ATTRIBUTES_KEY, StageState
-from livestage.compute.state.values import decode_values, encode_values
+from livestage.compute.state.revision_merge import BASELINE_KEY, REGROUPED_KEY, UNSCHEDULED_KEY
+from livestage.compute.state.stage_state import ATTRIBUTES_KEY, UPDATE_COUNT_KEY, StageState
+from livestage.compute.state.values import ExactValues, decode_values, encode_values
 from livestage.compute.tensors import read_tensor_bytes
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.state import StateImage, describe_state
@@ -26,21 +29,30 @@ class _Source(NamedTuple):
 
 
 def create_resplit_image(
-    state: StageState, reader: SnapshotReader, other_layers: Collection[str]
+    state: StageState, reader: SnapshotReader, other_layers: Collection[str], has_compute_fixes: bool
 ) -> StateImage:
-    """Like `create_successor_image`. `other_layers` are the `stage_layers` that only other stages have."""
+    """Like `create_successor_image`, or with `has_compute_fixes` the argument of `initialize_successor`.
+
+    `other_layers` are the `stage_layers` that only other stages have.
+    """
     trailers = [reader.get_trailer(stage) for stage in range(reader.stage_count)]
     stored_values = [decode_values(trailer.values) for trailer in trailers]
     sources = _locate_module_tensors(state, reader, trailers)
     names = {(source.stage, source.entry.name): entry.name for entry, source in sources.items()}
-    values = _merge_optimizer_values(state, stored_values, names)
+    attributes = AttributeMerger(state, other_layers)
+    has_baselines = has_compute_fixes and all(BASELINE_KEY in stored for stored in stored_values)
+    values = _merge_optimizer_values(state, stored_values, names, has_baselines)
+    if has_baselines:
+        values |= _merge_baselines(state, stored_values, names, attributes)
     for stage, trailer in enumerate(trailers):
         for entry in trailer.layout.entries:
             if entry.kind is TensorKind.OPTIMIZER and (name := _rename_state(names, stage, entry.name)):
                 sources[replace(entry, name=name)] = _Source(stage, entry)
-    attributes = AttributeMerger(state, other_layers)
     for stage, stored in enumerate(stored_values):
-        attributes.add_stage(reader, stage, stored.get(ATTRIBUTES_KEY, []))
+        items = stored.get(ATTRIBUTES_KEY, [])
+        if has_compute_fixes:
+            items = [item for item in items if not _is_merged_by_value(state, item[0])]
+        attributes.add_stage(reader, stage, items)
     if attributes.values:
         values[ATTRIBUTES_KEY] = attributes.values
     # An optimizer creates its tensors lazily, so those that the snapshot lacks keep their initial values.
@@ -52,7 +64,9 @@ def create_resplit_image(
             tensor
         )
     layout = StateLayout(sorted(contents | sources, key=lambda entry: entry.kind is TensorKind.ATTRIBUTE))
-    encoded = layout.encode_trailer(encode_values(state.reconfigure_values(values)))
+    encoded = layout.encode_trailer(
+        encode_values(values if has_compute_fixes else state.reconfigure_values(values))
+    )
     data = allocate_buffer(layout.trailer_offset + len(encoded))
     data[layout.trailer_offset :] = encoded
     for entry in contents.keys() - sources.keys():
@@ -63,6 +77,35 @@ def create_resplit_image(
             if source.stage == stage:
                 data[layout.ranges[entry]] = image.data[trailers[stage].layout.ranges[source.entry]]
     return StateImage(describe_state(data), data)
+
+
+def has_moved_attributes(
+    state: StageState, reader: SnapshotReader, stage: int, other_layers: Collection[str]
+) -> bool:
+    """Return whether `stage` has got a layer with attributes, or has another path for one."""
+    values = [decode_values(reader.get_trailer(index).values) for index in range(reader.stage_count)]
+    if BASELINE_KEY in values[stage] and (
+        Baseline.decode(values[stage][BASELINE_KEY]).layers == state.initial.create_baseline().layers
+    ):
+        return False
+    merger = AttributeMerger(state, other_layers)
+    own_paths = {item[0] for item in values[stage].get(ATTRIBUTES_KEY, [])}
+    paths = {item[0] for stored in values for item in stored.get(ATTRIBUTES_KEY, [])}
+    return any(
+        merger.find_path(path) not in (None, *own_paths) for path in paths if path.startswith("stage.")
+    )
+
+
+def _is_merged_by_value(state: StageState, path: str) -> bool:
+    """The groups and the scheduler's lists differ by stage, and are among the image's values too."""
+    if path.startswith(GROUPS_ROOT) and path.endswith("['params']"):
+        raise InvalidInputError(
+            f"steps have changed the optimizer's {path} in initial_snapshot; "
+            "keep its split, or start from a weights-only export"
+        )
+    return path in state.merge.group_paths or (
+        path.startswith(SCHEDULE_ROOTS) and not path.endswith("(closure)")
+    )
 
 
 def _locate_module_tensors(
@@ -104,26 +147,71 @@ def _rename_state(names: Mapping[tuple[int, str], str], stage: int, name: str) -
     return f"{key}/{names[stage, parameter_name]}" if (stage, parameter_name) in names else None
 
 
-def _merge_optimizer_values(
+def _select_trained_stages(
     state: StageState, stored_values: Sequence[dict[str, Any]], names: Mapping[tuple[int, str], str]
-) -> dict[str, Any]:
+) -> list[dict[str, Any]]:
     """All stages have made the same updates, so any of them has the schedule's position and history."""
-    values, source_stages = state.optimizer.get_values(), {stage for stage, _ in names}
     stages = {stage for stage, stored in enumerate(stored_values) if stored["types"][0] != "NoneType"}
-    trained = [stored_values[stage] for stage in sorted(stages & source_stages) or sorted(stages)[:1]]
-    if state.optimizer.optimizer is None or not trained:
+    selected = sorted(stages & {stage for stage, _ in names}) or sorted(stages)[:1]
+    return [] if state.optimizer.optimizer is None else [stored_values[stage] for stage in selected]
+
+
+def _merge_baselines(
+    state: StageState,
+    stored_values: Sequence[dict[str, Any]],
+    names: Mapping[tuple[int, str], str],
+    attributes: AttributeMerger,
+) -> dict[str, Any]:
+    trained = _select_trained_stages(state, stored_values, names)
+    baselines = [Baseline.decode(stored[BASELINE_KEY]) for stored in stored_values]
+    settings = [decode_values(Baseline.decode(stored[BASELINE_KEY]).settings) for stored in trained]
+    groups = [group for item in settings for group in item["groups"]]
+    baseline = Baseline(
+        layers="",
+        settings=encode_values(settings[0] | {"groups": groups})
+        if trained
+        else state.initial.create_baseline().settings,
+        buffers={name: digest for item in reversed(baselines) for name, digest in item.buffers.items()},
+        attributes=[
+            (own_path, name, description)
+            for item in baselines
+            for path, name, description in item.attributes
+            if (own_path := attributes.find_path(path))
+        ],
+    )
+    return {
+        BASELINE_KEY: baseline.encode(),
+        REGROUPED_KEY: True,
+        UNSCHEDULED_KEY: sorted({key for stored in trained for key in stored[UNSCHEDULED_KEY]}),
+        UPDATE_COUNT_KEY: trained[0][UPDATE_COUNT_KEY] if trained else 0,
+    }
+
+
+def _merge_optimizer_values(
+    state: StageState,
+    stored_values: Sequence[dict[str, Any]],
+    names: Mapping[tuple[int, str], str],
+    has_baselines: bool,
+) -> dict[str, Any]:
+    values, trained = state.optimizer.get_values(), _select_trained_stages(state, stored_values, names)
+    if not trained:
         return values
     stored_groups = [stored["groups"] for stored in trained]
+    if has_baselines:
+        groups = [group for item in stored_groups for group in item]
+    else:
+        groups = [_select_group(state.optimizer, group, stored_groups) for group in values["groups"]]
+    state_values = {
+        new_name: value
+        for stage, stored in enumerate(stored_values)
+        for name, value in stored["optimizer"].items()
+        if (new_name := _rename_state(names, stage, name))
+    }
     return {
         "types": trained[0]["types"],
         "scheduler": trained[0]["scheduler"],
-        "groups": [_select_group(state.optimizer, group, stored_groups) for group in values["groups"]],
-        "optimizer": {
-            new_name: value
-            for stage, stored in enumerate(stored_values)
-            for name, value in stored["optimizer"].items()
-            if (new_name := _rename_state(names, stage, name))
-        },
+        "groups": groups,
+        "optimizer": ExactValues(state_values) if has_baselines else state_values,
     }
 
 

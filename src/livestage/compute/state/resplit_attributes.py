@@ -64,6 +64,11 @@ class AttributeMerger:
         self._stored_graph.objects = defaultdict(object, objects)
         self._descriptions: dict[tuple[Node, str | None], object] = {}
 
+    def find_path(self, stored_path: str) -> str | None:
+        """Return this stage's path for one of the snapshot, or `None` if that is of another stage."""
+        node = self._nodes.get(_normalize_path(stored_path))
+        return None if node is None else node.path
+
     def add_stage(self, reader: SnapshotReader, stage: int, values: list[Any]) -> None:
         own_values = [item for item in values if _normalize_path(item[0]) in self._nodes]
         if not own_values:

@@ -3,7 +3,7 @@
 So capturing a version and loading one copy no weights, and a failed update cannot damage its parent.
 """
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any
 
 import torch
@@ -21,13 +21,28 @@ from livestage.compute.state.adam import (
     is_plain_step,
 )
 from livestage.compute.state.attributes import AttributeState, StoredAttributes
+from livestage.compute.state.baseline import InitialValues
+from livestage.compute.state.conversion import (
+    check_entries,
+    convert_image,
+    create_layout_error,
+    select_entries,
+)
+from livestage.compute.state.groups import find_unscheduled_keys
 from livestage.compute.state.images import MAX_POOLED_IMAGE_COUNT, ImageBuffer, ImagePool
 from livestage.compute.state.initial_weights import read_weights
+from livestage.compute.state.legacy_images import estimate_update_count
 from livestage.compute.state.module_state import ModuleState
-from livestage.compute.state.object_graph import ObjectGraph
+from livestage.compute.state.object_graph import GROUPS_ROOT, SCHEDULER_ROOT, ObjectGraph, get_user_package
 from livestage.compute.state.optimizer import StageOptimizer
 from livestage.compute.state.quantized_weights import QuantizedWeights
 from livestage.compute.state.reconfiguration import Reconfiguration
+from livestage.compute.state.revision_merge import (
+    BASELINE_KEY,
+    UNSCHEDULED_KEY,
+    RevisionContext,
+    RevisionMerge,
+)
 from livestage.compute.state.values import decode_values, encode_values
 from livestage.compute.tensors import view_as_bytes
 from livestage.protocol.digests import compute_digest
@@ -44,12 +59,17 @@ ATTRIBUTES_KEY = "attributes"
 """In an image's values, if any attribute has changed."""
 _REVISION_KEY = "revision"
 """In an image's values: the revision of its last update, unless that is 0."""
+UPDATE_COUNT_KEY = "updates"
+"""In an image's values, with `compute_version`: the optimizer's steps, with those of a predecessor job."""
 
 
 class StageState:
     """`image` is the current version, and is unset until `initialize` or `load`."""
 
     image: StateImage
+    initial: InitialValues
+    merge: RevisionMerge
+    """Like `initial`, set only with `compute_version`."""
 
     def __init__(
         self,
@@ -58,10 +78,11 @@ class StageState:
         config: JobConfig,
         fills_pool: bool,
         image_pool: ImagePool | None,
-        revision_number: int,
+        context: RevisionContext,
+        is_uninitialized: Callable[[torch.Tensor], bool],
     ) -> None:
         self._config = config
-        self._revision_number = revision_number
+        self._revision_number = context.number
         with hide_received_parameters(module):
             self.module_state = ModuleState(module)
             self.optimizer = StageOptimizer(model, module, self.module_state.parameter_names, config)
@@ -71,7 +92,7 @@ class StageState:
         self._module, self._snapshot_names = module, model.snapshot_names
         self._fills_pool = fills_pool
         self._reconfiguration = Reconfiguration(self.optimizer)
-        self.global_variables = GlobalVariables(model, module)
+        self.global_variables = GlobalVariables(model, module, config.has_compute_fixes)
         received_parameters = set(find_tied_parameters(module).received.values())
         graph = ObjectGraph(
             {MODEL_ROOT: model, "stage": module, "optimizer": self.optimizer.optimizer},
@@ -83,8 +104,26 @@ class StageState:
                 *self.global_variables.list_mutable_objects(),
             ],
         )
+        if config.has_compute_fixes:
+            self._add_schedule(graph)
         graph.add_namespace("optimizer.state", self.optimizer.state)
         self.attributes = AttributeState(graph)
+        self._update_count = 0
+        self._has_assumed_update_count = False
+        self._unscheduled_keys: set[str] = set()
+        self._version_settings = ""
+        """The encoded groups and scheduler of the current version."""
+        if config.has_compute_fixes:
+            self.initial = InitialValues(module, self.module_state, self.optimizer, graph, is_uninitialized)
+            self.merge = RevisionMerge(
+                config,
+                context,
+                self.module_state,
+                self.optimizer,
+                self.attributes,
+                self.initial,
+                self.global_variables,
+            )
         self.model_nodes = [node for path, node in graph.nodes.items() if path.startswith(MODEL_ROOT)]
         storages = {
             parameter.untyped_storage().data_ptr() for parameter in self._entries if parameter.numel()
@@ -125,9 +164,23 @@ class StageState:
         self._fixed_entries = self._layout.entries
         """Every version starts with these. Other optimizers' tensors and attributes' tensors follow."""
 
+    def _add_schedule(self, graph: ObjectGraph) -> None:
+        """As attributes, the groups and the scheduler keep their closures, shared objects and key order."""
+        optimizer = self.optimizer
+        packages = {get_user_package(type(item)) for item in (optimizer.optimizer, optimizer.scheduler)}
+        groups = {f"{GROUPS_ROOT}[{index}]": group for index, group in enumerate(optimizer.groups)}
+        graph.extend_coverage(
+            {package for package in packages if package} - self.global_variables.packages,
+            groups | {GROUPS_ROOT: optimizer.groups, SCHEDULER_ROOT: optimizer.scheduler},
+        )
+
     def _is_plain_step(self) -> bool:
         optimizer = self.optimizer.optimizer
         return optimizer is None or not self._config.has_compute_fixes or is_plain_step(optimizer)
+
+    @property
+    def has_compute_fixes(self) -> bool:
+        return self._config.has_compute_fixes
 
     @property
     def has_fixed_layout(self) -> bool:
@@ -159,31 +212,89 @@ class StageState:
 
     def load(self, image: StateImage) -> None:
         trailer = read_trailer(image.data)
-        entries = trailer.layout.entries
-        variable_kinds = [TensorKind.ATTRIBUTE, *([] if self.has_fixed_layout else [TensorKind.OPTIMIZER])]
-        stored = tuple(entry for entry in entries if entry.kind not in variable_kinds)
+        entries, values = trailer.layout.entries, decode_values(trailer.values)
+        is_own_revision = values.get(_REVISION_KEY, 0) == self._revision_number
+        if self._config.has_compute_fixes and not (is_own_revision and BASELINE_KEY in values):
+            self._continue_image(image, is_successor=False, assumed_update_count=0)
+            return
+        stored = tuple(entry for entry in entries if entry.kind not in self._list_variable_kinds())
         if stored != self._fixed_entries:
-            differences = sorted({entry.name for entry in set(stored) ^ set(self._fixed_entries)})
-            raise InvalidInputError(
-                f"the stored state does not fit the model and its optimizer: tensors {differences[:8]} "
-                "differ in presence, dtype or shape, or the order of the tensors differs"
-            )
+            raise create_layout_error({entry.name for entry in set(stored) ^ set(self._fixed_entries)})
         if entries != self._layout.entries:
             self._layout = trailer.layout
         buffer = self._pool.adopt_image(self._layout, image)
         self.module_state.bind_parameters(buffer)
-        values = decode_values(trailer.values)
         self.attributes.restore(StoredAttributes())
-        if values.get(_REVISION_KEY, 0) != self._revision_number:
-            values = self.reconfigure_values(values)
-        self.optimizer.load_values(values)
+        if self._config.has_compute_fixes:
+            self._update_count, self._unscheduled_keys = (
+                values[UPDATE_COUNT_KEY],
+                set(values[UNSCHEDULED_KEY]),
+            )
+            self.optimizer.load_state_values(values["optimizer"])
+        else:
+            values = values if is_own_revision else self.reconfigure_values(values)
+            self.optimizer.load_values(values)
         if not self.has_fixed_layout:
             self._bind_optimizer_tensors(buffer)
-        tensors = [buffer.get_tensor(entry) for entry in entries if entry.kind is TensorKind.ATTRIBUTE]
-        self._set_version(buffer, image, StoredAttributes(values.get(ATTRIBUTES_KEY, []), tensors))
+        attributes = _read_attributes(buffer, values)
+        self._set_version(buffer, image, attributes)
+        if self._config.has_compute_fixes and self.optimizer.load_scheduler_state(values["scheduler"]):
+            self._set_version(buffer, image, attributes)
+
+    def _list_variable_kinds(self) -> list[TensorKind]:
+        return [TensorKind.ATTRIBUTE, *([] if self.has_fixed_layout else [TensorKind.OPTIMIZER])]
+
+    def _continue_image(self, image: StateImage, is_successor: bool, assumed_update_count: int) -> None:
+        """Load the image of another revision or job. It stays the current version until the next update."""
+        trailer = read_trailer(image.data)
+        values, stored = decode_values(trailer.values), trailer.layout.entries
+        self.optimizer.check_optimizer_class(values)
+        names = self.module_state.parameter_names
+        own_names = set(names.values())
+        tied_names = {name for name, _ in self._module.named_parameters(remove_duplicate=False)} - own_names
+        entries = [*self._fixed_entries, *select_entries(stored, self._list_variable_kinds(), own_names)]
+        self.attributes.restore(StoredAttributes())
+        trained = [item for group in self.optimizer.groups for item in group["params"] if item.requires_grad]
+        check_entries(stored, entries, tied_names, set(map(names.__getitem__, trained)))
+        source = self._pool.adopt_image(trailer.layout, image)
+        count = values.get(UPDATE_COUNT_KEY, None if self.optimizer.optimizer is not None else 0)
+        count = estimate_update_count(values, source) if count is None else count
+        self._update_count = assumed_update_count if count is None else count
+        revision_number = None if is_successor else values.get(_REVISION_KEY, 0)
+        differences = self.merge.find_differences(
+            source, values, _read_attributes(source, values), revision_number
+        )
+        buffer = convert_image(source, entries, differences.buffers)
+        self._layout = buffer.layout
+        self.module_state.bind_parameters(buffer)
+        self.module_state.load_buffers(buffer)
+        self.optimizer.load_state_values(
+            {
+                name: value
+                for name, value in values["optimizer"].items()
+                if name.partition("/")[2] in own_names
+            }
+        )
+        if not self.has_fixed_layout:
+            self._bind_optimizer_tensors(buffer)
+        self._unscheduled_keys = self.merge.apply_differences(differences, values, self._update_count)
+        self._set_version(buffer, image, self.attributes.capture())
+        self._has_assumed_update_count = count is None
+
+    def initialize_successor(self, image: StateImage, step: int) -> None:
+        """Make version 0 from a full-state export of `step`, in a job with `compute_version`."""
+        self._continue_image(image, is_successor=True, assumed_update_count=step)
+        tensors = {entry: self._buffer.get_tensor(entry) for entry in self._fixed_entries}
+        target = self._write_tensors(tensors, self.optimizer.get_tensors(), self._stored_attributes)
+        self.load(target.publish({}))
+
+    def assume_update_count(self, step: int) -> None:
+        """Called before `step`. If a legacy image has no count, every earlier step counts as an update."""
+        if self._has_assumed_update_count:
+            self._continue_image(self.image, is_successor=False, assumed_update_count=step - 1)
 
     def reconfigure_values(self, stored: dict[str, Any]) -> dict[str, Any]:
-        """Return the values of another revision's or job's image, with this one's settings. Then `load`."""
+        """Without `compute_version`: return another revision's or job's values with this one's settings."""
         values = stored | self._reconfiguration.merge_values(stored)
         values.pop(_REVISION_KEY, None)
         if ATTRIBUTES_KEY in values:  # The new code may lack an object of the old one.
@@ -209,7 +320,7 @@ class StageState:
         """Return a summary of the current version without its attributes."""
         ranges = self._buffer.layout.ranges.items()
         digests = [
-            compute_digest(self.image.data[span])
+            compute_digest(self._buffer.memory[span])
             for entry, span in ranges
             if entry.kind is not TensorKind.ATTRIBUTE
         ]
@@ -296,7 +407,7 @@ class StageState:
         groups = self._scale_groups(spec)
         if spec.loss_mode is not LossMode.MICROBATCH_MEAN:
             self._check_none_unfrozen(adam)
-        self.optimizer.advance_scheduler(loss)
+        self._advance_scheduler(loss)
         attributes = self.capture_attributes(spec)
         written = self.module_state.find_written_parameters(self._buffer)
         changed = self.module_state.get_buffers() | written
@@ -311,6 +422,15 @@ class StageState:
             update = ImageUpdate(adam, self._buffer, target, self.quantized_weights)
         digests = update.finish_update(groups, gradients, divisor, weights)
         self._set_version(target, target.publish(digests), attributes, is_quantized=True)
+
+    def _advance_scheduler(self, loss: float) -> None:
+        if self._config.has_compute_fixes and self.optimizer.optimizer is not None:
+            self._update_count += 1
+            if encode_values(settings := self.optimizer.get_settings()) != self._version_settings:
+                self._unscheduled_keys |= find_unscheduled_keys(
+                    decode_values(self._version_settings), settings
+                )
+        self.optimizer.advance_scheduler(loss)
 
     def _check_none_unfrozen(self, adam: BlockwiseAdam) -> None:
         for group in self.optimizer.groups:
@@ -336,11 +456,15 @@ class StageState:
             self.optimizer.step_with_scaled_rate(spec.learning_rate_scale)
         else:
             self.optimizer.step_with_scaled_update(spec.learning_rate_scale)
-        self.optimizer.advance_scheduler(loss)
+        self._advance_scheduler(loss)
         attributes = self.capture_attributes(spec)
+        if self._config.has_compute_fixes:
+            self.optimizer.check_state_keys()
         target = self._write_tensors(
             self.module_state.get_tensors(), self.optimizer.get_tensors(), attributes
         )
+        if self._config.has_compute_fixes:  # Continue with the objects that a load would create.
+            self.optimizer.load_state_values(decode_values(encode_values(self.optimizer.get_state_values())))
         self._bind_optimizer_tensors(target)
         self._set_version(target, target.publish({}), attributes)
 
@@ -374,6 +498,15 @@ class StageState:
         values = self.optimizer.get_values()
         if attributes.values:
             values[ATTRIBUTES_KEY] = attributes.values
+        if self._config.has_compute_fixes:
+            keys = [(path, name) for path, name, data in attributes.values if data != ["discarded"]]
+            values[BASELINE_KEY] = self.initial.create_baseline(
+                key for key in keys if key[0] not in self.merge.group_paths
+            ).encode()
+            values[UNSCHEDULED_KEY], values[UPDATE_COUNT_KEY] = (
+                sorted(self._unscheduled_keys),
+                self._update_count,
+            )
         if self._revision_number:
             values[_REVISION_KEY] = self._revision_number
         return self._layout.encode_trailer(encode_values(values))
@@ -387,7 +520,17 @@ class StageState:
             self.quantized_weights.invalidate_entries()
         self.restore_version()
         self.quantized_weights.bind_parameters(self._entries)
+        self._has_assumed_update_count = False
+        if self._config.has_compute_fixes:
+            self._version_settings = encode_values(self.optimizer.get_settings())
 
     def _bind_optimizer_tensors(self, buffer: ImageBuffer) -> None:
         entries = (entry for entry in buffer.layout.entries if entry.kind is TensorKind.OPTIMIZER)
         self.optimizer.set_state({entry.name: buffer.get_tensor(entry) for entry in entries})
+
+
+def _read_attributes(buffer: ImageBuffer, values: Mapping[str, Any]) -> StoredAttributes:
+    tensors = [
+        buffer.get_tensor(entry) for entry in buffer.layout.entries if entry.kind is TensorKind.ATTRIBUTE
+    ]
+    return StoredAttributes(values.get(ATTRIBUTES_KEY, []), tensors)

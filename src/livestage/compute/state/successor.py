@@ -11,7 +11,7 @@ from livestage.storage.state_layout import read_trailer
 
 
 def create_successor_image(state: StageState, image: StateImage) -> StateImage:
-    """`state` is newly built, and must load an image afterwards."""
+    """For a job without `compute_version`. `state` is newly built, and must load an image afterwards."""
     trailer = read_trailer(image.data)
     values = state.reconfigure_values(decode_values(trailer.values))
     if (text := encode_values(values)) == trailer.values:

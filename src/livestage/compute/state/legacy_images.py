@@ -1,0 +1,65 @@
+"""Estimates what the image of a revision without `compute_version` does not record."""
+
+from typing import Any
+
+from msgspec.structs import replace
+
+from livestage.compute.state.baseline import Baseline
+from livestage.compute.state.images import ImageBuffer
+from livestage.compute.state.optimizer import StageOptimizer
+from livestage.compute.state.reconfiguration import HYPERPARAMETERS, select_running_values
+from livestage.compute.state.values import decode_values, encode_values
+from livestage.storage.state_layout import TensorKind
+
+_WRAPPED_SETTINGS = ("weight_decay", "momentum", "betas", "eps")
+"""Of a wrapped optimizer's group, which is an attribute only if steps write its `lr`."""
+
+
+def estimate_baseline(new: Baseline, optimizer: StageOptimizer, values: dict[str, Any]) -> Baseline:
+    """Assume that the old build differed from `new` in its hyperparameters, and in nothing else."""
+
+    def estimate_values(owner: object, new_values: dict[str, Any], stored: dict[str, Any]) -> dict[str, Any]:
+        values = stored | new_values
+        return new_values | dict.fromkeys(
+            values.keys() - select_running_values(owner, values).keys(), "unknown"
+        )
+
+    settings = decode_values(new.settings)
+    if len(settings["groups"]) == len(values["groups"]):
+        settings["groups"] = [
+            estimate_values(optimizer.optimizer, group, stored)
+            for group, stored in zip(settings["groups"], values["groups"], strict=True)
+        ]
+    else:
+        settings["groups"] = values["groups"]
+    settings["scheduler"] = estimate_values(
+        optimizer.scheduler, settings["scheduler"] or {}, values["scheduler"] or {}
+    )
+    attributes = [
+        (path, name, item | {repr(key): "" for key in _WRAPPED_SETTINGS if repr(key) in item})
+        for path, name, item in new.attributes
+        if isinstance(item, dict) and repr("params") in item
+    ]
+    return replace(new, settings=encode_values(settings), attributes=attributes)
+
+
+def list_unscheduled_keys(values: dict[str, Any], is_unchanged: bool) -> set[str]:
+    """Return the group keys that the optimizer may have written. `is_unchanged` covers code and options."""
+    keys = {key for group in values["groups"] for key in group}
+    return keys if is_unchanged or values["scheduler"] is None else keys - HYPERPARAMETERS
+
+
+def estimate_update_count(values: dict[str, Any], image: ImageBuffer) -> int | None:
+    """The scheduler's count comes first, so that its schedule continues. Plain SGD has no count."""
+    state = values["scheduler"] or {}
+    while "last_epoch" not in state and state.get("_schedulers"):  # A `ChainedScheduler`.
+        state = state["_schedulers"][0]
+    if "last_epoch" in state:
+        return int(state["_step_count"] - 1 if "_step_count" in state else state["last_epoch"])
+    counts = [value for name, value in values["optimizer"].items() if name.startswith("step/")]
+    counts += [
+        image.get_tensor(entry)
+        for entry in image.layout.entries
+        if entry.kind is TensorKind.OPTIMIZER and entry.name.startswith("step/") and not entry.shape
+    ]
+    return max(map(int, counts), default=None)

@@ -1,0 +1,258 @@
+"""Continues a state that another revision or job wrote.
+
+What differs between the two newly built stages takes effect, and everything else continues. The exceptions
+are what the build draws at random and arrays that steps have changed, which continue as the weights do.
+"""
+
+import functools
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from typing import Any, NamedTuple
+
+import torch
+from msgspec.structs import replace
+
+from livestage.compute.guards.global_variables import GlobalVariables
+from livestage.compute.state.adam import is_plain_step
+from livestage.compute.state.attribute_values import DISCARDED, decode_attribute, encode_attribute
+from livestage.compute.state.attributes import AttributeState, StoredAttributes
+from livestage.compute.state.baseline import (
+    AttributeKey,
+    Baseline,
+    Description,
+    InitialValues,
+    compute_tensor_digest,
+)
+from livestage.compute.state.groups import SCHEDULER_KEY, merge_group, merge_groups
+from livestage.compute.state.images import ImageBuffer
+from livestage.compute.state.legacy_images import estimate_baseline, list_unscheduled_keys
+from livestage.compute.state.module_state import ModuleState
+from livestage.compute.state.object_graph import SCHEDULE_ROOTS, SCHEDULER_ROOT, ContainerNode, list_items
+from livestage.compute.state.optimizer import StageOptimizer
+from livestage.compute.state.schedule import Schedule
+from livestage.compute.state.values import are_values_equal, decode_values
+from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.job import JobConfig, LegacyRevision
+from livestage.protocol.revisions import apply_patch
+from livestage.storage.state_layout import TensorEntry
+
+BASELINE_KEY = "baseline"
+"""In an image's values: an encoded `Baseline`. A revision without `compute_version` wrote none."""
+UNSCHEDULED_KEY = "unscheduled"
+"""In an image's values: the keys of parameter groups that code other than the scheduler has changed."""
+REGROUPED_KEY = "regrouped"
+"""In the values that a new split assembles: the groups are those of several stages."""
+
+
+class NewBuild(NamedTuple):
+    initial: InitialValues
+    buffers: Mapping[TensorEntry, torch.Tensor]
+
+
+@dataclass(frozen=True)
+class RevisionContext:
+    number: int
+    legacy_revision: LegacyRevision | None
+    build_variant: Callable[[JobConfig], NewBuild]
+    """Builds the stage once more, without an effect on the first build."""
+
+
+class Differences(NamedTuple):
+    buffers: Mapping[TensorEntry, torch.Tensor]
+    """The new values of the buffers that do not continue."""
+    attributes: StoredAttributes
+    """Those that continue."""
+    old_settings: dict[str, Any]
+    unscheduled_keys: set[str]
+
+
+class RevisionMerge:
+    def __init__(
+        self,
+        config: JobConfig,
+        context: RevisionContext,
+        module_state: ModuleState,
+        optimizer: StageOptimizer,
+        attributes: AttributeState,
+        initial: InitialValues,
+        global_variables: GlobalVariables,
+    ) -> None:
+        self._config, self._context, self._module_state = config, context, module_state
+        self._optimizer, self._attributes, self._initial = optimizer, attributes, initial
+        instance = optimizer.optimizer
+        self._has_private_optimizer = (
+            isinstance(instance, torch.optim.Optimizer)
+            and is_plain_step(instance)
+            and attributes.graph.paths[id(instance)] == "optimizer"
+            and not any(item is instance for item in global_variables.objects.values())
+        )
+        """Whether only the scheduler can write to the parameter groups."""
+        self._schedule = Schedule(optimizer, attributes, global_variables.generators)
+        self._settings = decode_values(initial.create_baseline().settings)
+        # A further build is slow, and the switch to a revision repeats what its trial asked for.
+        self._describe_variant = functools.cache(self._build_variant_baseline)
+        self._get_new_buffers = functools.cache(self._build_buffers)
+        graph = attributes.graph
+        values = [item for group in optimizer.groups for item in group.values()]
+        ids = set(map(id, [*optimizer.groups, *filter(torch.is_tensor, values)]))
+        self.group_paths = {path for path, node in graph.nodes.items() if id(node.target) in ids}
+        """Their values are merged by key, from the image's `groups`."""
+
+    def find_differences(
+        self,
+        image: ImageBuffer,
+        values: dict[str, Any],
+        stored: StoredAttributes,
+        revision_number: int | None,
+    ) -> Differences:
+        """`revision_number` is that of the image, or `None` for another job's."""
+        stored = self._select_attributes(stored)
+        keys = tuple((path, name) for path, name, _ in stored.values)
+        old, unscheduled_keys = self._find_baseline(values, keys, revision_number)
+        new = self._initial.create_baseline(keys)
+        old_attributes, new_attributes = old.index_attributes(), new.index_attributes()
+        buffer_names = self._find_changed_buffers(image, old, new)
+        changed_keys = {key for key, item in new_attributes.items() if old_attributes.get(key, item) != item}
+        # Another seed, split or list of layers gives other draws, although no setting differs.
+        if (buffer_names or changed_keys) and (revision_number is None or old.layers != new.layers):
+            other = self._describe_variant(keys, is_legacy=False)
+            other_attributes = other.index_attributes()
+            buffer_names = {name for name in buffer_names if other.buffers.get(name) == new.buffers[name]}
+            changed_keys = {key for key in changed_keys if other_attributes.get(key) == new_attributes[key]}
+        buffers = self._get_new_buffers(frozenset(buffer_names)) if buffer_names else {}
+        attributes = self._merge_attributes(stored, {key: old_attributes[key] for key in changed_keys})
+        return Differences(buffers, attributes, decode_values(old.settings), unscheduled_keys)
+
+    def _select_attributes(self, stored: StoredAttributes) -> StoredAttributes:
+        """The new code may lack an object of the old one."""
+        nodes = self._attributes.graph.nodes
+        for path, _, data in stored.values:
+            if path not in nodes and path.startswith("optimizer") and _contains_tensor(data):
+                raise InvalidInputError(
+                    f"the stored state has the optimizer tensors {path}, which the model lacks; "
+                    "keep that name, or start a new job from a weights-only export"
+                )
+        values = [item for item in stored.values if item[0] in nodes and item[0] not in self.group_paths]
+        return StoredAttributes(values, stored.tensors)
+
+    def _find_baseline(
+        self, values: dict[str, Any], keys: tuple[AttributeKey, ...], revision_number: int | None
+    ) -> tuple[Baseline, set[str]]:
+        if BASELINE_KEY in values:
+            return Baseline.decode(values[BASELINE_KEY]), set(values[UNSCHEDULED_KEY])
+        legacy, baseline = self._context.legacy_revision, self._initial.create_baseline(keys)
+        is_unchanged = False
+        if legacy is None or legacy.number != revision_number:
+            baseline = estimate_baseline(baseline, self._optimizer, values)
+        elif not (is_unchanged := not legacy.options_patch):
+            baseline = self._describe_variant(keys, is_legacy=True)
+        return baseline, set() if self._has_private_optimizer else list_unscheduled_keys(values, is_unchanged)
+
+    def _build_variant_baseline(self, keys: tuple[AttributeKey, ...], is_legacy: bool) -> Baseline:
+        """Describe a build with the legacy revision's options, or else one with another seed."""
+        config, legacy = self._config, self._context.legacy_revision
+        if is_legacy and legacy is not None:
+            config = replace(config, options=apply_patch(config.options, legacy.options_patch))
+        else:
+            config = replace(config, seed=config.seed + 1)
+        return self._context.build_variant(config).initial.create_baseline(keys)
+
+    def _build_buffers(self, names: frozenset[str]) -> dict[TensorEntry, torch.Tensor]:
+        buffers = self._context.build_variant(self._config).buffers
+        return {entry: value for entry, value in buffers.items() if entry.name in names}
+
+    def _find_changed_buffers(self, image: ImageBuffer, old: Baseline, new: Baseline) -> set[str]:
+        entries, names = {(entry.kind, entry.name): entry for entry in image.layout.entries}, set()
+        for entry in self._module_state.buffers:
+            if (digest := old.buffers.get(entry.name)) and new.buffers.get(entry.name, digest) != digest:
+                tensor = image.get_tensor(entries[entry.kind, entry.name])
+                if tensor.numel() == 1 or compute_tensor_digest(tensor) == digest:
+                    names.add(entry.name)
+        return names
+
+    def _merge_attributes(
+        self, stored: StoredAttributes, differences: Mapping[AttributeKey, Description]
+    ) -> StoredAttributes:
+        graph, values, tensors = self._attributes.graph, [], list(stored.tensors)
+        self._attributes.restore(StoredAttributes())
+        for path, name, data in stored.values:
+            old, new = differences.get((path, name)), self._initial.describe_attribute(path, name)
+            is_content = name is None and isinstance(graph.nodes[path], ContainerNode)
+            if old is not None and not (isinstance(old, dict) and isinstance(new, dict)):
+                continue
+            try:
+                value = decode_attribute(data, graph, tensors)
+            except KeyError as error:
+                if path.startswith(SCHEDULER_ROOT):
+                    continue
+                raise InvalidInputError(
+                    f"the stored attribute {path}{f'.{name}' if name else ''} refers to {error.args[0]}, "
+                    "which the model lacks; keep that name, or start a new job from a weights-only export"
+                ) from None
+            if isinstance(old, dict) and isinstance(new, dict) and value is not DISCARDED:
+                items = dict(zip(value[::2], value[1::2], strict=True)) if is_content else value
+                if not isinstance(items, dict):
+                    continue
+                changed_keys = {key for key in old | new if old.get(key) != new.get(key)}
+                merge_group(items, self._initial.get_value(path, name), changed_keys)
+                data = encode_attribute(list_items(items) if is_content else items, graph, tensors)
+            values.append([path, name, data])
+        return StoredAttributes(values, tensors)
+
+    def apply_differences(
+        self, differences: Differences, values: dict[str, Any], update_count: int
+    ) -> set[str]:
+        """Set the attributes, the groups and the scheduler. Return the unscheduled keys that remain.
+
+        A schedule that is a function of the position is recomputed, since its code may have changed.
+        """
+        optimizer, (_, continued, old_settings, unscheduled_keys) = self._optimizer, differences
+        advanced, is_deterministic = self._schedule.advance_scheduler(update_count)
+        others = StoredAttributes(
+            [item for item in continued.values if not item[0].startswith(SCHEDULER_ROOT)], continued.tensors
+        )
+        changed_paths = {path for path, _, _ in advanced.changes.values} - self.group_paths
+        has_history = (
+            optimizer.scheduler is not None
+            and values["types"] == optimizer.get_type_names()
+            and (
+                not is_deterministic
+                or not all(path.startswith(SCHEDULE_ROOTS) for path in changed_paths)
+                or SCHEDULER_KEY in unscheduled_keys
+                or self._schedule.depends_on(others, update_count)
+            )
+        )
+        self._schedule.restore_version(self._schedule.initial if has_history else advanced)
+        if has_history:
+            self._attributes.restore(continued)
+            self._continue_scheduler(values["scheduler"], old_settings["scheduler"])
+        else:
+            self._attributes.restore(others, advanced.changes)
+            unscheduled_keys = unscheduled_keys - {SCHEDULER_KEY}
+        continued_keys = merge_groups(
+            optimizer.groups,
+            self._settings["groups"],
+            values["groups"],
+            old_settings["groups"],
+            None if has_history else unscheduled_keys,
+            is_regrouped=REGROUPED_KEY in values,
+        )
+        return unscheduled_keys & {*continued_keys, SCHEDULER_KEY}
+
+    def _continue_scheduler(self, stored: Mapping[str, Any], old: Mapping[str, Any]) -> None:
+        """Load what the attributes lack, as those of a legacy image or of another split do."""
+        scheduler, new = self._optimizer.scheduler, self._settings["scheduler"]
+        if scheduler is None:
+            return
+        current = scheduler.state_dict()
+        updates = {
+            key: value
+            for key, value in stored.items()
+            if are_values_equal(old.get(key), new.get(key)) and not are_values_equal(value, current.get(key))
+        }
+        if updates:
+            scheduler.load_state_dict(current | updates)
+
+
+def _contains_tensor(data: Any) -> bool:
+    return isinstance(data, list) and (data[:1] == ["tensor"] or any(map(_contains_tensor, data)))

@@ -1,0 +1,116 @@
+"""Brings a newly built scheduler to the position of a stored state."""
+
+import contextlib
+import pickle
+import random
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import numpy as np
+import torch
+from torch.optim.lr_scheduler import LambdaLR, ReduceLROnPlateau
+
+from livestage.compute.guards.generators import Generator, get_generator_state, seed_generators
+from livestage.compute.guards.host_inputs import SubstitutedInputs
+from livestage.compute.guards.repetition import suppress_output
+from livestage.compute.state.attributes import AttributeState, StoredAttributes
+from livestage.compute.state.optimizer import StageOptimizer
+from livestage.compute.state.values import decode_values, encode_values
+from livestage.protocol.errors import InvalidInputError
+
+_MAX_COMPARED_STEP_COUNT = 1000
+
+
+class ScheduleVersion(NamedTuple):
+    position: int
+    changes: StoredAttributes
+    settings: str
+    """The encoded result of `StageOptimizer.get_settings`."""
+
+
+class Schedule:
+    """`optimizer` is newly built. `advance_scheduler` and `depends_on` leave the attributes in any state."""
+
+    def __init__(
+        self, optimizer: StageOptimizer, attributes: AttributeState, generators: list[tuple[str, Generator]]
+    ) -> None:
+        """`generators` are the model's global ones."""
+        self._optimizer, self._attributes, self._generators = optimizer, attributes, generators
+        self.initial = self._last_version = ScheduleVersion(0, StoredAttributes(), self._encode_settings())
+        """The switch to a revision continues from the last version, which is that of the trial."""
+
+    def _encode_settings(self) -> str:
+        return encode_values(self._optimizer.get_settings())
+
+    def restore_version(self, version: ScheduleVersion) -> None:
+        self._attributes.restore(version.changes)
+        if self._optimizer.load_scheduler_state(decode_values(version.settings)["scheduler"]):
+            self._attributes.restore(version.changes)
+
+    def advance_scheduler(self, position: int) -> tuple[ScheduleVersion, bool]:
+        """Return the result of `position` steps, and whether they need neither losses nor random numbers."""
+        if (scheduler := self._optimizer.scheduler) is None or isinstance(scheduler, ReduceLROnPlateau):
+            return self.initial, scheduler is None
+        start = self._last_version if self._last_version.position <= position else self.initial
+        self.restore_version(start)
+        with self._isolate_scheduler():
+            generator_states = self._encode_generator_states()
+            try:
+                self._take_steps(start.position, position)
+            except ValueError as error:
+                raise InvalidInputError(
+                    f"the schedule must extend beyond the {position} updates of the stored state: {error}"
+                ) from error
+            except (AttributeError, LookupError, TypeError):  # It reads a value that only a step sets.
+                return self.initial, False
+            is_deterministic = self._encode_generator_states() == generator_states
+        version = ScheduleVersion(position, self._attributes.capture(), self._encode_settings())
+        if is_deterministic:
+            self._last_version = version
+        return version, is_deterministic
+
+    def depends_on(self, attributes: StoredAttributes, position: int) -> bool:
+        """Return whether the scheduler takes other steps with `attributes`, such as a stored loss."""
+        if self._optimizer.scheduler is None or not attributes.values:
+            return False
+        results = []
+        for initial in (StoredAttributes(), attributes):
+            self.restore_version(self.initial)
+            self._attributes.restore(initial)
+            with self._isolate_scheduler():
+                for _ in range(min(position, _MAX_COMPARED_STEP_COUNT)):
+                    self._optimizer.advance_scheduler(0.0)
+            results.append(self._encode_settings())
+        return results[0] != results[1]
+
+    @contextlib.contextmanager
+    def _isolate_scheduler(self) -> Iterator[None]:
+        with (
+            seed_generators(0, self._generators),
+            SubstitutedInputs(0, 0).intercept(),
+            suppress_output(),
+            self._attributes.track_reads(),
+        ):
+            yield
+
+    def _take_steps(self, start: int, stop: int) -> None:
+        """Most schedulers derive each rate from the previous one, so they must take every step."""
+        scheduler, skipped_count = self._optimizer.scheduler, stop - start - 1
+        if type(scheduler) is LambdaLR and skipped_count > 0:
+            initial, nodes = self._attributes.capture(), self._attributes.graph.nodes.values()
+            descriptions = self._attributes.describe_values(nodes)
+            for function in dict.fromkeys(scheduler.lr_lambdas):
+                for index in range(skipped_count):
+                    function(scheduler.last_epoch + 1 + index)
+            if self._attributes.describe_values(nodes) == descriptions:  # The functions keep no state.
+                scheduler.last_epoch += skipped_count
+                scheduler._step_count += skipped_count
+                start += skipped_count
+            else:
+                self._attributes.restore(initial)
+        for _ in range(start, stop):
+            self._optimizer.advance_scheduler(0.0)
+
+    def _encode_generator_states(self) -> bytes:
+        generators = (torch.default_generator, *(generator for _, generator in self._generators))
+        return pickle.dumps([random.getstate(), np.random.get_state(), *map(get_generator_state, generators)])

@@ -1,0 +1,190 @@
+"""What differs between two newly built revisions takes effect, and everything else continues."""
+
+import pytest
+import torch
+from msgspec.structs import replace
+
+from livestage.compute.executor import TorchStageExecutor
+from livestage.compute.manifest import build_manifest, build_revised_manifest
+from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.job import LegacyRevision
+from livestage.protocol.revisions import apply_revision, create_revision, describe_changes
+from tests.compute.composed import create_batch
+from tests.compute.pipeline import LocalPipeline
+from tests.compute.revisions import PlainTraining, create_configured_job, update_pipeline
+from tests.compute.settings_models import SCHEDULERS, Dropping, Tied
+
+BATCHES = [create_batch(seed) for seed in range(8)]
+FIRST_BATCHES, LATER_BATCHES = BATCHES[:4], BATCHES[4:]
+
+
+def run_steps(batches, *runs):
+    for batch in batches:
+        for run in runs:
+            run.run_step(batch)
+
+
+def start_runs(directory, **options):
+    pipeline = LocalPipeline(create_configured_job(**options))
+    plain = PlainTraining(pipeline.job, pipeline.load_weights(directory))
+    run_steps(FIRST_BATCHES, pipeline, plain)
+    return pipeline, plain
+
+
+def start_successor(directory, pipeline, stage_count=2, seed=0, **options):
+    path = pipeline.export(directory / "full.safetensors", full_state=True)
+    job = create_configured_job(stage_count=stage_count, **pipeline.job.options | options)
+    successor = LocalPipeline(replace(job, initial_snapshot=str(path), seed=seed))
+    successor.step = pipeline.step
+    return successor
+
+
+def assert_same_bits(first, second, directory):
+    torch.testing.assert_close(first.load_weights(directory), second.load_weights(directory), rtol=0, atol=0)
+
+
+@pytest.mark.parametrize("is_legacy", [False, True])
+@pytest.mark.parametrize(
+    ("optimizer", "scheduler"),
+    [
+        *(("adamw", name) for name in ("resumed", "swa", "sequential", "random", "feedback", "plateau")),
+        *(("decaying", name) for name in ("none", "step")),
+        ("wrapped", "none"),
+    ],
+)
+def test_revision_without_a_difference_changes_no_bit(tmp_path, optimizer, scheduler, is_legacy):
+    job = create_configured_job(optimizer=optimizer, scheduler=scheduler, is_legacy=is_legacy)
+    if is_legacy:  # Such a revision does not store the loss's counters.
+        job = replace(job, options=job.options | {"weighs_loss": False})
+    updated, undisturbed = LocalPipeline(job), LocalPipeline(job)
+    run_steps(FIRST_BATCHES, updated, undisturbed)
+    for number, batch in enumerate(LATER_BATCHES, 1):
+        update_pipeline(updated, number, LegacyRevision(0, {}))
+        run_steps([batch], updated, undisturbed)
+    assert_same_bits(updated, undisturbed, tmp_path)
+
+
+@pytest.mark.parametrize("kind", ["update", "successor", "split", "legacy update", "legacy successor"])
+@pytest.mark.parametrize(
+    ("options", "changes"),
+    [
+        ({"scheduler": "swa"}, {"gamma": 0.01}),
+        ({"scheduler": "piecewise"}, {"scale": 0.1}),
+        ({"scheduler": "lambda"}, {"gamma": 0.9}),
+        ({"scheduler": "closure"}, {"gamma": 0.9}),
+        ({"scheduler": "resumed"}, {"rate": 0.05}),
+        ({}, {"scheduler": "sequential"}),
+        ({"optimizer": "sgd"}, {"scheduler": "step"}),
+        ({"optimizer": "tensor_rate", "scheduler": "step"}, {"scheduler": "none"}),
+    ],
+)
+def test_new_settings_take_effect(tmp_path, options, changes, kind):
+    is_legacy = kind.startswith("legacy")
+    pipeline, plain = start_runs(tmp_path, is_legacy=is_legacy, weighs_loss=not is_legacy, **options)
+    if kind.endswith("update"):
+        update_pipeline(pipeline, **changes)
+    else:
+        pipeline = start_successor(tmp_path, pipeline, 1 if kind == "split" else 2, **changes)
+    plain.replace_optimizer(**changes)
+    run_steps(LATER_BATCHES, pipeline, plain)
+    plain.assert_same_weights(pipeline, tmp_path)
+
+
+@pytest.mark.parametrize("optimizer", ["wrapped", "decaying", "growing"])
+def test_running_rate_continues_while_the_weight_decay_changes(tmp_path, optimizer):
+    pipeline, plain = start_runs(tmp_path, optimizer=optimizer)
+    update_pipeline(pipeline, decay=0.5)
+    groups = getattr(plain.optimizer, "optimizer", plain.optimizer).param_groups
+    for group in groups[:1] if optimizer == "growing" else groups:
+        group["weight_decay"] = 0.5
+    run_steps(LATER_BATCHES, pipeline, plain)
+    plain.assert_same_weights(pipeline, tmp_path)
+
+
+@pytest.mark.parametrize("kind", ["update", "legacy update", "seed", "split"])
+def test_constant_buffer_and_initial_number_change_but_random_and_trained_buffers_continue(tmp_path, kind):
+    is_legacy = kind == "legacy update"
+    pipeline, plain = start_runs(tmp_path, has_buffers=True, is_legacy=is_legacy, weighs_loss=False)
+    changes = {"gain": 2.0, "temperature": 3.0}
+    if kind.endswith("update"):
+        legacy = LegacyRevision(0, {"gain": [], "temperature": []})
+        update_pipeline(pipeline, legacy_revision=legacy, **changes)
+    else:
+        pipeline = start_successor(tmp_path, pipeline, *((2, 1) if kind == "seed" else (1, 0)), **changes)
+    plain.module[2].gain.fill_(2)
+    plain.module[2].temperature = 3.0
+    run_steps(LATER_BATCHES, pipeline, plain)
+    plain.assert_same_weights(pipeline, tmp_path)
+
+
+def test_rollback_to_an_earlier_revision_keeps_the_current_settings(tmp_path):
+    pipeline, plain = start_runs(tmp_path, scheduler="closure")
+    images = [executor.capture() for executor in pipeline.executors]
+    update_pipeline(pipeline, gamma=0.9)
+    run_steps(LATER_BATCHES, pipeline)
+    for executor, image in zip(pipeline.executors, images, strict=True):
+        executor.load(image)
+    plain.replace_optimizer(gamma=0.9)
+    run_steps(LATER_BATCHES, pipeline, plain)
+    plain.assert_same_weights(pipeline, tmp_path)
+
+
+@pytest.mark.parametrize("scheduler", SCHEDULERS)
+def test_successor_without_a_difference_has_the_same_state(tmp_path, scheduler):
+    pipeline, _ = start_runs(tmp_path, optimizer="decaying", scheduler=scheduler)
+    assert_same_bits(successor := start_successor(tmp_path, pipeline), pipeline, tmp_path)
+    run_steps(LATER_BATCHES, pipeline, successor)
+    assert_same_bits(successor, pipeline, tmp_path)
+
+
+@pytest.mark.parametrize("is_legacy", [False, True])
+def test_attributes_move_with_a_layer_that_has_no_tensor(tmp_path, is_legacy):
+    pipeline, _ = start_runs(tmp_path, boundaries=[3], is_legacy=is_legacy, weighs_loss=not is_legacy)
+    successor = start_successor(tmp_path, pipeline, boundaries=[2])
+    run_steps(LATER_BATCHES, pipeline, successor)
+    assert_same_bits(successor, pipeline, tmp_path)
+
+
+def test_added_group_cannot_move_to_another_split(tmp_path):
+    pipeline, _ = start_runs(tmp_path, optimizer="growing")
+    with pytest.raises(InvalidInputError, match="steps have added a parameter group"):
+        start_successor(tmp_path, pipeline, stage_count=1)
+
+
+def test_update_ties_parameters_that_shared_memory_across_stages(tmp_path):
+    pipeline = LocalPipeline(create_configured_job(Tied, is_legacy=True, tie="data", weighs_loss=False))
+    run_steps(FIRST_BATCHES, pipeline)
+    weights = pipeline.load_weights(tmp_path)
+    assert not torch.equal(weights["0.weight"], weights["4.weight"])
+    update_pipeline(pipeline, tie="parameter", rate=0.0)
+    run_steps(LATER_BATCHES, pipeline)
+    torch.testing.assert_close(pipeline.load_weights(tmp_path), weights | {"4.weight": weights["0.weight"]})
+
+
+def test_update_turns_on_the_training_mode():
+    pipeline = LocalPipeline(create_configured_job(Dropping, is_legacy=True))
+    run_steps(FIRST_BATCHES, pipeline)
+    assert not pipeline.executors[1].module[-1].training
+    pipeline.job = replace(pipeline.job, training_mode=True)
+    update_pipeline(pipeline, legacy_revision=LegacyRevision(0, {}))
+    run_steps(LATER_BATCHES, pipeline)
+    assert pipeline.executors[1].module[-1].training
+
+
+def test_update_gives_a_successor_of_version_0_1_the_rate_of_its_job_file(tmp_path):
+    predecessor, _ = start_runs(tmp_path, is_legacy=True)
+    job = create_configured_job(rate=0.5)
+    executor = TorchStageExecutor(job, 0, revision_number=1, legacy_revision=LegacyRevision(0, {}))
+    executor.load(predecessor.executors[0].capture())
+    assert [group["lr"] for group in executor.built.state.optimizer.groups] == [0.5, 0.5]
+
+
+def test_revisions_carry_the_options_of_the_last_legacy_one():
+    job = create_configured_job(rate=0.1)
+    initial = replace(build_manifest(job), config=create_configured_job(is_legacy=True, rate=0.1))
+    first = build_revised_manifest(initial, job)
+    assert first.legacy_revision == LegacyRevision(0, {})
+    assert not any("legacy" in line for line in describe_changes(initial, first))
+    second = build_revised_manifest(first, create_configured_job(gain=2.0))
+    stored = apply_revision(initial, create_revision(initial, second))
+    assert stored.legacy_revision == LegacyRevision(0, {"gain": [], "rate": [0.1]})
