@@ -463,6 +463,27 @@ OPTIMIZERS = {
     "two": TwoOptimizers,
     "relative": RelativeStepOptimizer,
 }
+
+
+class RestartingScheduler(lr_scheduler.LRScheduler):
+    def get_lr(self):
+        for values in self.optimizer.state.values() if self.last_epoch % 2 else ():
+            if isinstance(values, dict) and "exp_avg" in values:
+                values["exp_avg"].zero_()
+        return self.base_lrs
+
+
+def create_observing_scheduler(optimizer):
+    """Its rate follows the number of updates that the optimizer has counted."""
+
+    def get_ratio(_):
+        steps = [item.get("step", 0) for item in optimizer.state.values() if isinstance(item, dict)]
+        return 1 / (1 + float(max(steps, default=0)))
+
+    return lr_scheduler.LambdaLR(optimizer, get_ratio)
+
+
+OBSERVING_SCHEDULERS = {"restarting": RestartingScheduler, "observing": create_observing_scheduler}
 SCHEDULERS = {
     "none": lambda optimizer: None,
     "warmup": lambda optimizer: lr_scheduler.LambdaLR(optimizer, lambda step: min(1, (step + 1) / 4)),

@@ -57,7 +57,7 @@ class Composed(PipelineModel):
         return components.OPTIMIZERS[self.optimizer](module.parameters())
 
     def create_scheduler(self, optimizer):
-        return components.SCHEDULERS[self.scheduler](optimizer)
+        return (components.SCHEDULERS | components.OBSERVING_SCHEDULERS)[self.scheduler](optimizer)
 
 
 def create_job(model=Composed, stage_count=3, microbatch_count=4, max_gradient_norm=None, **options):

@@ -55,6 +55,19 @@ def test_modified_adamw_equals_the_unsplit_model(tmp_path, optimizer, scheduler)
     assert_equals_unsplit(pipeline, BATCHES, tmp_path)
 
 
+@pytest.mark.parametrize("scheduler", components.OBSERVING_SCHEDULERS)
+def test_scheduler_sees_the_update_of_adamw(tmp_path, scheduler):
+    pipeline = start_pipeline(create_job(optimizer="adamw", scheduler=scheduler))
+    assert_equals_unsplit(pipeline, BATCHES, tmp_path)
+    assert_restarts_keep_the_bits(pipeline.job, BATCHES, tmp_path)
+
+
+@pytest.mark.parametrize("scheduler", ["warmup", "cycle", "chained", "plateau"])
+def test_stock_scheduler_keeps_the_native_update(scheduler):
+    pipeline = LocalPipeline(create_job(optimizer="adamw", scheduler=scheduler))
+    assert all(executor.built.state.has_fixed_layout for executor in pipeline.executors)
+
+
 def test_global_optimizer_hook_runs(tmp_path):
     def clamp_weights(optimizer, arguments, options):
         for parameter in optimizer.param_groups[0]["params"]:

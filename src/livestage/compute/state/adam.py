@@ -3,8 +3,10 @@
 The division of an update into ranges and threads does not change the bits.
 """
 
+import gc
 import math
 import sys
+import types
 from collections import defaultdict
 from collections.abc import Mapping
 from typing import Any, NamedTuple
@@ -57,6 +59,28 @@ def is_plain_step(optimizer: torch.optim.Optimizer) -> bool:
         and all(map(_is_pytorch_function, methods))
         and len(set(parameters)) == len(parameters)
     )
+
+
+def can_schedule_see_update(scheduler: object) -> bool:
+    """Return whether a scheduler's own code can reach an optimizer or a parameter.
+
+    The native update runs after the scheduler's step, and keeps its state out of `optimizer.state`.
+    """
+    pending, visited = [scheduler], {}
+    while pending:
+        if id(value := pending.pop()) in visited or isinstance(value, type | types.ModuleType):
+            continue
+        visited[id(value)] = value
+        if isinstance(value, torch.optim.Optimizer | nn.Parameter):
+            return True
+        if type(value).__module__ == torch.optim.lr_scheduler.__name__:
+            pending += [item for name, item in vars(value).items() if name != "optimizer"]
+        elif isinstance(value, types.FunctionType):
+            pending += [value.__closure__, value.__defaults__, value.__kwdefaults__, vars(value)]
+            pending += map(value.__globals__.get, value.__code__.co_names)
+        else:
+            pending += gc.get_referents(value)
+    return False
 
 
 def _is_pytorch_function(function: object) -> bool:

@@ -16,6 +16,7 @@ from livestage.compute.state.adam import (
     BlockwiseAdam,
     Gradients,
     ImageUpdate,
+    can_schedule_see_update,
     create_adam_entries,
     is_blockwise_adam,
     is_plain_step,
@@ -149,6 +150,7 @@ class StageState:
             (optimizer := self.optimizer.optimizer) is not None
             and is_blockwise_adam(optimizer)
             and self._is_plain_step()
+            and not (config.has_compute_fixes and can_schedule_see_update(self.optimizer.scheduler))
         ):
             groups = [
                 {
