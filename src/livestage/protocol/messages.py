@@ -146,6 +146,8 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     rollback: RollbackReport | None = None
     uptime_s: Annotated[float, Meta(ge=0)] = 0.0
     """Since the process started. 0 once it has a view, since only its registration needs it."""
+    compute_version: int = 0
+    """The highest that the sender can read."""
 
 
 class Vote(Message, frozen=True):

@@ -36,6 +36,8 @@ class CoordinatorHeartbeat(Message, frozen=True, kw_only=True):
     """How many workers the sender hears."""
     disk_problem_count: int
     last_disk_problem: str
+    compute_version: int = 0
+    """The highest that the sender can read."""
 
 
 class TrimRequest(Message, frozen=True):
