@@ -1,5 +1,7 @@
 """Reads confirm the leader's term, on the simulator."""
 
+import pytest
+
 from livestage.coordinator.errors import NotLeaderError, UnavailableError
 from livestage.protocol.replication import ConfirmTerm, TermConfirmed
 from tests.coordinator.calls import call_method, get_followers, wait_until
@@ -36,7 +38,19 @@ def test_majority_confirms_a_term_despite_lost_messages_and_a_dead_coordinator()
         assert isinstance(call_method(simulation, "confirm_with_majority"), UnavailableError)
 
 
-def test_majority_refuses_a_deposed_leader_whose_term_a_restored_store_confirms() -> None:
+@pytest.mark.parametrize(
+    "request_arguments",
+    [
+        ("confirm_with_majority",),
+        ("confirm_leadership",),
+        ("get_producer_sequence", "p0"),
+        ("submit_batch", "new", 2, b"", 1),
+    ],
+    ids=lambda arguments: arguments[0],
+)
+def test_majority_refuses_a_deposed_leader_whose_term_a_restored_store_confirms(
+    request_arguments: tuple[object, ...],
+) -> None:
     with (
         create_simulation(1, Settings(server_count=9)) as simulation,
         create_forgetful_store(simulation) as store,
@@ -57,6 +71,18 @@ def test_majority_refuses_a_deposed_leader_whose_term_a_restored_store_confirms(
         wait_until(simulation, lambda: any(node.process.machine.is_leader for node in followers))
         store.restore_backup(backup)
         cluster.store.unreachable_from[:] = [node.name for node in followers]
-        assert call_method(simulation, "confirm_leadership", node=leader) is None
-        result = call_method(simulation, "confirm_with_majority", node=leader)
+        result = call_method(simulation, *request_arguments, node=leader)
         assert isinstance(result, NotLeaderError | UnavailableError)
+
+
+def test_members_of_a_stage_confirm_the_commits_without_a_majority() -> None:
+    with create_simulation(1, Settings(server_count=9)) as simulation:
+        simulation.warm_up()
+        cluster = simulation.cluster
+        for node in [*get_followers(simulation), cluster.get_holders(0)[0]]:
+            cluster.kill_node(node)
+        simulation.scheduler.run_for(3)
+        assert call_method(simulation, "confirm_leadership") is None
+        assert isinstance(call_method(simulation, "get_producer_sequence", "p0"), UnavailableError)
+        cluster.kill_node(cluster.get_holders(1)[0])
+        assert isinstance(call_method(simulation, "confirm_leadership"), UnavailableError)

@@ -1,7 +1,7 @@
 """Operator actions that make coordinators or the store forget: empty disks, old images and old backups.
 
 `python -m tests.simulation.rollbacks sweep FIRST_SEED SEED_COUNT --profile rollback` runs them among faults.
-`--profile boot_order` starts a stopped fleet from a mix of such disks.
+`--profile boot_order` starts a stopped fleet from a mix of such disks, and `store_damage` flips stored bits.
 """
 
 import contextlib
@@ -12,6 +12,7 @@ import pytest
 from msgspec.structs import replace
 
 from livestage.coordinator import schema
+from livestage.coordinator.consensus.integrity import is_store_intact
 from livestage.coordinator.consensus.store_copy import StoreCopy, Verdict
 from livestage.protocol.messages import Heartbeat
 from livestage.protocol.metadata import Transaction
@@ -214,7 +215,7 @@ def report_false_witness(simulation: Simulation, worker: str) -> LinkFault:
 def run_boot_order(simulation: Simulation) -> None:
     """All nodes lose power, and boot in a random order from current, old and empty disks.
 
-    Only orders whose first nodes are a whole old or empty fleet are left out, since no rule can tell.
+    Only orders whose first nodes are a whole old or empty fleet are left to `test_random_histories.py`.
     """
     cluster, generator, scheduler = simulation.cluster, simulation.random, simulation.scheduler
     nodes, stage_count = cluster.coordinators + cluster.workers, simulation.settings.shape.stage_count
@@ -289,9 +290,39 @@ def run_store_loss_in_coordinator_changes(simulation: Simulation) -> None:
         profiles.run_coordinator_changes(simulation)
 
 
+def run_store_damage(simulation: Simulation) -> None:
+    """Bits of the store's values flip among faults, and none reaches a coordinator's copy."""
+    cluster, generator = simulation.cluster, simulation.random
+    intact_values: dict[bytes, bytes] = {}
+
+    def record_with_intact_lineage(sender: str, transaction: Transaction) -> None:
+        """The checker reads the lineage that `transaction` overwrites."""
+        values, key = cluster.store.values, schema.TRANSACTION_KEY
+        while key in transaction.puts and values.get(key) in intact_values:
+            values[key] = intact_values.pop(values[key])
+        record_transaction(sender, transaction)
+
+    with create_forgetful_store(simulation):
+        record_transaction, cluster.store.on_apply = cluster.store.on_apply, record_with_intact_lineage
+        simulation.warm_up()
+        for _ in range(generator.randint(1, 6)):
+            key = generator.choice(sorted(cluster.store.values.keys() - {schema.TERM_KEY}))
+            value = bytearray(cluster.store.values[key])
+            value[generator.randrange(len(value))] ^= 1 << generator.randrange(8)
+            intact_values[bytes(value)], cluster.store.values[key] = cluster.store.values[key], bytes(value)
+            cluster.kill_node(node := generator.choice(cluster.coordinators))
+            simulation.scheduler.call_later(generator.uniform(0, 4), cluster.start_node, node)
+            profiles.disturb_cluster(simulation, generator.uniform(0.1, 4))
+        profiles.heal_and_require_progress(simulation, "store_damage")
+        for node in cluster.coordinators:
+            if not is_store_intact(node.process.machine.node.copy.values):
+                raise Violation("P6", f"the copy of {node.name} has a damaged value")
+
+
 COORDINATORS_PROFILE = "coordinators_and_store_loss"
 profiles.PROFILES[COORDINATORS_PROFILE] = (0, run_store_loss_in_coordinator_changes)
 profiles.PROFILES["rollback"] = (0, run_rollbacks)
+profiles.PROFILES["store_damage"] = (0, run_store_damage)
 profiles.PROFILES["boot_order"] = (0, run_boot_order)
 
 if __name__ == "__main__":

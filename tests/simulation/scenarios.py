@@ -78,7 +78,8 @@ def run_with_slow_followers(simulation: Simulation) -> None:
     simulation.cluster.network.add_fault(
         LinkFault(matches=lambda message: isinstance(message, StoreBatch), loss_probability=1.0)
     )
-    simulation.require_progress("slow_disks")
+    for _ in range(3):  # The first commits can be of batches that were accepted before the fault.
+        simulation.require_progress("slow_disks")
 
 
 def run_deposed_leader_write(simulation: Simulation) -> None:

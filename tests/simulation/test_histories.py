@@ -35,11 +35,13 @@ class StoppedFleet:
         self._images, self._backups = {"empty": dict.fromkeys(nodes)}, {"empty": {}}
         self.save_images("old")
         simulation.require_progress("start")
+        for producer in simulation.producers:
+            producer.is_stopped = True
         stop_feed(simulation)
         simulation.scheduler.run_for(2)
         self.head = simulation.history.head
-        self.holders = [cluster.get_holders(stage) for stage in (0, 1)]
-        self.spares = [node for node in cluster.workers if node not in self.holders[0] + self.holders[1]]
+        self.holders = [cluster.get_holders(stage) for stage in range(simulation.settings.shape.stage_count)]
+        self.spares = [node for node in cluster.workers if not any(node in nodes for nodes in self.holders)]
         self.stop_nodes(nodes)
         self.save_images("current")
         cluster.store.on_apply = lambda name, transaction: None  # The checkers assume one history.
@@ -54,13 +56,15 @@ class StoppedFleet:
         for node in nodes:
             self.cluster.kill_node(node, is_power_loss=True)
 
-    def boot_nodes(self, nodes: Sequence[Node], image: str, restores_store: bool = False) -> None:
+    def boot_nodes(
+        self, nodes: Sequence[Node], image: str, restores_store: bool = False, duration_s: float = 3
+    ) -> None:
         if restores_store:
             self.cluster.store.values = dict(self._backups[image])
         for node in nodes:
             self.cluster.replace_disk(node, (disk := self._images[image][node]) and disk.copy_durable())
             self.cluster.start_node(node)
-        self.simulation.scheduler.run_for(3)
+        self.simulation.scheduler.run_for(duration_s)
 
     def list_machines(self) -> list[Coordinator]:
         return [node.process.machine for node in self.cluster.coordinators if node.process]
@@ -89,6 +93,14 @@ class StoppedFleet:
     def get_leader(self) -> Node:
         wait_until(self.simulation, self.get_status)
         return self.cluster.get_node(self.get_status().leader)
+
+    def run_elections(self, election_count: int) -> None:
+        for _ in range(election_count):
+            leader = self.get_leader().process.machine.node
+            leader.election.release_term()
+            leader.send_heartbeats()
+        self.get_leader()
+        self.simulation.scheduler.run_for(2)
 
     def fork_history(self, image: str) -> Node:
         """Start a second history from `image`, then all other nodes. Return the first one's coordinator."""

@@ -125,6 +125,8 @@ def test_fleet_restarts_after_the_log_is_trimmed() -> None:
     ) as simulation:
         simulation.warm_up()
         simulation.scheduler.run_for(35)
+        log = simulation.cluster.get_leader().process.machine.node.log
+        assert simulation.scheduler.run_until(lambda: log.last_step == simulation.history.head, 1, 0.001)
         Operations(simulation).perform_log_trim()
         simulation.scheduler.run_for(1)
         assert simulation.cluster.get_leader().process.machine.get_first_log_step() > 1

@@ -2,11 +2,18 @@
 
 import math
 from collections.abc import Callable, Sequence
+from functools import partial
 from typing import TypeVar
 
 from livestage.coordinator.consensus.election import STORE_TIMEOUT_S
 from livestage.coordinator.context import TICK_INTERVAL_S, Context
-from livestage.coordinator.errors import BackpressureError, NotLeaderError, ResultCallback, UnavailableError
+from livestage.coordinator.errors import (
+    BackpressureError,
+    NotLeaderError,
+    ResultCallback,
+    SequenceConflictError,
+    UnavailableError,
+)
 from livestage.coordinator.health import assess_cluster, find_longest_recurring_interval, list_conditions
 from livestage.coordinator.leader import drains
 from livestage.coordinator.leader.commands import CommandRequest, add_command_once
@@ -176,26 +183,28 @@ class Coordinator:
                 raise InvalidInputError(
                     f"sequence is {sequence} and row_count is {row_count}, expected at least 1"
                 )
-            leader.sequencer.submit_batch(producer, sequence, memoryview(payload), row_count, done)
+
+            def respond(result: int | LivestageError) -> None:
+                if isinstance(result, SequenceConflictError):  # It names the last sequence number.
+                    self._confirm_term(leader, lambda error: done(error or result))
+                else:
+                    done(result)
+
+            leader.sequencer.submit_batch(producer, sequence, memoryview(payload), row_count, respond)
 
         self._run_request(submit, callback)
 
     def get_producer_sequence(self, producer: str, callback: ResultCallback[int]) -> None:
         """Pass the last accepted sequence number of `producer`, or 0."""
 
-        def read_sequence(leader: Leader, done: ResultCallback[int]) -> None:
+        def read_sequence(leader: Leader) -> int:
             producers = leader.state.producers
-            leader.writer.confirm_term(
-                lambda: done(producers[producer].sequence if producer in producers else 0)
-            )
+            return producers[producer].sequence if producer in producers else 0
 
-        self._run_request(read_sequence, callback)
+        self._run_confirmed_request(read_sequence, callback)
 
     def get_predecessor_job_ids(self, callback: ResultCallback[tuple[str, ...]]) -> None:
-        def read_job_ids(leader: Leader, done: ResultCallback[tuple[str, ...]]) -> None:
-            leader.writer.confirm_term(lambda: done(leader.state.predecessor_job_ids))
-
-        self._run_request(read_job_ids, callback)
+        self._run_confirmed_request(lambda leader: leader.state.predecessor_job_ids, callback)
 
     def inherit_producers(self, inheritance: Inheritance, callback: ResultCallback[None]) -> None:
         def inherit(leader: Leader, done: ResultCallback[None]) -> None:
@@ -206,24 +215,12 @@ class Coordinator:
         self._run_request(inherit, callback)
 
     def confirm_leadership(self, callback: ResultCallback[None]) -> None:
-        """Answer once the store confirms the term. This leader then knows every commit before the call."""
-
-        def confirm_term(leader: Leader, done: ResultCallback[None]) -> None:
-            leader.writer.confirm_term(lambda: done(None))
-
-        self._run_request(confirm_term, callback)
+        """Answer once this leader is sure to know every commit before the call. That needs no majority."""
+        self._run_request(partial(self._confirm_term, is_stage_sufficient=True), callback)
 
     def confirm_with_majority(self, callback: ResultCallback[None]) -> None:
         """Answer once a majority of coordinators confirms the term, as a permission to stop a node needs."""
-
-        def confirm_term(leader: Leader, done: ResultCallback[None]) -> None:
-            term = leader.state.leadership.term
-            error = UnavailableError(f"no majority of coordinators confirms term {term}")
-            self.get_node().term_confirmer.request_confirmation(
-                term, lambda is_confirmed: done(None if is_confirmed else error)
-            )
-
-        self._run_request(confirm_term, callback)
+        self._run_request(self._confirm_with_nodes, callback)
 
     def choose_own_history(self, callback: ResultCallback[None]) -> None:
         """Abandon what this coordinator lacks. Answer once the store and its disk have that choice."""
@@ -523,22 +520,42 @@ class Coordinator:
     ) -> None:
         if self.node is None:
             on_error(UnavailableError(f"{self._context.name} is opening its log"))
-        elif not self.node.has_caught_up:
+        elif not self.node.has_caught_up or self.node.has_other_history:
             on_error(UnavailableError(self.node.find_refusal() or f"{self._context.name} is catching up"))
         else:
             request(self.node)
+
+    def _confirm_term(
+        self, leader: Leader, done: ResultCallback[None], is_stage_sufficient: bool = False
+    ) -> None:
+        """Ask the store, and then the nodes, since a store that was rolled back confirms an old term."""
+        leader.writer.confirm_term(lambda: self._confirm_with_nodes(leader, done, is_stage_sufficient))
+
+    def _confirm_with_nodes(
+        self, leader: Leader, done: ResultCallback[None], is_stage_sufficient: bool = False
+    ) -> None:
+        node, term = self.get_node(), leader.state.term
+
+        def handle_result(is_confirmed: bool) -> None:
+            names = ", ".join(node.peers.list_absent_peers()) or "the other coordinators"
+            message = (
+                f"no majority of coordinators confirms term {term}. Start {names}, or restore the network"
+            )
+            done(None if is_confirmed else UnavailableError(message))
+
+        node.term_confirmer.request_confirmation(term, is_stage_sufficient, handle_result)
 
     def _run_confirmed_request(self, request: Callable[[Leader], T], callback: ResultCallback[T]) -> None:
         """Confirm the term first, since a deposed leader could refuse what its successor has stored."""
 
         def confirm_term(leader: Leader, done: ResultCallback[T]) -> None:
-            def run_request() -> None:
+            def run_request(refusal: LivestageError | None) -> None:
                 try:
-                    done(request(leader))
+                    done(refusal or request(leader))
                 except LivestageError as error:
                     done(error)
 
-            leader.writer.confirm_term(run_request)
+            self._confirm_term(leader, run_request)
 
         self._run_request(confirm_term, callback)
 

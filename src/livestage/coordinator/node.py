@@ -71,7 +71,7 @@ class Node:
         )
         self.witnesses = Witnesses(context, self.peers, self.copy)
         self.start_gate = StartGate(context, self.peers, self.copy)
-        self.term_confirmer = TermConfirmer(context, self.peers)
+        self.term_confirmer = TermConfirmer(context, self.peers, self.copy)
         self._announcer = SetAnnouncer(context, self.peers, self.copy)
         self._local_log = LocalLog(
             context, file_system, self.peers, self.copy, verify_snapshot, disk.log, on_commit
@@ -85,7 +85,7 @@ class Node:
             self.peers,
             self.copy,
             lambda: self.log.last_step,
-            self._check_caught_up,
+            self._can_lead,
             self._start_term,
             self._end_term,
         )
@@ -95,6 +95,8 @@ class Node:
         self._replicated_store: ReplicatedStore | None = None
         self._foreign_peers: set[str] = set()
         """Those whose logs may be of another history."""
+        self._abandoned_step: int | None = None
+        """The missing step without which an operator has told this process to lead."""
         self._revoked: tuple[str, ...] = ()
         self._connected_time = 0.0
         self._yield_time = -YIELD_INTERVAL_S
@@ -102,6 +104,11 @@ class Node:
             context.report_disk_problem(problem)
         self._set_revoked(self.copy.get_state().settings.revoked)
         self.election.handle_tick()
+
+    @property
+    def has_other_history(self) -> bool:
+        """Whether the log has commits that are not the job's, and so must not be served."""
+        return self.copy.is_abandoned or self._local_log.verifier.is_log_forked()
 
     def handle_tick(self) -> None:
         self._set_revoked(self.copy.get_state().settings.revoked)
@@ -181,14 +188,14 @@ class Node:
         is_starting_term = self._replicated_store is not None and self.leader is None
         if is_starting_term and absent_peers and not self.peers.count_workers():
             return f"a new leader needs every coordinator or one worker. Start {absent_peers}"
-        if self.copy.is_abandoned:
+        if self.has_other_history:
             return (
                 f"{self._context.name} has a history that the operator did not choose. Stop it, rename its "
                 "data_directory, start it, and pass the renamed directory to `livestage history carry-over`"
             )
         if not self.election.has_read_store:
             return None
-        if self.election.leader is None and (gap := self._describe_gap()) is not None:
+        if (gap := self._describe_blocking_gap()) is not None:
             remedy = f"Start {absent_peers} with its disk"
             if not absent_peers:
                 remedy = "Keep a copy of the present disks, restore the newest ones"
@@ -208,7 +215,7 @@ class Node:
 
     def summarize_history(self) -> HistorySummary:
         state = self.copy.get_state()
-        is_blocked = self.election.leader is None and self._describe_gap() is not None
+        is_blocked = self._describe_blocking_gap() is not None
         return HistorySummary(
             coordinator=self._context.name,
             position=self.copy.position,
@@ -237,6 +244,11 @@ class Node:
             raise InvalidInputError(
                 f"coordinator = {name!r}: {other} leads or has more of its history; choose it"
             )
+        step = self._local_log.verifier.find_missing_step()
+        if election.leader is None and step not in (None, self._abandoned_step):
+            self._abandoned_step, self.start_gate.is_overridden = step, True
+            message = f"an operator let {name} lead, although no live coordinator has step {step}"
+            self._context.report_incident("history_chosen", message)
         if witnesses := self.witnesses.list_conflicting_witnesses():
             self.start_gate.is_overridden = True
         if self.copy.abandon_witnesses(witnesses):
@@ -284,8 +296,29 @@ class Node:
             return f"a log has step {log_step}, but {self._context.name} has head {state.head}"
         return None
 
+    def _describe_missing_step(self) -> str | None:
+        """Describe what the copy of the store has, and the log and queue of no live coordinator."""
+        if (step := self._local_log.verifier.find_missing_step()) in (None, self._abandoned_step):
+            return None
+        tail = self.copy.get_state().tail
+        return f"the metadata store has tail {tail}, but no live coordinator has step {step} on its disk"
+
+    def _describe_blocking_gap(self) -> str | None:
+        if self.election.leader is not None:
+            return None
+        is_candidate = self.has_caught_up and self.peers.has_majority()
+        return self._describe_gap() or (self._describe_missing_step() if is_candidate else None)
+
+    def _can_lead(self) -> bool:
+        """The store refills an empty disk's copy, so the copy alone does not show that the data is there."""
+        return self._check_caught_up() and self._describe_missing_step() is None
+
     def _check_caught_up(self) -> bool:
         """Return whether the copy has all that took effect, as far as this process can know."""
+        if self._local_log.verifier.is_log_forked():
+            self.has_caught_up = False
+            self.election.step_down()
+            return False
         if not self.election.has_read_store or self._describe_gap() is not None:
             return False
         if not self.has_caught_up and self.start_gate.has_sufficient_reports():
@@ -353,9 +386,11 @@ class Node:
         match message:
             case messages.Heartbeat():
                 self._handle_worker_heartbeat(sender, message)
+            case replication.TermConfirmed():
+                self.term_confirmer.handle_confirmation(sender, message)
             case messages.Vote() if self.leader is not None:
                 self.leader.handle_vote(sender, message)
-            case messages.CommitRequest() if self.has_caught_up:
+            case messages.CommitRequest() if self.has_caught_up and not self.has_other_history:
                 self._local_log.server.handle_commit_request(sender, message)
 
     def _handle_worker_heartbeat(self, sender: str, heartbeat: messages.Heartbeat) -> None:

@@ -25,6 +25,10 @@ def delete_pending_batch(file_system: FileSystem, step: int, batch_digest: bytes
     file_system.delete(_get_path(step, batch_digest))
 
 
+def parse_batch_step(path: str) -> int:
+    return int(path.removeprefix(f"{PENDING_DIRECTORY}/").partition("-")[0])
+
+
 def list_pending_batches(file_system: FileSystem) -> list[tuple[int, bytes, str]]:
     """Return the step, the expected digest and the path of each file."""
     matches = filter(None, map(_FILE_NAME.fullmatch, file_system.list_directory(PENDING_DIRECTORY)))

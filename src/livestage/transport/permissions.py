@@ -14,7 +14,8 @@ _COORDINATOR_ONLY_TYPES = frozenset(
 
 PERMITTED_TYPES: dict[CertificateRole, frozenset[type[Message]]] = {
     CertificateRole.COORDINATOR: _COORDINATOR_ONLY_TYPES | {messages.ReadRequest, messages.ReadResponse},
-    CertificateRole.WORKER: frozenset(list_message_types()) - _COORDINATOR_ONLY_TYPES,
+    CertificateRole.WORKER: (frozenset(list_message_types()) - _COORDINATOR_ONLY_TYPES)
+    | {replication.TermConfirmed},
     CertificateRole.OPERATOR: frozenset(
         {
             messages.PinRequest,

@@ -21,7 +21,13 @@ from livestage.protocol.job import JobManifest
 from livestage.protocol.messages import NO_VERSION, Heartbeat, ReadRequest, Role, View
 from livestage.protocol.nodes import WorkerConfig
 from livestage.protocol.records import Revision
-from livestage.protocol.replication import AnnounceCoordinators, DiscardWitness, StoreWitness
+from livestage.protocol.replication import (
+    AnnounceCoordinators,
+    ConfirmTerm,
+    DiscardWitness,
+    StoreWitness,
+    TermConfirmed,
+)
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.protocol.witness import Witness
 from livestage.storage.worker_disk import StageFiles, claim_stage_files, delete_incomplete_files
@@ -112,6 +118,9 @@ class WorkerMachine:
                     self._witnesses.store_witness(message.witness, sender if message.is_awaited else None)
                 elif isinstance(message, DiscardWitness):
                     self._leave_history(sender, message)
+                elif isinstance(message, ConfirmTerm):
+                    if self.view is not None and self.view.term == message.term:
+                        self._outbox.send(sender, TermConfirmed(message))
                 elif isinstance(message, AnnounceCoordinators):
                     self._handle_announcement(sender, message)
                 elif self.session is not None:

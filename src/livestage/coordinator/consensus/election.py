@@ -43,7 +43,7 @@ class Election:
         peers: Peers,
         copy: StoreCopy,
         get_log_step: Callable[[], int],
-        is_caught_up: Callable[[], bool],
+        can_lead: Callable[[], bool],
         on_elected: Callable[[Leadership], None],
         on_deposed: Callable[[], None],
     ) -> None:
@@ -52,7 +52,7 @@ class Election:
         self._peers = peers
         self._copy = copy
         self._get_log_step = get_log_step
-        self._is_caught_up = is_caught_up
+        self._can_lead = can_lead
         self._on_elected = on_elected
         self._on_deposed = on_deposed
         self.term = copy.leadership.term
@@ -111,6 +111,8 @@ class Election:
             self.leader = sender
             self._lease_count = max(self._lease_count, heartbeat.lease_count)
             self._activity_time = self._heartbeat_time = self._context.get_time()
+            # The leader has just renewed its term, so this copy counts even if its own reads never return.
+            self.has_read_store |= heartbeat.copy_position == self._copy.position
         elif heartbeat.released_term == self.term > 0:
             self.leader, self._is_vacant = None, True
             self._poll_store()
@@ -245,12 +247,7 @@ class Election:
         if self._context.get_time() - self._activity_time < timeout_s:
             return
         self.leader = None
-        if (
-            had_majority
-            and self.is_candidate
-            and self._is_caught_up()
-            and not self._has_peer_with_newer_copy()
-        ):
+        if had_majority and self.is_candidate and self._can_lead() and not self._has_peer_with_newer_copy():
             self._take_over(values)
 
     def _has_peer_with_newer_copy(self) -> bool:
@@ -287,7 +284,7 @@ class Election:
             self.observe_term(schema.decode_leadership(election_values).term)
             if stored.get(schema.TERM_KEY) != target[schema.TERM_KEY] or leadership.term != self.term:
                 return
-            if not (self.is_candidate and self._copy.adopt_values(stored) and self._is_caught_up()):
+            if not (self.is_candidate and self._copy.adopt_values(stored) and self._can_lead()):
                 self.released_term = self.term
                 return
             if _decode_position(values) != self._copy.position:

@@ -46,7 +46,7 @@ class StartGate:
             return False
         has_all_peers = len(self._peers.heartbeats) == len(self._context.peer_names)
         # The only witness of the last transaction can be a worker that boots a little later.
-        delay_s = (TIMEOUTS.trend_s, WORKER_TIMEOUT_S, 0.0)[has_most_members + has_all_peers]
+        delay_s = WORKER_TIMEOUT_S if has_most_members or has_all_peers else TIMEOUTS.trend_s
         now_time = self._context.get_time()
         self._opening_time = min(self._opening_time, now_time + delay_s)
         return now_time >= self._opening_time

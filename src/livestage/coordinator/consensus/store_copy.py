@@ -97,6 +97,10 @@ class StoreCopy:
     def contains(self, position: Position) -> bool:
         return self.lineage.contains(position, self.values)
 
+    def get_committed_step(self) -> int:
+        """Return the last step whose commit is known to have taken effect. Later ones can be lost."""
+        return max(self.confirmed.head, self.get_state().archived_step)
+
     def get_witnesses(self) -> tuple[Witness, ...]:
         return (self.confirmed,) if self.missing is None else (self.confirmed, self.missing)
 

@@ -5,6 +5,8 @@ include more than a majority:
 
 - A transaction takes effect when every coordinator has it, or a majority has it and a worker its witness.
   Non-voters are included, so this holds for both the old and the new voters of a change.
+- All coordinators can be restored together. So a transaction that a client is told of waits for a worker
+  even then, unless none is heard or none stores the witness within `WITNESS_TIMEOUT_S`.
 - A coordinator that has started counts when it has heard the workers (see `StartGate`), and lacks nothing
   that they witnessed.
 
@@ -26,7 +28,9 @@ from livestage.protocol.witness import Position, Witness, describe_witness
 WITNESS_COUNT = 8
 """How many workers get a witness that a transaction waits for. All others get one each second."""
 STRAGGLER_TIMEOUT_S = 0.02
-"""How long a transaction waits for the last live coordinators alone."""
+"""How long a transaction waits for the last live coordinators and its first worker alone."""
+WITNESS_TIMEOUT_S = 1.0
+"""Batches and commands must still be accepted while all workers are down, or cannot write."""
 
 
 class Witnesses:
@@ -42,6 +46,8 @@ class Witnesses:
         self._reported_positions: dict[str, Position] = {}
         """Of each node's last witness."""
         self._waiter: tuple[Witness, Callable[[], None]] | None = None
+        self._witness_deadline = 0.0
+        """Until then, the copies of all coordinators do not release the waiter."""
 
     def handle_report(self, node: str, witness: Witness) -> Verdict:
         """Take the witness that a worker or a coordinator has on its disk."""
@@ -104,20 +110,27 @@ class Witnesses:
     def wait_for_witness(self, witness: Witness, callback: Callable[[], None]) -> None:
         """Call `callback` when the transaction of `witness`, which a majority has, takes effect."""
         waiter = self._waiter = (witness, callback)
+        is_worker_awaited = witness.acknowledged_position == witness.position and self._peers.count_workers()
+        self._witness_deadline = self._context.get_time() + (WITNESS_TIMEOUT_S if is_worker_awaited else 0.0)
 
-        def send_witness() -> None:
+        def repeat_witness() -> None:
             if self._waiter is waiter:
-                environment, workers = self._context.environment, self._peers.list_workers()
-                for worker in environment.random.sample(workers, min(WITNESS_COUNT, len(workers))):
-                    # A worker that overwrote another history's witness would keep that history's state.
-                    if self._copy.contains(self._reported_positions.get(worker, Position())):
-                        environment.send(worker, StoreWitness(witness, is_awaited=True))
-                environment.call_later(TIMEOUTS.tick_s, send_witness)
+                self._send_witness(witness, WITNESS_COUNT)
+                self._context.environment.call_later(TIMEOUTS.tick_s, repeat_witness)
 
         self.release_waiter()
         if self._waiter is waiter:
             delay_s = 0.0 if self._peers.list_absent_peers() else STRAGGLER_TIMEOUT_S
-            self._context.environment.call_later(delay_s, send_witness)
+            if is_worker_awaited and delay_s:
+                self._send_witness(witness, 1)  # Each recipient answers with a heartbeat.
+            self._context.environment.call_later(delay_s, repeat_witness)
+
+    def _send_witness(self, witness: Witness, worker_count: int) -> None:
+        environment, workers = self._context.environment, self._peers.list_workers()
+        for worker in environment.random.sample(workers, min(worker_count, len(workers))):
+            # A worker that overwrote another history's witness would keep that history's state.
+            if self._copy.contains(self._reported_positions.get(worker, Position())):
+                environment.send(worker, StoreWitness(witness, is_awaited=True))
 
     def release_waiter(self) -> None:
         if self._waiter is None:
@@ -128,7 +141,10 @@ class Witnesses:
             for peer in self._peers.heartbeats.values()
         )
         if (
-            copy_count > len(self._context.peer_names)
+            (
+                copy_count > len(self._context.peer_names)
+                and self._context.get_time() >= self._witness_deadline
+            )
             or self._copy.confirmed == witness  # A worker has reported it.
             or (self._copy.lineage.is_new and schema.MEMBERSHIP_KEY not in self._copy.values)
         ):

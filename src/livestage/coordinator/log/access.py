@@ -60,6 +60,7 @@ class LogAccess:
         self.first_step = writer.first_step
         self.last_step = writer.last_step
         """The log is durable up to this step."""
+        self.last_hash = writer.last_hash
         self.head = writer.last_step
         """The last step whose record this coordinator has seen."""
         self.records: dict[int, CommitRecord] = {}
@@ -85,11 +86,12 @@ class LogAccess:
     def run_operation(self, operation: Callable[[LogWriter], T], callback: ResultCallback[T]) -> None:
         """Run `operation` on the one lane that uses the log's files."""
 
-        def run() -> tuple[T, int, int]:
-            return operation(self._writer), self._writer.first_step, self._writer.last_step
+        def run() -> tuple[T, int, int, bytes | None]:
+            writer = self._writer
+            return operation(writer), writer.first_step, writer.last_step, writer.last_hash
 
-        def handle_success(result: tuple[T, int, int]) -> None:
-            value, self.first_step, self.last_step = result
+        def handle_success(result: tuple[T, int, int, bytes | None]) -> None:
+            value, self.first_step, self.last_step, self.last_hash = result
             callback(value)
 
         def handle_error(error: Exception) -> None:

@@ -10,9 +10,11 @@ from livestage.coordinator.context import Context
 from livestage.coordinator.log.access import LogAccess, read_recent_records
 from livestage.coordinator.log.base_snapshot import BaseSnapshot, SnapshotVerifier
 from livestage.coordinator.log.batch_replica import BatchReplica
+from livestage.coordinator.log.mirror_keeper import MirrorKeeper
 from livestage.coordinator.log.object_server import ObjectServer
 from livestage.coordinator.log.pending_batches import PendingBatches
 from livestage.coordinator.log.replica import LogReplica
+from livestage.coordinator.log.verifier import LogVerifier
 from livestage.protocol.environment import FileSystem
 from livestage.protocol.job import JobManifest
 from livestage.protocol.messages import Message, ReadResponse, Role
@@ -20,7 +22,7 @@ from livestage.protocol.records import CommitRecord
 from livestage.protocol.replication import FetchBatch, StoreBatch
 from livestage.protocol.status import CoordinatorStatus
 from livestage.storage.log import LogWriter
-from livestage.storage.log_pending import load_pending_batches
+from livestage.storage.log_pending import load_pending_batches, parse_batch_step
 from livestage.transfer.reader import RangeReader
 
 MAX_NORMAL_LAG_S = 5.0
@@ -31,6 +33,7 @@ class LogContents(NamedTuple):
     writer: LogWriter
     recent_records: list[CommitRecord]
     pending_batches: list[tuple[int, bytes, memoryview]]
+    damaged_batch_steps: set[int]
 
 
 class _Target(NamedTuple):
@@ -46,7 +49,8 @@ def open_log(file_system: FileSystem, manifest: JobManifest) -> tuple[LogContent
     writer = LogWriter(file_system, manifest)
     batches, damaged_paths = load_pending_batches(file_system)
     problems = writer.problems + [f"{path} is torn or damaged" for path in damaged_paths]
-    return LogContents(writer, read_recent_records(writer), batches), problems
+    damaged_steps = set(map(parse_batch_step, damaged_paths))
+    return LogContents(writer, read_recent_records(writer), batches, damaged_steps), problems
 
 
 class LocalLog:
@@ -69,7 +73,19 @@ class LocalLog:
         self.pending = PendingBatches(context, file_system)
         self.pending.add_loaded(contents.pending_batches)
         self.base_snapshot = BaseSnapshot(context, file_system, self.access, self._reader, verify_snapshot)
-        self.replica = LogReplica(context, peers, self.access, self.pending, self._reader, self.base_snapshot)
+        self.verifier = LogVerifier(
+            context, peers, copy, self.access, self.pending, contents.damaged_batch_steps
+        )
+        self._mirror_keeper = MirrorKeeper(context, file_system, self.access)
+        self.replica = LogReplica(
+            context,
+            self.verifier,
+            self.access,
+            self.pending,
+            self._reader,
+            self.base_snapshot,
+            self._mirror_keeper,
+        )
         self._batches = BatchReplica(context, self.pending, self.replica.append_ready_entries)
         self.server = ObjectServer(context, file_system, copy, self.access, self.pending)
         self.last_batch_step = 0
@@ -79,14 +95,16 @@ class LocalLog:
 
     def get_status(self) -> CoordinatorStatus:
         write_problem = self._copy.write_problem or self.replica.write_problem or self.pending.write_problem
+        if is_forked := self.verifier.is_log_forked():
+            write_problem = "its log is of another history. Rename its data_directory"
         return CoordinatorStatus(
             name=self._context.name,
             is_live=True,
-            last_log_step=self.access.last_step,
+            last_log_step=0 if is_forked else self.access.last_step,
             is_refilling=self._context.get_time() - self._target.time > MAX_NORMAL_LAG_S,
             damaged_step_count=len(self.access.damaged_steps),
             disk_problem=write_problem or self.base_snapshot.problem,
-            base_step=self.base_snapshot.step if self.base_snapshot.problem is None else 0,
+            base_step=self.base_snapshot.step if self.base_snapshot.problem is None and not is_forked else 0,
             storage=self._context.storage,
             is_writable=write_problem is None,
             unreachable_coordinators=tuple(self._peers.list_absent_peers()),
@@ -101,13 +119,15 @@ class LocalLog:
 
     def add_committed_records(self, head: int) -> None:
         """Take the commits up to a leader's `head` from the copy of the store. Later ones can be lost."""
-        if head > self.access.head:
+        if head > self.access.head and not self.verifier.is_log_forked():
             commits = self._copy.get_state().commits
             self.replica.add_records([commits[step] for step in commits if self.access.head < step <= head])
 
     def handle_message(self, sender: str, message: Message) -> None:
         """`sender` is a coordinator."""
         match message:
+            case StoreBatch() | FetchBatch() if self.verifier.is_log_forked():
+                pass  # The operator will replace this disk, so its acknowledgement must not count.
             case StoreBatch():
                 self._batches.handle_store_batch(sender, message)
             case FetchBatch():
@@ -122,6 +142,12 @@ class LocalLog:
         self._unreachable_holders = tuple(sorted(holders.difference(self._peers.list_workers())))
         self.pending.retry_failed_write()
         self.server.handle_tick()
+        if self.verifier.is_log_forked():
+            self.last_batch_step = 0
+            return
+        if not self._context.peer_names:  # It leads only with a whole log, so no leader can supply these.
+            self.add_committed_records(self._copy.get_committed_step())
+        self._mirror_keeper.handle_tick()
         self.replica.handle_tick(head, state.archived_step)
         is_backfilling = log.last_step < self.pending.discarded_step
         last_logged_step = state.archived_step if is_backfilling else log.last_step
@@ -130,7 +156,7 @@ class LocalLog:
         self._batches.handle_tick([*batches, *state.batches.values()])
         self.last_batch_step = self._batches.find_last_stored_step(self._copy.confirmed.tail)
         if has_caught_up:
-            self.base_snapshot.handle_tick(head, state.settings.base_step, self._peers.get_live_peers())
+            self.base_snapshot.handle_tick(head, state.settings.base_step, self.verifier.get_sources())
             self._update_target()
 
     def _update_target(self) -> None:

@@ -1,19 +1,21 @@
 """Keeps this coordinator's log complete: appends, backfill from peers, scrubbing and repair."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from functools import partial
 
-from livestage.coordinator.consensus.peers import Peers
 from livestage.coordinator.context import Context
 from livestage.coordinator.log.access import LogAccess, read_entry_range
 from livestage.coordinator.log.base_snapshot import BaseSnapshot
+from livestage.coordinator.log.mirror_keeper import MirrorKeeper
 from livestage.coordinator.log.pending_batches import PendingBatches
-from livestage.protocol.errors import LivestageError
+from livestage.coordinator.log.verifier import LogVerifier
+from livestage.protocol.errors import CorruptDataError, LivestageError
 from livestage.protocol.messages import ObjectKind
 from livestage.protocol.records import CommitRecord
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.storage.log import LogEntry, LogWriter
 from livestage.storage.log_format import decode_intact_entries
+from livestage.storage.log_mirror import MIRROR_DIRECTORY
 from livestage.transfer.download import ObjectDownload
 from livestage.transfer.reader import RangeReader
 
@@ -30,15 +32,17 @@ class LogReplica:
     def __init__(
         self,
         context: Context,
-        peers: Peers,
+        verifier: LogVerifier,
         log: LogAccess,
         pending: PendingBatches,
         reader: RangeReader,
         base_snapshot: BaseSnapshot,
+        mirror_keeper: MirrorKeeper,
     ) -> None:
         self._context = context
         self._environment = context.environment
-        self._peers = peers
+        self._verifier = verifier
+        self._mirror_keeper = mirror_keeper
         self._log = log
         self._pending = pending
         self._reader = reader
@@ -75,9 +79,14 @@ class LogReplica:
             if payload is None:
                 break
             entries.append(LogEntry(record, payload))
+
+        def append_entries(writer: LogWriter) -> None:
+            writer.append_entries(entries)
+            self._mirror_keeper.store_entries(writer, entries)
+
         if entries:
             self._is_writing = True
-            self._log.run_operation(lambda writer: writer.append_entries(entries), self._finish_write)
+            self._log.run_operation(append_entries, self._finish_write)
 
     def _finish_write(self, error: LivestageError | None) -> None:
         self._is_writing, self.write_problem = False, None if error is None else str(error)
@@ -98,25 +107,35 @@ class LogReplica:
         steps, next_step = sorted(log.damaged_steps), log.last_step + 1
         can_build_entry = next_step in log.records and next_step > self._pending.discarded_step
         if next_step <= self._known_head and not can_build_entry:
-            peers = self._peers.get_live_peers()
+            peers = self._verifier.get_sources()
             if self._find_sources(next_step):
                 steps.append(next_step)
             elif trimmed_peers := [name for name, peer in peers.items() if peer.first_log_step > next_step]:
                 self._base_snapshot.continue_copy(trimmed_peers)
         if steps and (sources := self._find_sources(step := choose(steps))):
-            on_complete = partial(self._store_entries, step)
+            source = choose(sources)
+            is_source_complete = self._verifier.is_source_complete(self._verifier.get_sources()[source])
+            on_complete = partial(self._store_entries, step, is_source_complete)
             self._download = ObjectDownload(self._reader, ObjectKind.LOG_ENTRIES, step, on_complete)
-            self._download.add_source(choose(sources))
+            self._download.add_source(source)
 
-    def _store_entries(self, first_step: int, data: memoryview) -> None:
+    def _store_entries(self, first_step: int, is_source_complete: bool, data: memoryview) -> None:
         is_repair = first_step in self._log.damaged_steps
 
-        def write_entries(writer: LogWriter) -> range:
+        def write_entries(writer: LogWriter) -> range | None:
+            """Return the written steps, or `None` if the source's log has another history."""
             entries = decode_intact_entries(data, first_step)
+            following = (entry.record for entry in entries if entry.record.step == writer.last_step + 1)
+            if any(writer.last_hash not in (None, record.previous_hash) for record in following):
+                return None
             (writer.repair_entries if is_repair else writer.append_entries)(entries)
             return range(first_step, first_step + len(entries))
 
-        def handle_result(steps: range | LivestageError) -> None:
+        def handle_result(steps: range | LivestageError | None) -> None:
+            if steps is None:
+                if is_source_complete:
+                    self._verifier.record_fork()
+                steps = CorruptDataError(f"a peer's log has another step {self._log.last_step}")
             if isinstance(steps, LivestageError):
                 self._finish_write(steps)
                 return
@@ -136,16 +155,38 @@ class LogReplica:
         if self._is_writing:
             return
         # Unlike `known_head`, `head` advances with the commit records, which can rebuild a torn entry.
-        if self._log.last_step < self._log.head:
-            self._skip_damaged_entry(self._log.last_step + 1)
+        if (step := self._log.last_step + 1) <= self._log.head:
+            record = self._log.records.get(step)
+            if record is None or self._pending.get_payload(step, record.batch.batch_digest) is None:
+                self._restore_from_mirror(step, self._skip_damaged_entry)
         elif self._log.damaged_steps:
-            self._repair_header(self._environment.random.choice(sorted(self._log.damaged_steps)))
+            step = self._environment.random.choice(sorted(self._log.damaged_steps))
+            self._restore_from_mirror(step, self._repair_header)
+
+    def _restore_from_mirror(self, first_step: int, on_absent: Callable[[int], None]) -> None:
+        head = self._log.head
+
+        def restore_entries(writer: LogWriter) -> range:
+            entries = self._mirror_keeper.mirror.read_lost_entries(writer, first_step, head)
+            writer.repair_entries(entries)
+            writer.append_entries(entries)
+            return range(first_step, first_step + len(entries))
+
+        def handle_result(steps: range | LivestageError) -> None:
+            if isinstance(steps, LivestageError) or not steps:
+                on_absent(first_step)
+                return
+            self._log.damaged_steps.difference_update(steps)
+            message = f"{self._context.name} repaired step {first_step} from {MIRROR_DIRECTORY}"
+            self._context.report_incident("log_repaired", message)
+            self._scrub_step, self._scrub_time = first_step, 0.0
+            self._finish_write(None)
+
+        self._is_writing = True
+        self._log.run_operation(restore_entries, handle_result)
 
     def _skip_damaged_entry(self, step: int) -> None:
-        """Without peers nothing can repair `step`, and waiting would keep all later steps out of the log."""
-        record = self._log.records.get(step)
-        if record is not None and self._pending.get_payload(step, record.batch.batch_digest) is not None:
-            return
+        """Nothing can repair `step`, and waiting would keep all later steps out of the log."""
 
         def handle_result(_: LivestageError | None) -> None:
             self._is_writing, self._scrub_step, self._scrub_time = False, step, 0.0
@@ -154,7 +195,7 @@ class LogReplica:
         self._log.run_operation(lambda writer: writer.skip_damaged_entry(), handle_result)
 
     def _find_sources(self, step: int) -> list[str]:
-        peers = self._peers.get_live_peers()
+        peers = self._verifier.get_sources()
         return [
             name for name, peer in peers.items() if peer.first_log_step <= step <= peer.status.last_log_step
         ]
@@ -187,7 +228,10 @@ class LogReplica:
             self._scrub_step = first_step + (entry_count if isinstance(entry_count, int) else 1)
             self._scrub_time = self._context.get_time() + SCRUB_INTERVAL_S
 
+        def verify_entries(writer: LogWriter) -> int:
+            entries = read_entry_range(writer, first_step, last_step)
+            self._mirror_keeper.store_entries(writer, entries)
+            return len(entries)
+
         self._is_scrubbing = True
-        self._log.run_operation(
-            lambda writer: len(read_entry_range(writer, first_step, last_step)), handle_result
-        )
+        self._log.run_operation(verify_entries, handle_result)

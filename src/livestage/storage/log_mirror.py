@@ -1,0 +1,75 @@
+"""A second copy of the log's segments, from which a coordinator without peers repairs its log.
+
+It is never synced: every read verifies it, and the scrub rewrites what a power loss has dropped.
+"""
+
+import contextlib
+
+from livestage.protocol.environment import FileSystem
+from livestage.storage import log_format
+from livestage.storage.log_format import HEADER_SIZE, LogDamageError, LogEntry
+from livestage.storage.log_segments import LogSegments
+from livestage.storage.log_writer import LogWriter
+
+MIRROR_DIRECTORY = "log-mirror"
+MAX_TRANSFER_BYTES = 8 << 20
+"""One read stops at the first entry that reaches this size."""
+
+
+class LogMirror:
+    """Methods block, and the thread of the `LogWriter` calls them."""
+
+    def __init__(self, file_system: FileSystem) -> None:
+        self._file_system = file_system
+        self._segments = LogSegments(file_system, MIRROR_DIRECTORY)
+
+    def store_entries(self, log: LogWriter, entries: list[LogEntry]) -> None:
+        """Write those of `entries`, which are intact in `log`, that the mirror lacks."""
+        self._file_system.create_directory(MIRROR_DIRECTORY)
+        for entry in entries:
+            step, data = entry.record.step, b"".join(log_format.encode_entry(entry))
+            offset = log.segments.find_offset(step)
+            with contextlib.suppress(LogDamageError, OSError):
+                if bytes(self._segments.read_bytes(step, offset, len(data))) == data:
+                    continue
+            self._file_system.write(log_format.get_segment_path(MIRROR_DIRECTORY, step), offset, [data])
+
+    def read_lost_entries(self, log: LogWriter, first_step: int, last_step: int) -> list[LogEntry]:
+        """Return consecutive entries from `first_step` on that `log` cannot read, all of one segment.
+
+        The result is empty if it does not fit the hash chain of the adjacent entries in `log`.
+        """
+        entries: list[LogEntry] = []
+        end_step = log_format.get_segment_start(first_step) + log_format.STEPS_PER_SEGMENT
+        with contextlib.suppress(LogDamageError):
+            first_offset = offset = log.segments.find_offset(first_step)
+            for step in range(first_step, min(last_step + 1, end_step)):
+                entry, size = _read_entry(self._segments, step, offset)
+                entries.append(entry)
+                offset += size
+                with contextlib.suppress(LogDamageError):
+                    following, _ = _read_entry(log.segments, step + 1, offset)
+                    if following.record.previous_hash != entry.record.compute_hash():
+                        return []
+                    break
+                if offset - first_offset >= MAX_TRANSFER_BYTES:
+                    break
+        if entries and first_step > log.first_step:
+            with contextlib.suppress(LogDamageError):
+                if entries[0].record.previous_hash != log.segments.read_record(first_step - 1).compute_hash():
+                    return []
+        return entries
+
+    def delete_segments(self, first_kept_step: int | None) -> None:
+        """Delete the segments before `first_kept_step`, or all of them."""
+        with contextlib.suppress(FileNotFoundError):
+            for start in self._segments.list_segment_starts():
+                if first_kept_step is None or start < first_kept_step:
+                    self._file_system.delete(log_format.get_segment_path(MIRROR_DIRECTORY, start))
+
+
+def _read_entry(segments: LogSegments, step: int, offset: int) -> tuple[LogEntry, int]:
+    """Return the entry and its size. Unlike `LogSegments.read_entry`, it needs no earlier header."""
+    header = segments.read_header(step, offset)
+    data = segments.read_bytes(step, offset + HEADER_SIZE, header.record_size + header.batch_size)
+    return log_format.decode_entry(data, header, step), header.entry_size

@@ -1,0 +1,187 @@
+"""A coordinator leads, counts and serves only with the log and the queue that its store describes."""
+
+from collections.abc import Iterator
+
+import pytest
+
+from livestage.coordinator.consensus.lineage import MAX_ENDED_TERMS
+from livestage.coordinator.errors import UnavailableError
+from livestage.protocol.records import ControlKind
+from livestage.protocol.replication import StoreWitness
+from livestage.storage.log_pending import list_pending_batches
+from livestage.storage.store_copy_file import STORE_COPY_FILES
+from tests.coordinator.calls import call_method, get_followers
+from tests.simulation.executor import NORMAL_BATCH
+from tests.simulation.node import Node
+from tests.simulation.settings import Settings
+from tests.simulation.simulation import create_simulation
+from tests.simulation.test_histories import StoppedFleet
+from tests.simulation.test_rollbacks import assert_refusal, drop_messages, start_job
+
+
+@pytest.fixture
+def fleet() -> Iterator[StoppedFleet]:
+    with create_simulation(0, Settings(server_count=8, holders_per_stage=2)) as simulation:
+        yield StoppedFleet(simulation)
+
+
+def assert_log_is_withheld(fleet: StoppedFleet, node: Node) -> None:
+    assert "history carry-over" in node.process.machine.node.find_refusal()
+    assert isinstance(call_method(fleet.simulation, "read_commits", 1, 1, node=node), UnavailableError)
+
+
+@pytest.mark.parametrize("image", ["empty", "old"])
+def test_coordinators_without_the_log_do_not_lead_with_a_current_store(
+    fleet: StoppedFleet, image: str
+) -> None:
+    *others, last = fleet.cluster.coordinators
+    fleet.boot_nodes(fleet.cluster.workers, "current")
+    fleet.boot_nodes(fleet.cluster.coordinators, image)
+    for _ in range(2):  # After the restart, their copies of the store are current too.
+        fleet.simulation.scheduler.run_for(15)
+        assert_refusal(fleet.simulation, "acknowledged data is missing.*no live coordinator has step")
+        fleet.stop_nodes(fleet.cluster.coordinators)
+        fleet.cluster.start_stopped_nodes()
+    fleet.boot_nodes([last], "current")
+    fleet.assert_one_history(fleet.head + 1)
+    assert all(node.process.machine.node.log.first_step == 1 for node in others)
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_lost_queue_needs_a_choice_and_a_damaged_batch_only_its_producer(
+    fleet: StoppedFleet, is_damaged: bool
+) -> None:
+    simulation, cluster = fleet.simulation, fleet.cluster
+    fleet.boot_nodes(cluster.coordinators + cluster.workers, "current")
+    fleet.get_leader()
+    fleet.stop_nodes(cluster.workers)
+    step = fleet.submit_batch("queued")
+    simulation.scheduler.run_for(2)
+    fleet.stop_nodes(cluster.coordinators)
+    for node in cluster.coordinators:
+        for _, _, path in list_pending_batches(node.disk):
+            node.disk.truncate(path, 1) if is_damaged else node.disk.delete(path)
+    cluster.start_stopped_nodes()
+    simulation.scheduler.run_for(10)
+    if not is_damaged:
+        assert_refusal(simulation, f"no live coordinator has step {step}.*history show")
+        assert call_method(simulation, "choose_own_history", node=cluster.coordinators[0]) is None
+    assert fleet.commit_batch("queued") == step
+
+
+def test_second_history_is_a_conflict_after_many_terms(fleet: StoppedFleet) -> None:
+    nodes = fleet.cluster.coordinators + fleet.cluster.workers
+    fleet.boot_nodes(nodes, "current")
+    fleet.run_elections(MAX_ENDED_TERMS + 4)
+    fleet.commit_batch("first")
+    fleet.simulation.scheduler.run_for(2)
+    fleet.stop_nodes(nodes)
+    fleet.save_images("current")
+    fleet.fork_history("old")
+    assert_refusal(fleet.simulation, "acknowledged data is missing")
+
+
+@pytest.mark.parametrize("election_count", [0, MAX_ENDED_TERMS + 4])
+def test_abandoned_coordinator_serves_no_record(fleet: StoppedFleet, election_count: int) -> None:
+    abandoned = fleet.fork_history("old")
+    assert call_method(fleet.simulation, "choose_own_history", node=fleet.cluster.coordinators[0]) is None
+    if election_count:
+        fleet.stop_nodes([abandoned])
+        fleet.run_elections(election_count)
+        fleet.cluster.start_node(abandoned)
+    fleet.simulation.scheduler.run_for(10)
+    assert_log_is_withheld(fleet, abandoned)
+
+
+@pytest.mark.parametrize("further_step_count", [0, 3, 12])
+def test_log_of_another_history_is_detected_without_its_copy_of_the_store(
+    fleet: StoppedFleet, further_step_count: int
+) -> None:
+    """The log ends after the store's records, among them, or before them."""
+    abandoned = fleet.fork_history("old")
+    assert call_method(fleet.simulation, "choose_own_history", node=fleet.cluster.coordinators[0]) is None
+    fleet.stop_nodes([abandoned])
+    step = fleet.commit_batch("next")
+    while step < fleet.head + further_step_count:
+        step = fleet.commit_batch(f"after {step}")
+    for name in STORE_COPY_FILES:
+        abandoned.disk.delete(name)
+    fleet.cluster.start_node(abandoned)
+    fleet.simulation.scheduler.run_for(10)
+    assert_log_is_withheld(fleet, abandoned)
+    assert not abandoned.process.machine.node.peers.own_heartbeat.is_copy_counted
+    fleet.boot_nodes([abandoned], "empty")
+    fleet.assert_one_history(step + 1)
+
+
+def test_emptied_coordinator_refills_only_from_its_own_history(fleet: StoppedFleet) -> None:
+    fleet.fork_history("old")
+    source, emptied, _ = fleet.cluster.coordinators
+    expected_hash = source.process.machine.node.log.last_hash
+    for _ in range(6):  # The source of a download is random.
+        fleet.boot_nodes([emptied], "empty")
+        assert emptied.process.machine.node.log.last_hash == expected_hash
+
+
+def test_restored_coordinator_counts_although_its_reads_of_the_store_never_return() -> None:
+    with start_job() as (simulation, _):
+        cluster, (restored, other) = simulation.cluster, get_followers(simulation)
+        image, execute = restored.disk.copy_durable(), cluster.store.execute
+        simulation.require_progress("start")
+        cluster.replace_disk(restored, image)
+        cluster.store.execute = lambda process, *arguments: (
+            process.node is restored or execute(process, *arguments)
+        )
+        cluster.start_node(restored)
+        simulation.scheduler.run_for(10)
+        cluster.kill_node(other)
+        simulation.require_progress("restore")
+
+
+def restore_all_coordinators(fleet: StoppedFleet) -> None:
+    fleet.stop_nodes(fleet.cluster.coordinators + fleet.cluster.workers)
+    fleet.boot_nodes(fleet.cluster.coordinators, "saved", restores_store=True)
+    fleet.cluster.start_stopped_nodes()
+    fleet.simulation.scheduler.run_for(10)
+
+
+@pytest.mark.parametrize(
+    "request_arguments",
+    [("submit_batch", "last", 1, NORMAL_BATCH, 8), ("apply_control", ControlKind.PAUSE, None)],
+)
+def test_workers_witness_the_last_acknowledgement(
+    fleet: StoppedFleet, request_arguments: tuple[object, ...]
+) -> None:
+    fleet.boot_nodes(fleet.cluster.coordinators + fleet.cluster.workers, "current")
+    leader = fleet.get_leader()
+    fleet.simulation.scheduler.run_for(5)
+    fleet.save_images("saved")
+    assert not isinstance(call_method(fleet.simulation, *request_arguments, node=leader), Exception)
+    restore_all_coordinators(fleet)
+    assert_refusal(fleet.simulation, "acknowledged data is missing")
+
+
+def test_batch_is_accepted_although_no_worker_stores_a_witness(fleet: StoppedFleet) -> None:
+    fleet.boot_nodes(fleet.cluster.coordinators + fleet.cluster.workers, "current")
+    drop_messages(fleet.simulation, StoreWitness)
+    assert fleet.submit_batch("next") == fleet.head + 1
+
+
+@pytest.mark.xfail(
+    strict=True, reason="no disk has a trace of a batch that only the restored coordinators had"
+)
+def test_batch_that_was_accepted_without_workers_is_missed_after_a_restore(fleet: StoppedFleet) -> None:
+    fleet.boot_nodes(fleet.cluster.coordinators + fleet.cluster.workers, "current")
+    fleet.get_leader()
+    fleet.stop_nodes(fleet.cluster.workers)
+    fleet.save_images("saved")
+    step = fleet.submit_batch("last")
+    restore_all_coordinators(fleet)
+    assert (status := fleet.get_status()) is None or status.tail == step
+
+
+@pytest.mark.xfail(strict=True, reason="an old fleet cannot be told from a current one with dead servers")
+def test_old_fleet_starts_no_second_history(fleet: StoppedFleet) -> None:
+    fleet.boot_nodes([*fleet.cluster.coordinators[:2], *(nodes[0] for nodes in fleet.holders)], "old", True)
+    fleet.simulation.scheduler.run_for(30)
+    assert fleet.get_status() is None
