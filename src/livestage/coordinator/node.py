@@ -24,7 +24,7 @@ from livestage.coordinator.schema import Leadership, StoredState
 from livestage.protocol import messages, replication
 from livestage.protocol.environment import FileSystem
 from livestage.protocol.errors import InvalidInputError
-from livestage.protocol.job import JobManifest
+from livestage.protocol.job import COMPUTE_VERSION, JobManifest
 from livestage.protocol.metadata import MetadataStore, TransactionResult
 from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.protocol.records import CommitRecord
@@ -166,6 +166,7 @@ class Node:
             first_log_step=self.log.first_step,
             last_batch_step=self._local_log.last_batch_step,
             status=self._local_log.get_status(),
+            compute_version=COMPUTE_VERSION,
             heard_coordinators=tuple(self.peers.get_live_peers()),
             worker_count=self.peers.count_workers(),
             disk_problem_count=context.disk_problem_count,
