@@ -17,7 +17,6 @@ from benchmarks.audit.history import (
 from benchmarks.audit.operator_checks import OPERATOR_CHECKS, is_given_before
 from benchmarks.audit.revision_checks import REVISION_CHECKS, find_rollback_skips
 from benchmarks.audit.shard_checks import SHARD_CHECKS
-from livestage.protocol.records import ROLLBACK_PRODUCER
 
 EXPECTED_ERRORS = {
     "submit": {"BackpressureError", "ConflictError"},
@@ -209,9 +208,6 @@ def check_commands(history: History, evidence: Evidence) -> Violations:
     possible = {skip.request["step"] for skip in skips if skip.error in (None, "UnavailableError")}
     skipped = {entry.step for entry in evidence.log[first_step - 1 :] if entry.is_skipped}
     rollback_steps = find_rollback_skips(evidence)
-    empty_count = sum(entry.producer == ROLLBACK_PRODUCER for entry in evidence.log)
-    if empty_count > (call_count := len(history.list_operations("rollback"))):
-        yield f"{call_count} rollbacks added {empty_count} steps without rows"
     for step in skipped - possible - rollback_steps:
         yield f"step {step} was skipped without a request, or after a refusal"
     for step in {skip.result for skip in skips if skip.error is None} - skipped:

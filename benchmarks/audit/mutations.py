@@ -21,6 +21,7 @@ from benchmarks.audit.history import (
     get_commit_times,
 )
 from benchmarks.audit.operator_checks import DETECTION_S, ETCD_SUFFIX, HEALTHY_SEVERITIES, STUCK_DETECTION_S
+from livestage.protocol.records import ROLLBACK_PRODUCER
 
 Mutation = Callable[[History, Evidence], object]
 
@@ -256,6 +257,7 @@ MUTATIONS: list[tuple[str, str, Mutation]] = [
     ("rollbacks", "a stage that is not restored", partial(_add_rollback, "stage")),
     ("rollbacks", "a queued batch that is trained on", partial(_add_rollback, "skip")),
     ("rollbacks", "a batch that is not retrained", partial(_add_rollback, "retrain")),
+    ("rollbacks", "an empty step", lambda h, e: setattr(e.log[-1], "producer", ROLLBACK_PRODUCER)),
     ("rollbacks", "a rollback without a request", partial(_add_rollback, "request")),
     ("leadership", "two leaders", _add_second_leader),
     ("errors", "a wrong error", lambda h, e: setattr(_get_last_submission(h), "error", "InvalidInputError")),

@@ -5,7 +5,7 @@ import math
 import signal
 from collections import Counter
 
-from benchmarks.audit.history import Evidence, History, Violations, get_commit_times
+from benchmarks.audit.history import Evidence, History, Operation, Violations, get_commit_times
 from livestage.protocol.records import ROLLBACK_PRODUCER
 
 
@@ -21,9 +21,7 @@ def list_rollback_steps(evidence: Evidence) -> list[range]:
 
 
 def find_rollback_skips(evidence: Evidence) -> set[int]:
-    """This includes the leader's batch without rows, which remains if its rollback is cancelled."""
-    empty_steps = {entry.step for entry in evidence.log if entry.producer == ROLLBACK_PRODUCER}
-    return empty_steps.union(*list_rollback_steps(evidence))
+    return {step for steps in list_rollback_steps(evidence) for step in steps}
 
 
 def check_exit_codes(history: History, evidence: Evidence) -> Violations:
@@ -74,8 +72,19 @@ def check_rollbacks(history: History, evidence: Evidence) -> Violations:
     send_times: dict[str, float] = {}
     for submission in history.list_operations("submit"):
         send_times.setdefault(submission.request["digest"], submission.start_time)
+
+    def has_retrained_batches(call: Operation, step: int) -> bool:
+        chosen = (log[chosen_step - 1] for chosen_step in call.request["retrained_steps"])
+        expected = [entry.batch_digest for entry in chosen if entry.batch_digest in send_times]
+        return [entry.batch_digest for entry in log if entry.producer == f"retrain-{step}"] == expected
+
+    for entry in log:
+        if entry.producer == ROLLBACK_PRODUCER and entry.restored_version is None:
+            yield f"step {entry.step} has no rows, and restores no step"
     for steps in ranges:
         version = log[steps.start - 1].restored_version
+        if not any(c.request["version"] == version and has_retrained_batches(c, steps.start) for c in calls):
+            yield f"the rollback in step {steps.start} has the retrained batches of no command"
         possible[version] -= 1
         if possible[version] < 0:
             yield f"step {steps.start} restores step {version}, which was refused, not sent, or applied twice"
@@ -88,11 +97,7 @@ def check_rollbacks(history: History, evidence: Evidence) -> Violations:
             steps = range(reply["step"], reply["last_skipped_step"] + 1)
             if steps not in ranges or log[steps.start - 1].restored_version != call.request["version"]:
                 yield f"{call.request} returned {reply}, but the log's rollbacks have the steps {ranges}"
-            chosen = (log[step - 1] for step in call.request["retrained_steps"])
-            expected = [entry.batch_digest for entry in chosen if entry.batch_digest in send_times]
-            if [
-                entry.batch_digest for entry in log if entry.producer == f"retrain-{steps.start}"
-            ] != expected:
+            if not has_retrained_batches(call, steps.start):
                 yield f"the batches of {call.request} are not in the log once more, in order"
 
 

@@ -46,6 +46,13 @@ def test_retention_bounds_the_log_and_the_number_of_snapshots(retention_steps):
         assert min(head, retention_steps) <= head - base_step <= 2 * retention_steps + interval_steps
 
 
+def test_first_snapshot_of_the_current_revision_stays_until_the_base_has_that_revision():
+    steps = [8, 12, 20, 30, 40, 50]
+    assert policy.rank_retained_steps(steps, 0, None, (), revision_step=11) == [50, 40, 30, 12]
+    assert policy.rank_retained_steps(steps, 0, None, [(9, 15)], revision_step=11) == [50, 40, 30, 20, 12]
+    assert policy.rank_retained_steps(steps, 11, None, (), revision_step=11) == [50, 40, 30]
+
+
 def test_discarded_snapshot_is_deleted_first_and_never_becomes_the_base():
     steps, rollbacks = [10, 20, 30, 40], [(15, 40)]
     assert policy.find_next_base(steps, 0, 20, rollbacks) == 40

@@ -6,7 +6,10 @@ import safetensors.torch
 import torch
 from msgspec.structs import replace
 
+from livestage.client.rollback import restore_images
+from livestage.protocol.config_files import save_config
 from livestage.protocol.status import JobState
+from livestage.replay.recovery import rebuild_states
 from livestage.testbed.cluster import LocalCluster
 from tests.commands import read_json, run_command
 from tests.operations.helpers import commit_batches, create_batch, create_job
@@ -49,6 +52,36 @@ def test_rollback_restores_a_state_skips_queued_batches_retrains_and_replays(tmp
         client.copy_log(tmp_path / "log")
         run_command("replay", tmp_path / "log", "--output", tmp_path / "replayed.safetensors", "--full-state")
         assert_state(safetensors.torch.load_file(tmp_path / "replayed.safetensors"))
+
+
+def test_refused_or_interrupted_rollback_leaves_the_job_unchanged(tmp_path):
+    job = replace(create_job(), model="tests.operations.scheduled_model:ScheduledRegressor")
+    with LocalCluster(tmp_path / "cluster", job, 3) as cluster:
+        client = cluster.client
+        commit_batches(client, 8)
+        images = rebuild_states(client, 2, None, None, lambda *progress: None).images
+
+        def interrupt_command(ready_count, holder_count):
+            if holder_count:
+                raise KeyboardInterrupt
+
+        with pytest.raises(KeyboardInterrupt):
+            restore_images(client, 2, images, 0, [range(3, 5)], interrupt_command)
+        status = cluster.wait_for_status(lambda status: status.last_rollback_id)
+        assert status.pending_rollback_version is None
+        assert restore_images(client, 2, images, 0) == range(9, 10)
+
+        options = {"total_steps": 5, "target_type": "float64"}
+        save_config(tmp_path / "job.toml", replace(job, options=options))
+        run_command("update", tmp_path / "job.toml", cluster=cluster)
+        for arguments, cause in (
+            (("--to-step", 8), "cannot load the state of step 8"),
+            (("--to-step", 1, "--retrain", "2-3"), "rejects the batch of step 2"),
+        ):
+            errors = run_command("rollback", *arguments, "--yes", cluster=cluster, exit_code=1).stderr
+            assert cause in errors and "the job is unchanged" in errors
+        status = client.get_status()
+        assert (status.tail, status.rollbacks, status.halt) == (9, ((2, 9),), None)
 
 
 @pytest.mark.parametrize("spike_factor", [None, 10.0])

@@ -241,7 +241,7 @@ def _check_batches(history: History, evidence: Evidence) -> Iterator[str]:
         if key in logged_steps:
             yield f"batch {key} is in steps {logged_steps[key]} and {record.step}"
         logged_steps[key] = record.step
-        if record.batch.producer == ROLLBACK_PRODUCER and record.spec.is_skipped:
+        if record.batch.producer == ROLLBACK_PRODUCER and record.spec.rollback is not None:
             continue
         if key not in submissions:
             yield f"step {record.step} has batch {key}, which was never submitted"
