@@ -9,6 +9,7 @@ from livestage.client.errors import ConflictError
 from livestage.compute.model import PipelineModel
 from livestage.feed.batchers import RowBatcher
 from livestage.feed.csv_reader.options import CsvOptions
+from livestage.feed.file_identity import Declarations
 from livestage.feed.notices import Notices
 from livestage.feed.read_log import ReadLog
 from livestage.feed.stream_feed import resume_feed
@@ -83,7 +84,16 @@ def create_test_batcher(job=None, rows_per_batch=None, seed=0, report=print, **o
 
 
 def feed_source(
-    source, cluster, log_paths, should_follow=False, timeout_s=None, should_discard=False, **options
+    source,
+    cluster,
+    log_paths,
+    should_follow=False,
+    timeout_s=None,
+    should_discard=False,
+    job_revision=0,
+    new_files=(),
+    continued_files=(),
+    **options,
 ):
     """Return the feed's batcher and its notices. `options` are those of `create_test_batcher`."""
     notices = []
@@ -96,6 +106,9 @@ def feed_source(
             submitter,
             logs,
             should_discard,
+            job_revision,
+            Declarations(new_files, continued_files),
+            should_follow,
         )
         feed.run(should_follow)
     return feed.batcher, notices

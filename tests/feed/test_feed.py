@@ -12,7 +12,7 @@ from unittest import mock
 import pytest
 
 from livestage.client.errors import BackpressureError, UnavailableError
-from livestage.feed import read_log, source_reader, sources
+from livestage.feed import positions, read_log, source_reader, sources
 from livestage.feed.csv_reader.options import DecimalMark
 from livestage.feed.csv_reader.tables import TableReader
 from livestage.feed.read_log import ReadLog
@@ -480,16 +480,16 @@ def test_incomplete_copy_of_a_removed_file_is_refused(tmp_path, fed_file):
     assert len(cluster.batches) == 2
 
 
-def test_edit_outside_the_verified_bytes_repeats_and_skips_no_row(tmp_path, monkeypatch):
+def test_edit_far_from_both_ends_of_a_grown_file_is_refused(tmp_path, monkeypatch):
     monkeypatch.setattr(sources, "VERIFIED_BYTES", 30)
     path, cluster, text = tmp_path / "a.csv", FakeCluster(), HEADER + format_rows(0, 48)
     path.write_text(HEADER + format_rows(0, 40))
     run_feed(tmp_path, FileSource(path), cluster)
-    for replacement in ("", "20,1020\n20,9020\n"):
+    for replacement in ("", "20,1020\n20,9020\n", "20,9020\n"):
         path.write_text(text.replace("20,1020\n", replacement))
         with pytest.raises(SourceChangedError):
             run_feed(tmp_path, FileSource(path), cluster)
-    path.write_text(text.replace("1020", "9020"))
+    path.write_text(text)
     run_feed(tmp_path, FileSource(path), cluster)
     assert cluster.list_values() == list(range(1000, 1048))
 
@@ -572,7 +572,7 @@ def test_incomplete_compressed_file_is_awaited_with_follow_and_otherwise_refused
 def test_restart_cost_does_not_grow_with_the_rows_fed(tmp_path, monkeypatch, layout, is_forecaster):
     monkeypatch.setattr(sources, "MAX_EXTENT_BYTES", 1000)
     monkeypatch.setattr(read_log, "MIN_UPDATE_BYTES", 5000)
-    monkeypatch.setattr(source_reader, "MAX_REMOVED_FILES", 2)
+    monkeypatch.setattr(positions, "MAX_REMOVED_FILES", 2)
     monkeypatch.setattr(batcher, "MAX_RETAINED_OBSERVATIONS", 100)
     (spool := tmp_path / "spool").mkdir()
     cluster = FakeCluster()

@@ -16,6 +16,7 @@ from tests.feed.receivers import FakeCluster, feed_source
 from tests.feed.write_read_log import FED_BATCH_COUNT, FED_ROW_COUNT, JOB, ROW_FORMATS, append_rows
 
 READ_LOGS = Path(__file__).parent / "read_logs"
+VERSIONS = [1, 2, 3, "3-5548648"]
 UNSUBMITTED_LINES = [("c.csv", line_number) for line_number in range(30, 46)]
 
 
@@ -53,7 +54,7 @@ def compress_file(path):
 
 
 @pytest.mark.parametrize("change", [Path.touch, Path.unlink, compress_file])
-@pytest.mark.parametrize("version", [1, 2, 3])
+@pytest.mark.parametrize("version", VERSIONS)
 def test_next_batch_has_exactly_the_unsubmitted_rows(tmp_path, spool, stored_lines, version, change):
     log_paths = [Path(shutil.copy(READ_LOGS / f"v{version}.jsonl", tmp_path))]
     cluster = create_cluster(version)
@@ -69,7 +70,7 @@ def test_next_batch_has_exactly_the_unsubmitted_rows(tmp_path, spool, stored_lin
 
 
 @pytest.mark.parametrize("name", ROW_FORMATS)
-@pytest.mark.parametrize("version", [1, 2, 3])
+@pytest.mark.parametrize("version", VERSIONS)
 def test_file_without_its_first_row_is_refused_and_the_log_is_kept(tmp_path, spool, version, name):
     log_path = Path(shutil.copy(READ_LOGS / f"v{version}.jsonl", tmp_path))
     (spool / name).unlink()
@@ -79,14 +80,14 @@ def test_file_without_its_first_row_is_refused_and_the_log_is_kept(tmp_path, spo
     assert log_path.read_bytes() == (READ_LOGS / log_path.name).read_bytes()
 
 
-@pytest.mark.parametrize("version", [1, 2, 3])
+@pytest.mark.parametrize("version", VERSIONS)
 def test_successor_without_the_logged_batches_is_not_fed_from_the_start(tmp_path, spool, version):
     log_paths = [tmp_path / "successor.jsonl", Path(shutil.copy(READ_LOGS / f"v{version}.jsonl", tmp_path))]
     with pytest.raises(InvalidInputError, match="the job has only 0"):
         feed_source(FileSource(spool), FakeCluster(), log_paths, job=JOB)
 
 
-@pytest.mark.parametrize("version", [1, 2, 3])
+@pytest.mark.parametrize("version", VERSIONS)
 def test_resumed_feed_has_the_roles_and_batches_of_a_new_one(tmp_path, spool, version):
     clusters = {
         Path(shutil.copy(READ_LOGS / f"v{version}.jsonl", tmp_path)): create_cluster(version),

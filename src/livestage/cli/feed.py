@@ -128,6 +128,17 @@ def feed_batches(
             "--discard-removed", help="Drop the rows that were read from deleted files but not submitted."
         ),
     ] = False,
+    new_file: Annotated[
+        list[str] | None,
+        typer.Option(metavar="PATTERN", help="A file whose identity is in doubt is new: feed all its rows."),
+    ] = None,
+    continue_file: Annotated[
+        list[str] | None,
+        typer.Option(
+            metavar="PATTERN",
+            help="A file whose identity is in doubt was fed: skip as many rows as were read.",
+        ),
+    ] = None,
     dry_run: Annotated[
         Path | None,
         typer.Option(
@@ -139,6 +150,7 @@ def feed_batches(
     is_json: JsonOption = False,
 ) -> None:
     """Submit batches made from CSV rows. Run it again to resume, with no batch repeated or skipped."""
+    from livestage.feed.file_identity import Declarations
     from livestage.feed.read_log import ReadLog
     from livestage.feed.sources import open_source
     from livestage.feed.stream_feed import resume_feed
@@ -167,13 +179,14 @@ def feed_batches(
     with contextlib.ExitStack() as resources:
         receiver: BatchReceiver
         logs: list[ReadLog] = []
+        revision = 0
         if dry_run is not None:
             job, client = load_config(dry_run, JobConfig), None
             receiver = digests = DigestReceiver()
         else:
             receiver = client = resources.enter_context(create_client(config))
             manifest = client.get_current_manifest()
-            job = manifest.config
+            job, revision = manifest.config, manifest.revision or 0
             if not steps:
                 # The lock precedes the query, so that no earlier feed still advances the sequence number.
                 root = state_directory or get_default_state_directory()
@@ -189,7 +202,17 @@ def feed_batches(
         if steps:
             feed_steps(opened_source, batcher_factory(), submitter, steps, train_fraction)
         else:
-            feed = resume_feed(opened_source, batcher_factory, submitter, logs, discard_removed)
+            declarations = Declarations(new_file or (), continue_file or ())
+            feed = resume_feed(
+                opened_source,
+                batcher_factory,
+                submitter,
+                logs,
+                discard_removed,
+                revision,
+                declarations,
+                follow,
+            )
             feed.run(follow)
             feed.batcher.check_usable(str(path))
             if row_count := feed.batcher.waiting_row_count:

@@ -82,6 +82,10 @@ class Batcher(abc.ABC):
                 f"{source_name} has {self.row_count} data rows, and --rows-per-batch is {self.rows_per_batch}"
             )
 
+    def are_rows_valid(self, parts: Sequence[Rows]) -> bool:
+        """Return `False` if these rows of the current batch fail without its other rows."""
+        return True
+
     def report_unused_data(self) -> None:  # noqa: B027
         """Name the columns and rows so far that no batch can contain."""
 
@@ -139,6 +143,19 @@ class RowBatcher(Batcher):
 
     def build_batch(self) -> bytes:
         return self._encode_parts(self._parts)
+
+    def are_rows_valid(self, parts: Sequence[Rows]) -> bool:
+        """The rows are repeated up to a full batch, since `build_batch` may depend on their number."""
+        repeated, row_count = [], 0
+        for rows in itertools.cycle(parts):
+            repeated.append(rows[: self.rows_per_batch - row_count])
+            if (row_count := row_count + len(rows)) >= self.rows_per_batch:
+                break
+        try:
+            self._encode_parts(repeated)
+        except InvalidInputError:
+            return False
+        return True
 
     def iterate_fixed_batches(self, source: Source, train_fraction: float) -> Iterator[BatchBuilder]:
         builders: list[BatchBuilder] = []

@@ -5,9 +5,10 @@ import functools
 import gzip
 import lzma
 import math
+import posixpath
 import re
 import zipfile
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from typing import IO, Any
 
 
@@ -35,20 +36,47 @@ def is_csv_name(name: str) -> bool:
     return _CSV_SUFFIX.search(name) is not None
 
 
-def has_rotation_suffix(name: str) -> bool:
+def is_compressed(name: str) -> bool:
+    return COMPRESSION_SUFFIX.search(name) is not None
+
+
+def get_rotation_index(name: str) -> int | None:
+    """Return the 2 of `a.csv.2` or `a.2.csv`. Unlike a date, it passes from one file to the next."""
+    match = re.search(
+        r"(?:\.[ct]sv[-._](\d{1,5})|\.(\d{1,5})\.[ct]sv)$", COMPRESSION_SUFFIX.sub("", name), re.I
+    )
+    return int(match[1] or match[2]) if match else None
+
+
+def is_rotated(name: str) -> bool:
     match = _CSV_SUFFIX.search(name)
-    return bool(match and match[1])
+    return bool(match and match[1]) or get_stem(name) != get_unrotated_stem(name)
 
 
+@functools.lru_cache(maxsize=1 << 16)
 def get_stem(name: str) -> str:
     """Return `name` without its suffixes. Rotating or compressing a file does not change it."""
     return _CSV_SUFFIX.sub("", name) if is_csv_name(name) else re.sub(r"\.\w+$", "", name)
 
 
-def may_be_copy(name: str, original_name: str) -> bool:
-    """Whether rotation or compression may have derived `name`. A rotation can also number the stem."""
-    pattern = f"{re.escape(get_stem(original_name))}{_STEM_NUMBER}?"
-    return re.fullmatch(pattern, get_stem(name)) is not None
+def may_be_derived(name: str, original_name: str, listed_names: Container[str]) -> bool:
+    """Whether rotation, compression or archiving may have derived `name`. A rotation can number the stem."""
+    (directory, base), (original_directory, original_base) = map(posixpath.split, (name, original_name))
+    stem, original_stem = get_stem(base), get_stem(original_base)
+    if original_stem not in (stem, get_unrotated_stem(base)):
+        return False
+    if (
+        directory == original_directory
+        or not original_directory
+        or directory.startswith(f"{original_directory}/")
+    ):
+        return True
+    # logrotate's `olddir` has only rotated parts. The directory of another writer has its own current file.
+    return (
+        is_rotated(base)
+        and not is_rotated(original_base)
+        and posixpath.join(directory, original_base) not in listed_names
+    )
 
 
 @functools.lru_cache(maxsize=1 << 16)

@@ -25,7 +25,7 @@ from livestage.protocol.digests import compute_digest
 from livestage.protocol.errors import CorruptDataError, InvalidInputError
 from livestage.storage.files import TEMPORARY_SUFFIX, LocalFileSystem, publish_file
 
-READ_LOG_FORMAT_VERSION = 3
+READ_LOG_FORMAT_VERSION = 4
 MIN_UPDATE_BYTES = 1 << 20
 MAX_UPDATE_RATIO = 0.25
 """A checkpoint is due once the updates exceed both `MIN_UPDATE_BYTES` and this share of the last one."""
@@ -42,6 +42,8 @@ class Checkpoint(Struct, frozen=True):
     options: CsvOptions
     rows_per_batch: int
     batcher_state: msgspec.Raw
+    job_revision: int | None = None
+    """Of the job's revision whose model built the batches. Before format version 4 it was not recorded."""
 
 
 class Update(Struct, frozen=True, omit_defaults=True):
@@ -50,6 +52,8 @@ class Update(Struct, frozen=True, omit_defaults=True):
     entries: tuple[tuple[int, Position, StoredRows], ...] = ()
     rejected_file_ids: frozenset[int] = frozenset()
     """Their unacknowledged rows gave no valid batch, so a restart discards the logged copies."""
+    invalid_removed_ids: frozenset[int] = frozenset()
+    """Like `rejected_file_ids`, but removed before the error. `--discard-removed` discards their rows."""
 
     @classmethod
     def from_entries(cls, positions: dict[int, Position], entries: Iterable[Entry]) -> Self:

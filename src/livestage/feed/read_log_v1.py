@@ -64,7 +64,7 @@ class Version1Replay:
     def iterate_batches(self, log: ReadLog, last_sequence: int) -> Iterator[list[Rows]]:
         """Yield the rows of each logged batch up to `last_sequence`, without those of deleted files."""
         self._reader.select_columns = self._select_columns
-        self._reader.scan_files()
+        self._reader.identifier.scan_files()
         self._check_sequence(log, last_sequence)
         self._find_files(log, last_sequence)
         for ranges in _iterate_ranges(log, last_sequence):

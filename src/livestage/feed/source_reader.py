@@ -1,34 +1,32 @@
-"""Reads each row of a source once, while its files appear, grow, are rotated and are deleted.
-
-A file gets an id with its first row, and is recognized by its rows under any later name. The position of a
-removed file is kept, so that one which returns, as after a remount, is not read twice.
-"""
+"""Reads each row of a source once, while its files appear, grow, are rotated and are deleted."""
 
 import contextlib
 import time
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterator
 from typing import NamedTuple
 
 from msgspec import structs
 
 from livestage.feed.csv_reader.options import CsvOptions
 from livestage.feed.csv_reader.records import Header
-from livestage.feed.csv_reader.rows import RowPrefix, Rows
+from livestage.feed.csv_reader.rows import Rows
 from livestage.feed.csv_reader.tables import ColumnSelector, TableReader, TableReaderState
-from livestage.feed.file_names import (
-    get_sort_key,
-    get_unrotated_stem,
-    has_rotation_suffix,
-    may_be_copy,
+from livestage.feed.file_identity import (
+    INCOMPLETE_COPY_TIMEOUT_S,
+    SCAN_ATTEMPT_COUNT,
+    FileIdentifier,
+    format_pattern,
 )
-from livestage.feed.file_reader import MIN_IDENTIFYING_ROWS, FileReader, Position
+from livestage.feed.file_names import get_sort_key, is_compressed
+from livestage.feed.file_parts import FileParts
+from livestage.feed.file_reader import FileReader, Position
+from livestage.feed.file_status import Signature
 from livestage.feed.notices import Notices
-from livestage.feed.sources import Signature, Source, SourceChangedError, StaleCursorError
+from livestage.feed.positions import PositionTable
+from livestage.feed.sources import Source, StaleCursorError, get_settle_delay_s
 from livestage.protocol.errors import InvalidInputError
 
 POLL_INTERVAL_S = 0.2
-MAX_REMOVED_FILES = 1024
-"""Positions of removed files that remain when a new file appears."""
 
 
 class Entry(NamedTuple):
@@ -40,6 +38,18 @@ class Entry(NamedTuple):
 
     def skip_rows(self, row_count: int) -> "Entry":
         return Entry(self.file_id, self.start.append_rows(self.rows[:row_count]), self.rows[row_count:])
+
+
+class _EarlierPartsError(InvalidInputError):
+    """A file without a header depends on these earlier parts, which have not been read to their ends."""
+
+    def __init__(self, name: str, names: list[str]) -> None:
+        super().__init__(f"{name} cannot be read before its earlier parts {names}")
+        self.names = names
+
+
+class _UnsettledPartError(Exception):
+    """An earlier part is too short for its header to be decided before it has settled."""
 
 
 class SourceReader:
@@ -54,125 +64,80 @@ class SourceReader:
         self.options = options
         self.select_columns = select_columns
         self.notices = notices
-        self._should_follow = False
-        self.positions: dict[int, Position] = {}
-        self._file_ids: dict[str, int] = {}
-        """Of the files that are not removed."""
-        self._removed_ids: dict[int, None] = {}
-        """Oldest first."""
-        self._ids_by_first_row: dict[RowPrefix, set[int]] = {}
-        self._updated_ids: set[int] = set()
-        self._next_file_id = 0
-        self._signatures: dict[str, Signature] = {}
-        """From the last scan."""
-        self._exhausted: dict[str, tuple[Signature, bool]] = {}
-        """Files that have no more rows until their signature changes or they settle."""
-        self._reader: FileReader | None = None
-        """The last one used. Reopening is slow for a compressed file, and impossible for a pipe."""
-
-    def set_positions(self, positions: Mapping[int, Position]) -> None:
-        for file_id, position in positions.items():
-            self._delete_position(file_id)
-            self._next_file_id = max(self._next_file_id, file_id + 1)
-            if position.prefix.row_count:
-                self.positions[file_id] = position
-                self._updated_ids.add(file_id)
-                self._ids_by_first_row.setdefault(position.first_row, set()).add(file_id)
-                if position.is_removed:
-                    self._removed_ids[file_id] = None
-                else:
-                    self._file_ids[position.name] = file_id
-
-    def get_present_ids(self) -> set[int]:
-        return set(self._file_ids.values())
-
-    def pop_updated_positions(self) -> dict[int, Position]:
-        updated_ids, self._updated_ids = self._updated_ids, set()
-        return {file_id: self.positions[file_id] for file_id in sorted(updated_ids)}
+        self.table = PositionTable()
+        self.identifier = FileIdentifier(source, self.table, self._create_reader, notices)
+        self._parts = FileParts(self.identifier, self.table, options)
+        self._exhausted: dict[str, tuple[Signature, bool, bool, int]] = {}
+        """Files that have no more rows until the description of their visit changes."""
+        self._visited_names: set[str] = set()
+        """The files that were read to their ends since the last scan."""
 
     def iterate_entries(self, should_follow: bool = False) -> Iterator[Entry | None]:
         """Yield the unread rows, and `None` each time that all files have been read to their ends."""
-        self._should_follow = should_follow and self.source.is_seekable
+        identifier, table = self.identifier, self.table
+        identifier.should_follow = should_follow
+        should_follow, error_count = should_follow and self.source.is_seekable, 0
         while True:
-            for error in self.scan_files().values():
+            for error in identifier.scan_files().values():
                 raise error
-            if not (self._signatures or self.positions or self._should_follow):
+            if not (identifier.signatures or table.positions or should_follow):
                 raise InvalidInputError(f"directory {str(self.source.path)!r} has no .csv or .tsv file")
+            self._exhausted = {
+                name: self._exhausted[name] for name in identifier.signatures.keys() & self._exhausted
+            }
+            self._visited_names.clear()
+            first_new_id, names = table.next_file_id, filter(self._may_have_rows, identifier.signatures)
             try:
-                for name in sorted(filter(self._may_have_rows, self._signatures), key=self._get_sort_key):
-                    while entry := self.read_entry(name):
+                for name in sorted(names, key=self._get_sort_key):
+                    for entry in self._iterate_file_entries(name):
+                        error_count = 0
                         yield entry
             except StaleCursorError:
                 continue
-            except SourceChangedError:
-                if self.source.list_files(self.notices).get(name) == self._signatures[name]:
+            except InvalidInputError:
+                error_count += 1
+                if error_count == SCAN_ATTEMPT_COUNT or not self.source.is_seekable:
                     raise
-                continue  # The next scan decides whether the file was rotated or edited.
+                continue  # The next scan decides whether a file was rotated or edited.
+            error_count = 0
+            table.evict_removed_positions(table.next_file_id - first_new_id)
+            identifier.declarations = identifier.declarations.drop_single_files()
             yield None
-            if not self._should_follow:
+            if not should_follow:
                 return
             time.sleep(POLL_INTERVAL_S)
 
-    def scan_files(self) -> dict[int, SourceChangedError]:
-        """List the files, and return the error of each whose earlier rows have changed."""
-        while True:
-            self._signatures = self.source.list_files(self.notices)
-            # A rotation after the listing raises one of these, or looks like an edit.
-            with contextlib.suppress(FileNotFoundError, StaleCursorError):
-                errors, inodes = self._match_files(), _get_inodes(self._signatures)
-                if not errors or inodes == _get_inodes(self.source.list_files(self.notices)):
-                    return errors
-
-    def _match_files(self) -> dict[int, SourceChangedError]:
-        self._exhausted = {name: item for name, item in self._exhausted.items() if name in self._signatures}
-        if self.source.is_seekable:
-            self._reader = None
-        errors = {}
-        for name, file_id in list(self._file_ids.items()):
-            if name not in self._signatures:
-                self._remove_file(file_id)
-            elif self._signatures[name] != self.positions[file_id].signature:
-                try:
-                    self._reader = self._open_reader(name, self.positions[file_id])
-                    self.set_positions({file_id: self._reader.position})
-                except SourceChangedError as error:
-                    errors[file_id] = error
-        if not (errors and self.source.is_seekable):
-            return errors
-        rotated = self._find_rotated_files([*errors, *self._removed_ids])
-        new_names = {position.name for position in rotated.values()}
-        # A rotation deletes the oldest file, and gives its name to the next.
-        replaced_ids = [
-            file_id
-            for file_id in errors.keys() - rotated.keys()
-            for name in [self.positions[file_id].name]
-            if name in new_names or (has_rotation_suffix(name) and self._has_other_first_row(file_id))
-        ]
-        errors = {i: error for i, error in errors.items() if i not in rotated and i not in replaced_ids}
-        if not errors:
-            for file_id in replaced_ids:
-                self._remove_file(file_id)
-            self.set_positions(rotated)
-            self._exhausted.clear()
-        return errors
-
-    def remove_replaced_files(self) -> None:
-        """Take each changed file that has another first row for a new one, and not for an edited one."""
-        for file_id in self.scan_files():
-            if self._has_other_first_row(file_id):
-                self._remove_file(file_id)
+    def reparse_files(self) -> None:
+        """Parse each file from its start, now or when it returns, and compare the rows that were read."""
+        for file_id, position in list(self.table.positions.items()):
+            self.table.set_positions(
+                {file_id: structs.replace(position.invalidate_anchor(), is_complete=False)}
+            )
+        for attempt in range(1, SCAN_ATTEMPT_COUNT + 1):
+            try:
+                for file_id in sorted(self.table.get_present_ids()):
+                    with contextlib.suppress(FileNotFoundError, StaleCursorError):
+                        self.identifier.verify_rows(file_id)
+                return
+            except InvalidInputError:
+                if attempt == SCAN_ATTEMPT_COUNT:
+                    raise
+                self.identifier.scan_files()
 
     def list_names(self) -> list[str]:
         """Return the files of the last scan."""
-        return sorted(self._signatures, key=self._get_sort_key)
+        return sorted(self.identifier.signatures, key=self._get_sort_key)
 
     def read_entry(self, name: str) -> Entry | None:
         """Return the next rows of a file of the last scan, or `None` if it has none for now."""
         visit = self._describe_visit(name)
         try:
-            entry = self._read_known_file(name) if name in self._file_ids else self._read_new_file(name)
-        except FileNotFoundError:
-            self.notices.report_once(f"{name} was removed or renamed before its end was read")
+            entry = self._read_known_file(name) if name in self.table.file_ids else self._read_new_file(name)
+        except FileNotFoundError as error:
+            if name not in self.source.list_files(self.notices):
+                self.notices.report_once(f"{name} was removed or renamed before its end was read")
+            raise StaleCursorError from error
+        except _UnsettledPartError:
             return None
         if entry is None:
             self._exhausted[name] = visit
@@ -181,146 +146,104 @@ class SourceReader:
     def peek_rows(self, name: str) -> Rows | None:
         """Return the first rows of a file of the last scan, if they are valid. They remain unread."""
         try:
-            return self._open_reader(name).read_rows()
+            return self._create_reader(Position(name, self.identifier.signatures[name])).read_rows()
         except (InvalidInputError, FileNotFoundError, StaleCursorError):
             return None
 
+    def _iterate_file_entries(self, name: str) -> Iterator[Entry]:
+        while True:
+            try:
+                while entry := self.read_entry(name):
+                    yield entry
+                self._visited_names.add(name)
+                return
+            except _EarlierPartsError as error:
+                for earlier_name in error.names:
+                    yield from self._iterate_file_entries(earlier_name)
+
     def _get_sort_key(self, name: str) -> tuple[str, float, str]:
-        return get_sort_key(name, self._signatures[name].modification_time_ns)
-
-    def _peek_first_row(self, name: str) -> RowPrefix:
-        rows = self.peek_rows(name)
-        return RowPrefix().append_rows(rows[:1]) if rows else RowPrefix()
-
-    def _has_other_first_row(self, file_id: int) -> bool:
-        position = self.positions[file_id]
-        return self._peek_first_row(position.name) != position.first_row
+        return get_sort_key(name, self.identifier.signatures[name].modification_time_ns)
 
     def _may_have_rows(self, name: str) -> bool:
-        position = self.positions.get(self._file_ids.get(name, -1))
-        if position and position.is_complete and position.signature == self._signatures[name]:
+        position = self.table.get_position(name)
+        if position and position.is_complete:
             return False
         return self._exhausted.get(name) != self._describe_visit(name)
 
-    def _describe_visit(self, name: str) -> tuple[Signature, bool]:
-        return self._signatures[name], not self._signatures[name].get_settle_delay_s()
+    def _describe_visit(self, name: str) -> tuple[Signature, bool, bool, int]:
+        """The identity of a file without a position also depends on the other files."""
+        signature = self.identifier.signatures[name]
+        is_overdue = signature.get_age_s() >= INCOMPLETE_COPY_TIMEOUT_S
+        move_count = -1 if name in self.table.file_ids else self.identifier.move_count
+        return signature, not get_settle_delay_s(signature), is_overdue, move_count
 
     def _read_known_file(self, name: str) -> Entry | None:
-        file_id = self._file_ids[name]
-        if self._reader is None or self._reader.position is not self.positions[file_id]:
-            self._reader = self._open_reader(name, self.positions[file_id])
-        start = self._reader.position
-        rows = self._reader.read_rows()
-        self.set_positions({file_id: self._reader.position})
-        if rows is None and not self._reader.position.is_complete:
+        file_id = self.table.file_ids[name]
+        reader = self.identifier.verify_rows(file_id)
+        start, rows = reader.position, reader.read_rows()
+        self.table.set_positions({file_id: reader.position})
+        if rows is None and not reader.position.is_complete:
             self._report_when_settled(name, "waiting for the rest of")
         return Entry(file_id, start, rows) if rows else None
 
     def _read_new_file(self, name: str) -> Entry | None:
-        reader = self._reader = self._open_reader(name)
+        reader = self.identifier.open_new_reader(name)
         start = reader.position
-        if (rows := reader.read_rows()) is None:
+        try:
+            rows = reader.read_rows()
+        except InvalidInputError:
+            self._check_earlier_parts(name)
+            raise
+        if rows is None:
+            if reader.has_invalid_end:
+                self._check_earlier_parts(name)
             self._report_when_settled(name, "found no data rows in")
             return None
-        candidates = {i: self.positions[i] for i in self._ids_by_first_row.get(reader.position.first_row, ())}
-        for file_id, position in candidates.items():
-            if position.is_removed and (continued := self._continue_file(name, position)):
-                self._reader = continued
-                self.set_positions({file_id: continued.position})
-                return self._read_known_file(name)
-        for position in (item for item in candidates.values() if may_be_copy(name, item.name)):
-            if position.is_removed:
-                if position.head == reader.position.head and position.head.row_count == MIN_IDENTIFYING_ROWS:
-                    raise SourceChangedError(
-                        f"{name} starts like {position.name}, but lacks some of its "
-                        f"{position.prefix.row_count} rows that were fed earlier"
-                    )
-            # Compression and rotation write the copy before they delete or truncate the original.
-            elif self._has_equal_start(position, rows):
-                self.notices.report_once(
-                    f"{name} is not read while {position.name} exists, of which it is a copy"
-                )
-                return None
+        if not self.identifier.identify_file(reader.position):
+            return self._read_known_file(name) if name in self.table.file_ids else None
         if rows.line_numbers[0] == 1:
-            self._check_row_boundary(name)
-        while len(self._removed_ids) > MAX_REMOVED_FILES:
-            self._delete_position(next(iter(self._removed_ids)))
-        file_id = self._next_file_id
-        self.set_positions({file_id: reader.position})
+            self._check_earlier_parts(name)
+        file_id = self.table.next_file_id
+        self.table.set_positions({file_id: reader.position})
         return Entry(file_id, start, rows)
 
-    def _has_equal_start(self, position: Position, rows: Rows) -> bool:
-        original = self.peek_rows(position.name)
-        if original is None or RowPrefix().append_rows(original[:1]) != position.first_row:
-            return True  # It changed after the scan. The next one reads both files again.
-        row_count = min(len(original), len(rows))
-        return RowPrefix().append_rows(original[:row_count]) == RowPrefix().append_rows(rows[:row_count])
+    def _check_earlier_parts(self, name: str) -> None:
+        """Let a file without a header follow its earlier parts, and refuse it if it continues a row."""
+        identifier, names = self.identifier, self._parts.list_earlier_names(name)
+        if unread_names := [n for n in names if n not in self._visited_names and self._may_have_rows(n)]:
+            raise _EarlierPartsError(name, unread_names)
+        if identifier.should_follow and any(
+            n not in self.table.file_ids and not (n in self._exhausted and self._exhausted[n][1])
+            for n in names
+        ):
+            raise _UnsettledPartError
+        earlier = self._parts.find_earlier_position(name)
+        if earlier and earlier.has_partial_line and not identifier.declarations.is_new(name):
+            raise InvalidInputError(
+                f"{earlier.name} ends within a row, and {name} continues it. Move the first line of {name} "
+                f"to the end of {earlier.name}, or delete it and pass --new-file {format_pattern(name)}. "
+                "Let the writer flush whole lines"
+            )
+
+    def _is_last_line_complete(self, position: Position) -> bool:
+        """Decide whether the unterminated last line of a settled file is a row."""
+        name = position.name
+        if self.identifier.should_follow and (position.has_partial_line or not is_compressed(name)):
+            is_complete = False
+        else:
+            is_complete = not (self.source.has_writer(name) or self._parts.may_be_cut(position))
+        if not is_complete:
+            self.notices.report_names("waiting for the rest of", [name])
+        return is_complete
 
     def _report_when_settled(self, name: str, description: str) -> None:
-        if not self._should_follow or not self._signatures[name].get_settle_delay_s():
+        if not self.identifier.should_follow or not get_settle_delay_s(self.identifier.signatures[name]):
             self.notices.report_names(description, [name])
 
-    def _find_rotated_files(self, file_ids: Iterable[int]) -> dict[int, Position]:
-        """Return the new positions of files whose names now have other contents."""
-        remaining, rotated = set(file_ids), {}
-        names = [name for name in self.list_names() if self._file_ids.get(name) in {None, *remaining}]
-        for name in names:
-            for file_id in remaining & self._ids_by_first_row.get(self._peek_first_row(name), set()):
-                if reader := self._continue_file(name, self.positions[file_id]):
-                    rotated[file_id] = reader.position
-                    remaining.remove(file_id)
-                    break
-        return rotated
-
-    def _continue_file(self, name: str, position: Position) -> FileReader | None:
-        """Return a reader if `name` is the file that was read up to `position`."""
-        if not (
-            position.prefix.row_count >= MIN_IDENTIFYING_ROWS
-            or position.signature.modification_time_ns == self._signatures[name].modification_time_ns
-            or may_be_copy(name, position.name)
-        ):
-            return None
-        try:
-            reader = self._open_reader(name, position)
-        except SourceChangedError:
-            return None
-        self.notices.report_once(
-            f"{name} continues after the {position.prefix.row_count} rows that were read from {position.name}"
-        )
-        return reader
-
-    def _remove_file(self, file_id: int) -> None:
-        position = self.positions[file_id]
-        if not self.source.is_seekable:
-            raise SourceChangedError(f"the source is {self.source.path}, but it was {position.name} earlier")
-        offset = position.anchor.cursor.offset if position.anchor else 0
-        if not position.is_complete and offset != position.signature.size:
-            self.notices.report_once(f"{position.name} was removed or renamed before its end was read")
-        self.set_positions({file_id: structs.replace(position, is_removed=True)})
-        self._exhausted.clear()
-
-    def _delete_position(self, file_id: int) -> None:
-        if (position := self.positions.pop(file_id, None)) is None:
-            return
-        if self._file_ids.get(position.name) == file_id:
-            del self._file_ids[position.name]
-        self._removed_ids.pop(file_id, None)
-        self._updated_ids.discard(file_id)
-        self._ids_by_first_row[position.first_row].remove(file_id)
-        if not self._ids_by_first_row[position.first_row]:
-            del self._ids_by_first_row[position.first_row]
-
-    def _open_reader(self, name: str, position: Position | None = None) -> FileReader:
-        signature = self._signatures[name]
-        start = Position(name, signature)
-        if position is not None:
-            # A modification that keeps the size is an edit, which the anchor's digest may not cover.
-            is_edited = signature != position.signature and signature.size == position.signature.size
-            start = structs.replace(position, name=name, signature=signature)
-            start = start.invalidate_anchor() if is_edited else start
-
+    def _create_reader(self, start: Position, skip_count: int = 0) -> FileReader:
         def find_header() -> Header | None:
-            return start.get_header() or self._find_earlier_header(name)
+            position = start if start.anchor else self._parts.find_earlier_position(start.name)
+            return position.get_header() if position else None
 
         def create_table_reader(name: str, state: TableReaderState | None) -> TableReader:
             # The indirection applies a later assignment of `select_columns` to open readers too.
@@ -328,41 +251,18 @@ class SourceReader:
                 name, self.options, lambda *item: self.select_columns(*item), self.notices, state, find_header
             )
 
-        return FileReader(self.source, start, create_table_reader, self.notices, lambda: self._should_follow)
+        def is_following() -> bool:
+            return self.identifier.should_follow and self.source.is_seekable
 
-    def _find_earlier_part(self, name: str) -> Position | None:
-        """Return the rotated part of the same file that was written last before `name`."""
-        stem, time_ns = get_unrotated_stem(name), self._signatures[name].modification_time_ns
-        parts = [
-            (part_time_ns <= time_ns, part_time_ns, file_id)
-            for file_id, position in self.positions.items()
-            if get_unrotated_stem(position.name) == stem and position.anchor
-            for part_time_ns in [position.signature.modification_time_ns]
-        ]
-        return self.positions[max(parts)[-1]] if parts else None
-
-    def _find_earlier_header(self, name: str) -> Header | None:
-        earlier = self._find_earlier_part(name)
-        return earlier.get_header() if earlier else None
-
-    def _check_row_boundary(self, name: str) -> None:
-        """Refuse a file without a header if its first line is the rest of the earlier part's last row."""
-        earlier = self._find_earlier_part(name)
-        if earlier is None or earlier.is_removed or earlier.anchor is None:
-            return
-        inode, cursor = earlier.signature.inode, earlier.anchor.cursor
-        if any(
-            item.is_end and item.data
-            for item in self.source.read_extents(earlier.name, inode, cursor, lambda: False)
-        ):
-            raise InvalidInputError(
-                f"{earlier.name} ends within a row, and {name} continues it. Move the first line of {name} "
-                f"to the end of {earlier.name}, and let the writer flush whole lines"
-            )
-
-
-def _get_inodes(signatures: Mapping[str, Signature]) -> dict[str, int]:
-    return {name: signature.inode for name, signature in signatures.items()}
+        return FileReader(
+            self.source,
+            start,
+            create_table_reader,
+            self.notices,
+            is_following,
+            self._is_last_line_complete,
+            skip_count,
+        )
 
 
 def read_all_rows(

@@ -1,5 +1,7 @@
 """Reads the bytes of a file, a directory or a pipe."""
 
+import contextlib
+import errno
 import lzma
 import os
 import sys
@@ -10,7 +12,8 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import IO, NamedTuple, Protocol
 
-from livestage.feed.file_names import COMPRESSION_SUFFIX, DECOMPRESSORS, is_csv_name
+from livestage.feed.file_names import COMPRESSION_SUFFIX, DECOMPRESSORS, is_compressed, is_csv_name
+from livestage.feed.file_status import Signature, list_paths_open_for_writing, read_signature
 from livestage.feed.notices import Notices
 from livestage.protocol.digests import compute_stream_digest
 from livestage.protocol.errors import InvalidInputError
@@ -21,18 +24,18 @@ SETTLE_TIME_S = 1.0
 """A file counts as complete once it has been unmodified for this long."""
 VERIFIED_BYTES = 1 << 20
 """Continuing a file rereads this much at its start and before the cursor, to detect a rewritten file."""
+_DECOMPRESSION_ERRORS = (EOFError, OSError, RuntimeError, lzma.LZMAError, zlib.error, zipfile.BadZipFile)
+_DEFAULT_REMEDY = (
+    "Restore the data and the options. Another --producer starts at the beginning of its source, so give it "
+    "only rows that were not fed"
+)
+_MAGIC_BYTES = 2
+"""`gzip` reports a shorter file as another format."""
+_FIRST_CHUNK_BYTES = 1 << 15
 
 
-class Signature(NamedTuple):
-    """Changes whenever a file does."""
-
-    inode: int
-    size: int
-    modification_time_ns: int
-
-    def get_settle_delay_s(self) -> float:
-        age_s = time.time() - self.modification_time_ns / 1e9
-        return min(SETTLE_TIME_S, max(0.0, SETTLE_TIME_S - age_s))
+def get_settle_delay_s(signature: Signature) -> float:
+    return max(0.0, SETTLE_TIME_S - signature.get_age_s())
 
 
 class Cursor(NamedTuple):
@@ -51,15 +54,16 @@ class Extent(NamedTuple):
     """`None` for a pipe."""
     is_end: bool = False
     """The file ends here, so `data` is a last line without a terminator, or empty."""
+    is_partial_line: bool = False
+    """`data` is a last line without a terminator, which the file's writer may still extend."""
 
 
 class SourceChangedError(InvalidInputError):
-    def __init__(self, change: str) -> None:
+    def __init__(self, change: str, remedy: str = _DEFAULT_REMEDY) -> None:
         super().__init__(
-            f"{change}, so the feed cannot continue without repeating or skipping batches. Restore the data "
-            "and the options, give a new file a new name, or pass another --producer to train on this source "
-            "from its start"
+            f"{change}, so the feed cannot continue without repeating or skipping rows. {remedy}"
         )
+        self.change = change
 
 
 class StaleCursorError(Exception):
@@ -82,6 +86,14 @@ class Source(Protocol):
         `FileNotFoundError`.
         """
 
+    def iterate_bytes(self, name: str, inode: int) -> Iterator[bytes]:
+        """Yield the decompressed bytes that can be read now. A pipe has none, as it is read only once."""
+
+    def is_cursor_valid(self, name: str, cursor: Cursor | None) -> bool: ...
+
+    def has_writer(self, name: str) -> bool:
+        """Whether a process is known to have the file open for writing."""
+
 
 def open_source(path: Path) -> Source:
     if path == STANDARD_INPUT:
@@ -100,41 +112,90 @@ class FileSource:
         self.path = path
         self.is_directory = path.is_dir()
         self.is_seekable = True
+        self._written_paths: set[str] | None = None
 
     def list_files(self, notices: Notices) -> dict[str, Signature]:
+        """A file with several names, through links or a concurrent rename, is listed under one."""
         skipped_names: list[str] = []
-        names = self._iterate_names("", skipped_names) if self.is_directory else [self.path.name]
-        signatures = {}
-        for name in names:
-            try:
-                signatures[name] = _get_signature(self._get_path(name))
-            except FileNotFoundError:
-                continue
+        linked_names: list[str] = []
+        names = (
+            self._iterate_names("", skipped_names)
+            if self.is_directory
+            else [(self.path.is_symlink(), self.path.name)]
+        )
+        files: dict[tuple[int, int, int], tuple[str, Signature]] = {}
+        for is_symbolic_link, name in sorted(names):
+            with contextlib.suppress(FileNotFoundError):
+                signature, device = read_signature(self._get_path(name), is_symbolic_link)
+                if (
+                    files.setdefault((device, signature.inode, signature.birth_time_ns), (name, signature))[0]
+                    != name
+                ):
+                    linked_names.append(name)
         notices.report_names(f"{self.path}: skipped as hidden or not CSV", sorted(skipped_names))
-        return signatures
+        notices.report_names(f"{self.path}: skipped as another name of a listed file", linked_names)
+        self._written_paths = None
+        return dict(files.values())
 
     def read_extents(
         self, name: str, inode: int, start: Cursor | None, is_following: Callable[[], bool]
     ) -> Iterator[Extent]:
-        path, suffix = self._get_path(name), COMPRESSION_SUFFIX.search(name)
-        with open(path, "rb", buffering=0) as file:
-            if _get_signature(path).inode != inode:
-                raise StaleCursorError
-            if suffix is None:
-                yield from _read_growing_file(file, start, is_following)
-                return
-            try:
-                lines = _LineReader(DECOMPRESSORS[suffix[1].lower()](file), start)
-                yield Extent(b"", start)
-                while extent := lines.read_extent():
-                    yield extent
-                yield lines.get_last_extent()
-            except (EOFError, OSError, RuntimeError, lzma.LZMAError, zlib.error, zipfile.BadZipFile) as error:
-                is_incomplete = isinstance(error, EOFError | zipfile.BadZipFile)
-                if not (is_incomplete and is_following()):
-                    raise InvalidInputError(f"{path} cannot be decompressed: {error}") from error
+        with self._open_file(name, inode) as file:
+            if is_compressed(name):
+                extents = self._read_compressed_file(name, file, start, is_following)
+            else:
+                extents = _read_growing_file(file, start, is_following)
+            for extent in extents:
+                if extent.data:
+                    _sync_file(file)
+                yield extent
 
-    def _iterate_names(self, prefix: str, skipped_names: list[str]) -> Iterator[str]:
+    def iterate_bytes(self, name: str, inode: int) -> Iterator[bytes]:
+        with (
+            self._open_file(name, inode) as file,
+            contextlib.suppress(*_DECOMPRESSION_ERRORS if is_compressed(name) else ()),
+        ):
+            stream, size = _decompress_file(name, file), _FIRST_CHUNK_BYTES
+            while chunk := stream.read(min(size, MAX_EXTENT_BYTES)):
+                yield chunk
+                size += len(chunk)
+
+    def is_cursor_valid(self, name: str, cursor: Cursor | None) -> bool:
+        if cursor is None or is_compressed(name):
+            return False
+        with open(self._get_path(name), "rb", buffering=0) as file, contextlib.suppress(StaleCursorError):
+            _LineReader(file, cursor)
+            return True
+        return False
+
+    def has_writer(self, name: str) -> bool:
+        if self._written_paths is None:
+            self._written_paths = list_paths_open_for_writing()
+        return os.path.realpath(self._get_path(name)) in self._written_paths
+
+    @contextlib.contextmanager
+    def _open_file(self, name: str, inode: int) -> Iterator[IO[bytes]]:
+        with open(self._get_path(name), "rb", buffering=0) as file:
+            if _get_signature(file).inode != inode:
+                raise StaleCursorError
+            yield file
+
+    def _read_compressed_file(
+        self, name: str, file: IO[bytes], start: Cursor | None, is_following: Callable[[], bool]
+    ) -> Iterator[Extent]:
+        try:
+            lines = _LineReader(_decompress_file(name, file), start)
+            yield Extent(b"", start)
+            while extent := lines.read_extent():
+                yield extent
+            yield lines.get_last_extent()
+        except _DECOMPRESSION_ERRORS as error:
+            is_incomplete = isinstance(error, EOFError | zipfile.BadZipFile) or file.tell() < _MAGIC_BYTES
+            if not (is_incomplete and is_following()):
+                raise InvalidInputError(f"{self._get_path(name)} cannot be decompressed: {error}") from error
+
+    def _iterate_names(self, prefix: str, skipped_names: list[str]) -> Iterator[tuple[bool, str]]:
+        """Yield whether each file is a symbolic link, and its name."""
         try:
             entries = list(os.scandir(self.path / prefix))
         except (FileNotFoundError, PermissionError) as error:
@@ -145,7 +206,7 @@ class FileSource:
             if is_visible and entry.is_dir(follow_symlinks=False):
                 yield from self._iterate_names(f"{prefix}{entry.name}/", skipped_names)
             elif is_visible and is_csv_name(entry.name) and entry.is_file():
-                yield prefix + entry.name
+                yield entry.is_symlink(), prefix + entry.name
             else:
                 skipped_names.append(prefix + entry.name)
 
@@ -177,6 +238,15 @@ class StreamSource:
                 yield Extent(data[:size], None)
                 data = data[size:]
         yield Extent(data, None, is_end=True)
+
+    def iterate_bytes(self, name: str, inode: int) -> Iterator[bytes]:
+        return iter(())
+
+    def is_cursor_valid(self, name: str, cursor: Cursor | None) -> bool:
+        return False
+
+    def has_writer(self, name: str) -> bool:
+        return False
 
 
 class _LineReader:
@@ -213,30 +283,47 @@ def _read_growing_file(
     file: IO[bytes], start: Cursor | None, is_following: Callable[[], bool]
 ) -> Iterator[Extent]:
     """Stop at the file's initial size, which keeps one file from starving the others."""
-    initial = verified = _get_signature(file.fileno())
+    initial = verified = _get_signature(file)
     lines = _LineReader(file, start)
     yield Extent(b"", start)
     while lines.offset < initial.size:
         # The caller may have waited for the cluster since the last read.
-        if (current := _get_signature(file.fileno())) != verified:
+        if (current := _get_signature(file)) != verified:
             lines, verified = _LineReader(file, lines.get_cursor()), current
         if (extent := lines.read_extent()) is None:
             break
         yield extent
-    if is_following() and (lines.partial_line or initial.get_settle_delay_s()):
-        return
-    if lines.partial_line:
-        time.sleep(initial.get_settle_delay_s())
-    if _get_signature(file.fileno()) == initial:
+    has_partial_line = lines.partial_line and lines.offset < initial.size
+    if has_partial_line and not is_following():
+        time.sleep(get_settle_delay_s(initial))
+    if _get_signature(file) == initial and not (is_following() and get_settle_delay_s(initial)):
         yield lines.get_last_extent()
+    elif has_partial_line:
+        yield Extent(lines.partial_line, None, is_partial_line=True)
 
 
-def _get_signature(file: str | int) -> Signature:
-    status = os.stat(file)
-    return Signature(status.st_ino, status.st_size, status.st_mtime_ns)
+def _decompress_file(name: str, file: IO[bytes]) -> IO[bytes]:
+    suffix = COMPRESSION_SUFFIX.search(name)
+    return DECOMPRESSORS[suffix[1].lower()](file) if suffix else file
+
+
+def _sync_file(file: IO[bytes]) -> None:
+    """Make what was read durable, so that a power loss cannot leave the file shorter than its position."""
+    try:
+        os.fdatasync(file.fileno())
+    except OSError as error:
+        if error.errno not in (errno.EINVAL, errno.EROFS):  # The file system is read-only.
+            raise
+
+
+def _get_signature(file: IO[bytes]) -> Signature:
+    return read_signature(file.fileno())[0]
 
 
 def _find_end_of_lines(data: bytes) -> int:
     """Return the size of the complete lines in `data`. An overlong line is passed on, to be refused."""
     size = max(data.rfind(b"\n"), data.rfind(b"\r")) + 1
+    # In little-endian UTF-16 and UTF-32, null bytes complete the terminator.
+    if len(rest := data[size : size + 4]) < 4 and not rest.strip(b"\0"):
+        size += len(rest)
     return size or (len(data) if len(data) >= MAX_EXTENT_BYTES else 0)

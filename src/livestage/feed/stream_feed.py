@@ -10,25 +10,39 @@ A run has three phases:
 
 from collections import deque
 from collections.abc import Callable, Sequence
+from typing import NoReturn
 
 from msgspec import structs
 
 from livestage.feed.batchers import Batcher
-from livestage.feed.read_log import READ_LOG_FORMAT_VERSION, Checkpoint, ReadLog, Update
+from livestage.feed.csv_reader.rows import Rows
+from livestage.feed.file_identity import Declarations
+from livestage.feed.read_log import Checkpoint, ReadLog, Update
 from livestage.feed.read_log_v1 import Version1Replay
 from livestage.feed.source_reader import Entry, SourceReader
-from livestage.feed.sources import Signature, Source, SourceChangedError
+from livestage.feed.sources import Source, SourceChangedError, StaleCursorError
 from livestage.feed.submission import Submitter
 from livestage.protocol.errors import InvalidInputError
 
-_UNKNOWN_SIGNATURE = Signature(0, -1, 0)
+_MIN_SAME_PARSER_VERSION = 3
+"""The oldest read log version whose parser states this release continues."""
+_NO_DECLARATIONS = Declarations()
 
 
 class StreamFeed:
     def __init__(
-        self, source: Source, batcher: Batcher, submitter: Submitter, read_log: ReadLog | None
+        self,
+        source: Source,
+        batcher: Batcher,
+        submitter: Submitter,
+        read_log: ReadLog | None,
+        job_revision: int,
+        declarations: Declarations,
     ) -> None:
         self._reader = SourceReader(source, batcher.options, batcher.select_columns, batcher.notices)
+        self._reader.identifier.declarations = declarations
+        self._table = self._reader.table
+        self._job_revision = job_revision
         self._source_path = str(source.path.absolute())
         self.batcher = batcher
         self._submitter = submitter
@@ -38,16 +52,17 @@ class StreamFeed:
         """Rows that the batcher has not received."""
         self._inspected_entry: Entry | None = None
         """The rest of the last entry that the batcher has inspected."""
-        self._batch_file_ids: set[int] = set()
-        """The files with rows in the batch after the last acknowledged one."""
+        self._batch_entries: list[Entry] = []
+        """The rows of the batch after the last acknowledged one, and those that the batcher has refused."""
         self._can_rebuild_batch = True
         self._is_logging = False
 
-    def replay_log(self, log: ReadLog, should_discard_removed: bool) -> None:
+    def replay_log(self, log: ReadLog, should_discard_removed: bool, should_follow: bool) -> None:
         """Replay this feed's read log, or that of a job which this one succeeds."""
         if log.read_version() == 1:
             self._replay_version_1(log)
         else:
+            self._reader.identifier.should_follow = should_follow
             self._replay_checkpoint(log, should_discard_removed)
 
     def run(self, should_follow: bool = False) -> None:
@@ -57,7 +72,7 @@ class StreamFeed:
         reported_row_count = 0
         for entry in self._reader.iterate_entries(should_follow):
             entries = [entry] if entry else []
-            positions = self._reader.pop_updated_positions()
+            positions = self._table.pop_updated_positions()
             if self._read_log is not None and self._is_logging and positions:
                 self._read_log.append_update(Update.from_entries(positions, entries))
             self._queue += entries
@@ -72,35 +87,55 @@ class StreamFeed:
         self.batcher.report_unused_data()
 
     def _submit_queue(self) -> None:
-        try:
-            while self._fill_batch():
+        while True:
+            try:
+                if not self._fill_batch():
+                    return
+            except InvalidInputError as error:
+                self._reject_files({self._batch_entries[-1].file_id}, error)
+            try:
                 # Without the read log, an equal last batch does not prove the order of a directory's files.
-                should_verify = self._reader.source.is_directory
-                self._submitter.submit_next(self.batcher.build_batch, should_verify)
-                self._can_rebuild_batch = True
-                self._batch_file_ids.clear()
-                self._write_due_checkpoint()
-        except SourceChangedError:
-            raise
-        except InvalidInputError as error:
-            present_ids = self._batch_file_ids & self._reader.get_present_ids()
-            if self._read_log is not None and self._is_logging:
-                self._read_log.append_update(Update({}, rejected_file_ids=frozenset(present_ids)))
-            if present_ids == self._batch_file_ids:
+                self._submitter.submit_next(self.batcher.build_batch, self._reader.source.is_directory)
+            except SourceChangedError:
                 raise
-            raise InvalidInputError(
-                f"{error}. If the batch's rows from a removed file are the cause, pass --discard-removed"
-            ) from error
+            except InvalidInputError as error:
+                self._reject_files(self._find_invalid_files(), error)
+            self._can_rebuild_batch = True
+            self._batch_entries.clear()
+            self._write_due_checkpoint()
+
+    def _find_invalid_files(self) -> set[int]:
+        """Return the files that cause the error of the current batch, as far as that can be determined."""
+        parts: dict[int, list[Rows]] = {}
+        for entry in self._batch_entries:
+            parts.setdefault(entry.file_id, []).append(entry.rows)
+        if len(parts) == 1:
+            return set(parts)
+        invalid_ids = {file_id for file_id, rows in parts.items() if not self.batcher.are_rows_valid(rows)}
+        return invalid_ids if len(invalid_ids) < len(parts) else set()
+
+    def _reject_files(self, file_ids: set[int], error: InvalidInputError) -> NoReturn:
+        present_ids = self._table.get_present_ids()
+        if self._read_log is not None and self._is_logging:
+            self._read_log.append_update(
+                Update({}, (), frozenset(file_ids & present_ids), frozenset(file_ids - present_ids))
+            )
+        if (file_ids or {entry.file_id for entry in self._batch_entries}) <= present_ids:
+            raise error
+        raise InvalidInputError(
+            f"{error}. If the batch's rows from a removed file are the cause, pass --discard-removed"
+        ) from error
 
     def _fill_batch(self) -> bool:
         """Move rows from the queue to the batcher until a batch is complete. Return whether one is."""
         while self._queue:
             entry = self._queue.popleft()
-            self._batch_file_ids.add(entry.file_id)
+            self._batch_entries.append(entry)
             if entry is not self._inspected_entry:
                 self.batcher.inspect_rows(entry.rows)
             row_count, is_complete = self.batcher.add_rows(entry.rows)
             if row_count < len(entry.rows):
+                self._batch_entries[-1] = entry._replace(rows=entry.rows[:row_count])
                 self._inspected_entry = entry.skip_rows(row_count)
                 self._queue.appendleft(self._inspected_entry)
             if is_complete:
@@ -114,7 +149,7 @@ class StreamFeed:
             return
         # The checkpoint at batch 1 lets a restart notice a job that lacks this producer's batches.
         if not self._is_logging or sequence == 1 or log.is_checkpoint_due():
-            self._reader.pop_updated_positions()
+            self._table.pop_updated_positions()
             state = batcher.encode_state()
             log.write_checkpoint(
                 Checkpoint(
@@ -124,8 +159,9 @@ class StreamFeed:
                     batcher.options,
                     batcher.rows_per_batch,
                     state,
+                    self._job_revision,
                 ),
-                Update.from_entries(self._reader.positions, self._queue),
+                Update.from_entries(self._table.positions, self._queue),
             )
             self._is_logging = True
 
@@ -134,7 +170,7 @@ class StreamFeed:
         batcher, progress, is_own_log = self.batcher, self._progress, log is self._read_log
         self._check_checkpoint(checkpoint, log)
         for update in updates:
-            self._reader.set_positions(update.positions)
+            self._table.set_positions(update.positions)
             self._queue += update.decode_entries()
 
         rows_per_batch, batcher.rows_per_batch = batcher.rows_per_batch, checkpoint.rows_per_batch
@@ -144,11 +180,12 @@ class StreamFeed:
         while sequence < progress.resumed_sequence and self._fill_batch():
             sequence += 1
         batcher.rows_per_batch = rows_per_batch
-        self._batch_file_ids.clear()
+        self._batch_entries.clear()
         self._submitter.skip_batches(sequence)
         # A running feed can ask for --counter-column, which changes the values of a batch but not its rows.
         self._can_rebuild_batch = (
             is_own_log
+            and self._has_same_revision(checkpoint)
             and (log.read_version() or 0) >= batcher.min_rebuild_version
             and checkpoint.options.counter_columns == batcher.options.counter_columns
             and (checkpoint.can_rebuild_batch or sequence > checkpoint.sequence)
@@ -156,42 +193,59 @@ class StreamFeed:
         if self._can_rebuild_batch and sequence == progress.resumed_sequence > 0:
             self._submitter.verify_last_batch(batcher.build_batch)
 
-        rejected_ids = set(updates[-1].rejected_file_ids)
+        version, rejected_ids = log.read_version() or 0, set(updates[-1].rejected_file_ids)
+        if checkpoint.job_revision is None and len(rejected_ids) > 1:
+            rejected_ids.clear()  # Earlier releases rejected the valid files of the batch too.
         names = sorted({entry.start.name for entry in self._queue if entry.file_id in rejected_ids})
         self._reader.notices.report_names(
             "after the error, the unsubmitted rows are fed only if they are still in", names
         )
         self._rewind_files(rejected_ids)
         is_new_path = not is_own_log and checkpoint.source_path != self._source_path
-        is_old_release = log.read_version() != READ_LOG_FORMAT_VERSION
+        is_old_release = version < _MIN_SAME_PARSER_VERSION
         self._reconcile_files(is_old_release or checkpoint.options != batcher.options, is_new_path)
         if should_discard_removed:
-            row_count = self._rewind_files(
-                {entry.file_id for entry in self._queue} - self._reader.get_present_ids()
-            )
+            removed_ids = {entry.file_id for entry in self._queue} - self._table.get_present_ids()
+            row_count = self._rewind_files(removed_ids & updates[-1].invalid_removed_ids or removed_ids)
             self._reader.notices.report_once(f"discarded {row_count} rows of removed files")
 
     def _reconcile_files(self, may_parse_differently: bool, is_new_path: bool) -> None:
         """Verify the files. Queued rows are read again if they were corrected or may be read differently."""
-        reader = self._reader
-        if may_parse_differently or not reader.source.is_seekable:
-            names = reader.source.list_files(reader.notices)
-            self._rewind_files({i for i in reader.get_present_ids() if reader.positions[i].name in names})
-        if may_parse_differently:
-            for file_id, position in list(reader.positions.items()):
-                reader.set_positions(
-                    {file_id: structs.replace(position.invalidate_anchor(), signature=_UNKNOWN_SIGNATURE)}
-                )
-        if is_new_path and reader.source.is_seekable:
-            reader.remove_replaced_files()  # A successor's new input may reuse the names of the old one.
-        errors = reader.scan_files()
-        if row_count := self._rewind_files(set(errors)):
-            reader.notices.report_once(
+        identifier, table = self._reader.identifier, self._table
+        if not self._reader.source.is_seekable:
+            if not identifier.declarations.new_files:
+                self._rewind_files(table.get_present_ids())
+        elif is_new_path:
+            identifier.remove_replaced_files()  # A successor's new input may reuse the names of the old one.
+        errors = identifier.scan_files()
+        queued_ids = {entry.file_id for entry in self._queue} & table.get_present_ids()
+        if row_count := self._rewind_files(
+            {*errors, *filter(self._has_extended_row, queued_ids - errors.keys())}
+        ):
+            self._reader.notices.report_once(
                 f"{row_count} rows that were not submitted are read again from changed files"
             )
-            errors = reader.scan_files()
+            errors = identifier.scan_files()
         for error in errors.values():
             raise error
+        if may_parse_differently and self._reader.source.is_seekable:
+            self._rewind_files(table.get_present_ids())
+            self._reader.reparse_files()
+
+    def _has_extended_row(self, file_id: int) -> bool:
+        """Whether the file's last row was read without a terminator, and has other values now."""
+        position = self._table.positions[file_id]
+        if position.is_complete or position.content is None or position.get_end():
+            return False
+        try:
+            self._reader.identifier.open_reader(position)
+        except (InvalidInputError, FileNotFoundError, StaleCursorError) as error:
+            return isinstance(error, SourceChangedError)
+        return False
+
+    def _has_same_revision(self, checkpoint: Checkpoint) -> bool:
+        """An update may change the batches. Earlier releases did not record the revision."""
+        return (checkpoint.job_revision or 0) == self._job_revision
 
     def _check_checkpoint(self, checkpoint: Checkpoint, log: ReadLog) -> None:
         progress, batcher = self._progress, self.batcher
@@ -203,10 +257,11 @@ class StreamFeed:
             )
         if progress.resumed_sequence and checkpoint.options.merge_files != batcher.options.merge_files:
             raise SourceChangedError("--merge-files differs from the earlier run")
-        # A successor's model may need another number of rows.
+        # The model of a successor or of an update may need another number of rows.
         if (
             progress.resumed_sequence
             and log is self._read_log
+            and self._has_same_revision(checkpoint)
             and checkpoint.rows_per_batch != batcher.rows_per_batch
         ):
             raise SourceChangedError(
@@ -218,10 +273,19 @@ class StreamFeed:
         rewound = [entry for entry in self._queue if entry.file_id in file_ids]
         self._queue = deque(entry for entry in self._queue if entry.file_id not in file_ids)
         for file_id, start, _ in reversed(rewound):
-            end = self._reader.positions.get(file_id, start)
+            end = self._table.positions.get(file_id, start)
             anchor = start.anchor or end.invalidate_anchor().anchor
-            self._reader.set_positions(
-                {file_id: structs.replace(start, name=end.name, anchor=anchor, is_removed=end.is_removed)}
+            self._table.set_positions(
+                {
+                    file_id: structs.replace(
+                        end,
+                        prefix=start.prefix,
+                        first_row=start.first_row,
+                        head=start.head,
+                        anchor=anchor,
+                        is_complete=False,
+                    )
+                }
             )
         return sum(len(entry.rows) for entry in rewound)
 
@@ -240,14 +304,17 @@ def resume_feed(
     submitter: Submitter,
     logs: Sequence[ReadLog],
     should_discard_removed: bool = False,
+    job_revision: int = 0,
+    declarations: Declarations = _NO_DECLARATIONS,
+    should_follow: bool = False,
 ) -> StreamFeed:
     """`logs` are the producer's read logs in this job and in its predecessors, newest first."""
     progress, own_log = submitter.progress, logs[0] if logs else None
     for log in logs:
         if log.read_version() is not None:
-            feed = StreamFeed(source, create_batcher(), submitter, own_log)
-            feed.replay_log(log, should_discard_removed)
+            feed = StreamFeed(source, create_batcher(), submitter, own_log, job_revision, declarations)
+            feed.replay_log(log, should_discard_removed, should_follow)
             # A log without any acknowledged batch was started before its job inherited the producer.
             if progress.last_sequence or not progress.resumed_sequence:
                 return feed
-    return StreamFeed(source, create_batcher(), submitter, own_log)
+    return StreamFeed(source, create_batcher(), submitter, own_log, job_revision, declarations)

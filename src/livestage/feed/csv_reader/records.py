@@ -229,6 +229,8 @@ class RecordReader:
                 if reader.line_num > len(self._lines):
                     break
                 line_number = self._consumed_line_count + line_count + 1
+                if reader.line_num > line_count + 1:
+                    self._check_quotes(line_number, self._lines[line_count : reader.line_num], delimiter)
                 records.append(Record(line_number, list(map(str.strip, cells))))
                 line_count = reader.line_num
         except csv.Error as error:
@@ -238,6 +240,28 @@ class RecordReader:
         if is_end and self._lines:
             raise self._create_error(self._consumed_line_count + 1, "a quoted cell has no closing quote")
         return records
+
+    def _check_quotes(self, line_number: int, lines: list[str], delimiter: str) -> None:
+        """Refuse a record of several lines if a stray quote may have joined separate rows."""
+        assert self.header is not None
+        sample = self.header.sample[0].cells
+        data_indices = [index for index, cell in enumerate(sample) if _is_data(cell)]
+        is_row = [
+            len(cells) == len(sample) and any(_is_data(cells[index].strip()) for index in data_indices)
+            for cells in (line.split(delimiter) for line in lines)
+        ]
+        # Without `strict`, the quote that opens a later cell closes this one.
+        text = re.sub(f'" +(?=[{delimiter}\n])', '"', "".join(lines))
+        try:
+            list(csv.reader(io.StringIO(text), delimiter=delimiter, skipinitialspace=True, strict=True))
+        except csv.Error:
+            is_row = [True]
+        if all(is_row):
+            raise self._create_error(
+                line_number,
+                f"a quoted cell has no closing quote, or it ends in line {line_number + len(lines) - 1}. "
+                'Close or remove the quote, and write a quote within a quoted cell as ""',
+            )
 
     def _is_data_record(self, record: Record, header: Header) -> bool:
         """Also gives `record` exactly one cell per column."""

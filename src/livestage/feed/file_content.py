@@ -1,0 +1,105 @@
+"""Recognizes the bytes that were read from a file, whatever the options that parse them."""
+
+import itertools
+import zlib
+from collections.abc import Iterable, Iterator, Sequence
+
+from msgspec import Struct
+
+SAMPLE_LINE_COUNT = 8
+HEAD_LINE_COUNT = 256
+"""A file's first lines that are searched for a sample. They include its titles and its header."""
+MAX_HEAD_BYTES = 1 << 22
+
+
+class FileContent(Struct, frozen=True, array_like=True):
+    """The first `size` decompressed bytes of a file."""
+
+    size: int = 0
+    checksum: int = 0
+    """Their CRC-32."""
+    sample: tuple[int, ...] = ()
+    """The CRC-32 of each of the first data lines. It finds an incomplete or edited copy."""
+
+    def is_start_of(self, chunks: Iterable[bytes]) -> bool:
+        size = checksum = 0
+        for chunk in limit_chunks(chunks, self.size):
+            size, checksum = size + len(chunk), zlib.crc32(chunk, checksum)
+        return (size, checksum) == (self.size, self.checksum)
+
+    def has_sample_at_start(self, lines: Sequence[int]) -> bool:
+        """Whether `lines` have the sample after their header, or end within it."""
+        if not self.sample or self.sample[0] not in lines:
+            return False
+        return all(a == b for a, b in zip(lines[lines.index(self.sample[0]) :], self.sample, strict=False))
+
+    def is_similar_to(self, lines: Sequence[int]) -> bool:
+        """Whether `lines` have half of the sample. Lines that repeat in one file identify no other file."""
+        sample = set(self.sample)
+        return 0 < len(sample) == len(self.sample) <= 2 * len(sample.intersection(lines))
+
+
+class ContentRecorder:
+    """Extends `content` by the bytes that a reader reads from `offset` on."""
+
+    def __init__(self, content: FileContent | None = None, offset: int = 0) -> None:
+        self.content = content or FileContent()
+        self._offset = offset
+        self._head = None if content else bytearray()
+        """The bytes so far, until the first data line is known."""
+
+    def append_data(self, data: bytes) -> None:
+        content, offset, self._offset = self.content, self._offset, self._offset + len(data)
+        data, sample = data[content.size - offset :], content.sample
+        if self._head is not None:
+            self._head += _remove_null_bytes(data)[: MAX_HEAD_BYTES - len(self._head)]
+        elif len(sample) < SAMPLE_LINE_COUNT:
+            sample += compute_line_checksums(data, SAMPLE_LINE_COUNT - len(sample))
+        self.content = FileContent(content.size + len(data), zlib.crc32(data, content.checksum), sample)
+
+    def start_sample(self, line_number: int) -> None:
+        """Only the first call has an effect. `line_number` is that of the first data row."""
+        if self._head is not None:
+            data = b"\n".join(self._head.splitlines()[line_number - 1 :][:HEAD_LINE_COUNT])
+            sample, self._head = compute_line_checksums(data, SAMPLE_LINE_COUNT), None
+            self.content = FileContent(self.content.size, self.content.checksum, sample)
+
+
+def compute_line_checksums(data: bytes, max_count: int = HEAD_LINE_COUNT) -> tuple[int, ...]:
+    """Empty lines are omitted."""
+    lines = filter(None, _remove_null_bytes(data).splitlines())
+    return tuple(map(zlib.crc32, itertools.islice(lines, max_count)))
+
+
+def read_head(chunks: Iterable[bytes]) -> bytes:
+    """Return at least the first `HEAD_LINE_COUNT` lines, unless they exceed `MAX_HEAD_BYTES`."""
+    head = b""
+    for chunk in chunks:
+        head += chunk if head else chunk.lstrip(b"\0")
+        if len(head) >= MAX_HEAD_BYTES or max(head.count(b"\n"), head.count(b"\r")) > HEAD_LINE_COUNT:
+            break
+    return head
+
+
+def limit_chunks(chunks: Iterable[bytes], size: int) -> Iterator[bytes]:
+    for chunk in chunks:
+        yield chunk[:size]
+        if (size := size - len(chunk)) <= 0:
+            return
+
+
+def compare_streams(first: Iterator[bytes], second: Iterator[bytes]) -> int | None:
+    """Return `None` unless one is the start of the other, and then the sign of their size difference."""
+    first_data = second_data = b""
+    while True:
+        first_data, second_data = first_data or next(first, b""), second_data or next(second, b"")
+        if not (size := min(len(first_data), len(second_data))):
+            return bool(first_data) - bool(second_data)
+        if first_data[:size] != second_data[:size]:
+            return None
+        first_data, second_data = first_data[size:], second_data[size:]
+
+
+def _remove_null_bytes(data: bytes) -> bytes:
+    """UTF-16 has them in its line terminators, and a truncated file at its start."""
+    return data.replace(b"\0", b"")

@@ -1,0 +1,488 @@
+"""Decides which listed file continues which position.
+
+A file continues a position if it starts with the bytes that were read (or with their rows in another
+notation), and the file system relates the two: see `Relation`. A file without such a start is new. Where
+the content and the file system disagree, the identity is in doubt, and the user has to declare it.
+"""
+
+import contextlib
+import enum
+import fnmatch
+import glob
+import shlex
+import time
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import NamedTuple
+
+from msgspec import structs
+
+from livestage.feed.csv_reader.rows import RowPrefix
+from livestage.feed.file_content import compare_streams, compute_line_checksums, limit_chunks, read_head
+from livestage.feed.file_names import (
+    get_rotation_index,
+    get_unrotated_stem,
+    is_compressed,
+    is_rotated,
+    may_be_derived,
+)
+from livestage.feed.file_reader import HEAD_ROW_COUNT, FileReader, Position
+from livestage.feed.file_status import Signature
+from livestage.feed.notices import Notices
+from livestage.feed.positions import PositionTable
+from livestage.feed.sources import Source, SourceChangedError, StaleCursorError
+from livestage.protocol.errors import InvalidInputError
+
+INCOMPLETE_COPY_TIMEOUT_S = 60.0
+"""With --follow, an incomplete copy of a removed file may be unchanged for this long."""
+MAX_VERIFICATION_SHARE = 0.05
+"""Of the time, for rereading a growing file. In between, the digest of its cursor is compared."""
+SCAN_ATTEMPT_COUNT = 3
+"""A listing is not atomic, so a file that is being rotated can look deleted or overwritten."""
+
+ReaderFactory = Callable[[Position, int], FileReader]
+"""Takes the start, and the number of further rows to skip without comparing them."""
+
+
+class Declarations(NamedTuple):
+    """Patterns of names. They apply only to a file whose identity is in doubt."""
+
+    new_files: Sequence[str] = ()
+    continued_files: Sequence[str] = ()
+
+    def is_new(self, name: str) -> bool:
+        return _matches_any(name, self.new_files)
+
+    def is_continued(self, name: str) -> bool:
+        return _matches_any(name, self.continued_files)
+
+    def drop_single_files(self) -> "Declarations":
+        """Return what still applies after the first pass: a later change of a named file is another case."""
+        return Declarations([pattern for pattern in self.new_files if "*" in pattern])
+
+
+class Relation(enum.IntEnum):
+    """What relates a listed file to a position, weakest first."""
+
+    NONE = 0
+    CONVERSION = 1
+    """Since the last scan, the position's file was truncated, or gave way to this (de)compressed one."""
+    DERIVED_NAME = 2
+    NAME = 3
+    INODE = 4
+
+
+class FileIdentifier:
+    """Its methods raise `StaleCursorError` or `FileNotFoundError` if a file has changed since the scan."""
+
+    def __init__(
+        self, source: Source, table: PositionTable, create_reader: ReaderFactory, notices: Notices
+    ) -> None:
+        self._source = source
+        self._table = table
+        self._create_reader = create_reader
+        self._notices = notices
+        self.declarations = Declarations()
+        self.should_follow = False
+        self.signatures: dict[str, Signature] = {}
+        """From the last scan."""
+        self.move_count = 0
+        """Increases whenever a position gets another file, or loses its file."""
+        self._verification_times: dict[int, float] = {}
+        """When each file may be reread."""
+        self._unverified_ids: set[int] = set()
+        self._last_reader: FileReader | None = None
+        """Reopening is slow for a compressed file, and impossible for a pipe."""
+
+    def open_reader(self, position: Position, skip_count: int = 0) -> FileReader:
+        if self._last_reader is None or self._last_reader.position is not position:
+            self._last_reader = self._create_reader(position, skip_count)
+        return self._last_reader
+
+    def open_new_reader(self, name: str, skip_count: int = 0) -> FileReader:
+        return self.open_reader(Position(name, self.signatures[name]), skip_count)
+
+    def iterate_bytes(self, name: str) -> Iterator[bytes]:
+        return self._source.iterate_bytes(name, self.signatures[name].inode)
+
+    def scan_files(self) -> dict[int, InvalidInputError]:
+        """List the files, and return the error of each position whose name has other content."""
+        if not self._source.is_seekable:
+            self._scan_stream()
+            return {}
+        attempt_count = 0
+        while True:
+            self.signatures, self._last_reader = self._source.list_files(self._notices), None
+            with contextlib.suppress(FileNotFoundError, StaleCursorError):
+                errors, attempt_count = self._match_files(), attempt_count + 1
+                if not errors or attempt_count == SCAN_ATTEMPT_COUNT:
+                    return errors
+
+    def remove_replaced_files(self) -> None:
+        """Take each changed file that has other first rows for a new one, and not for an edited one."""
+        for file_id in self.scan_files():
+            position = self._table.positions[file_id]
+            if not self._is_similar(position.name, position):
+                self._remove_file(file_id)
+
+    def verify_rows(self, file_id: int) -> FileReader:
+        """Open a file that the last scan has identified. Raises if its rows are now parsed differently."""
+        position = self._table.positions[file_id]
+        try:
+            reader = self.open_reader(position)
+        except SourceChangedError as error:
+            if not self.declarations.is_continued(position.name):
+                raise _create_doubt_error(error.change, position.name, position) from error
+            reader = self._open_declared_file(position.name, position)
+        self._table.set_positions({file_id: reader.position})
+        return reader
+
+    def identify_file(self, start: Position) -> bool:
+        """Return whether a file without a position is new. `start` is after its first rows.
+
+        Otherwise it either has a position now, or is not to be read for now.
+        """
+        name, positions = start.name, self._table.positions
+        if start.content is None:
+            return True
+        candidate_ids = self._table.find_candidates(start.content.sample, start.first_row)
+        if not (file_ids := [i for i in candidate_ids if _may_share_rows(start, positions[i])]):
+            return True
+        relations = {file_id: self._get_relation(name, positions[file_id]) for file_id in file_ids}
+        ordered_ids = sorted(file_ids, key=lambda i: (-relations[i], -positions[i].prefix.row_count))
+        removed_ids = [i for i in ordered_ids if positions[i].is_removed]
+        original_ids = [i for i in ordered_ids if not positions[i].is_removed and relations[i]]
+        if any(self._continue_file(name, i) for i in removed_ids if relations[i]):
+            return False
+        if any(self._is_copy(name, file_id) for file_id in original_ids):
+            return False
+        if not self.declarations.is_new(name) and any(
+            self._resolve_doubt(name, i, relations[i]) for i in (*removed_ids, *original_ids)
+        ):
+            return False
+        if not start.content.is_start_of(self.iterate_bytes(name)):
+            raise StaleCursorError
+        return True
+
+    def _open_declared_file(self, name: str, position: Position) -> FileReader:
+        reader = self.open_new_reader(name, position.prefix.row_count)
+        row_count = reader.position.prefix.row_count
+        self._notices.report_once(f"--continue-file skips the first {row_count} rows of {name}")
+        return reader
+
+    def _scan_stream(self) -> None:
+        self.signatures = self._source.list_files(self._notices)
+        for name, file_id in list(self._table.file_ids.items()):
+            if name not in self.signatures:
+                raise SourceChangedError(f"the source is {self._source.path}, but it was {name} earlier")
+            position = self._table.positions[file_id]
+            if position.signature == self.signatures[name]:
+                continue
+            if self.declarations.is_new(name):
+                self._remove_file(file_id)
+            elif self.declarations.is_continued(name):
+                self._move_file(file_id, self._open_declared_file(name, position).position)
+            else:
+                self._move_file(file_id, position.move_to(name, self.signatures[name]))
+                self.verify_rows(file_id)
+
+    def _match_files(self) -> dict[int, InvalidInputError]:
+        table = self._table
+        displaced_ids = {i for i in table.get_present_ids() if not self._verify_bytes(i)}
+        if not displaced_ids:
+            return {}
+        free_names = {
+            name
+            for name in self.signatures
+            if name not in table.file_ids or table.file_ids[name] in displaced_ids
+        }
+        pairs = self._list_related_pairs(free_names, displaced_ids)
+        moved_ids: set[int] = set()
+        for name, file_id in pairs:
+            if name in free_names and file_id not in moved_ids and self._continue_file(name, file_id):
+                free_names.remove(name)
+                moved_ids.add(file_id)
+        errors = {}
+        for file_id in sorted(displaced_ids - moved_ids):
+            if table.file_ids.get(name := table.positions[file_id].name) != file_id or name not in free_names:
+                self._remove_file(file_id)
+            elif error := self._handle_changed_file(
+                file_id,
+                [other for other, i in pairs if i == file_id and other not in table.file_ids],
+                displaced_ids,
+            ):
+                errors[file_id] = error
+        return errors
+
+    def _verify_bytes(self, file_id: int) -> bool:
+        """Return whether the position's name still starts with the bytes that were read."""
+        position, start_time = self._table.positions[file_id], time.monotonic()
+        if (signature := self.signatures.get(position.name)) is None:
+            return False
+        is_due = start_time >= self._verification_times.get(file_id, 0.0)
+        if signature == position.signature and not (is_due and file_id in self._unverified_ids):
+            return True
+        if position.content is None:
+            return False
+        moved = position.move_to(position.name, signature)
+        has_grown = signature.has_inode_of(position.signature) and signature.size > position.signature.size
+        if has_grown and not is_due and self._source.is_cursor_valid(position.name, position.get_end()):
+            self._unverified_ids.add(file_id)
+        elif position.content.is_start_of(self.iterate_bytes(position.name)):
+            self._unverified_ids.discard(file_id)
+            delay_s = (time.monotonic() - start_time) / MAX_VERIFICATION_SHARE
+            self._verification_times[file_id] = start_time + delay_s
+        else:
+            return False
+        self._table.set_positions({file_id: moved})
+        return True
+
+    def _list_related_pairs(self, names: Iterable[str], displaced_ids: set[int]) -> list[tuple[str, int]]:
+        """Return each name with each position that it may continue, the strongest relation first."""
+        positions, pairs = self._table.positions, []
+        ids_by_inode = {positions[i].signature.inode: i for i in displaced_ids}
+        is_legacy = any(positions[i].content is None for i in displaced_ids)
+        for name in names:
+            first_row = self._peek_first_row(name) if is_legacy else None
+            file_ids = self._table.find_candidates(self._read_line_checksums(name), first_row)
+            file_ids |= {
+                self._table.file_ids.get(name, -1),
+                ids_by_inode.get(self.signatures[name].inode, -1),
+            }
+            for file_id in file_ids - {-1}:
+                position = positions[file_id]
+                if (file_id in displaced_ids or position.is_removed) and (
+                    relation := self._get_relation(name, position, file_id in displaced_ids)
+                ):
+                    pairs.append((-relation, -position.prefix.row_count, name, file_id))
+        return [(name, file_id) for *_, name, file_id in sorted(pairs)]
+
+    def _get_relation(self, name: str, position: Position, is_displaced: bool = False) -> Relation:
+        if self.signatures[name].has_inode_of(position.signature):
+            return Relation.INODE
+        if name == position.name:
+            return Relation.NAME
+        # A copy may have been read before its original.
+        is_symmetric = is_rotated(position.name) or not (position.is_removed or is_displaced)
+        if any(may_be_derived(name, original, self.signatures) for original in position.list_names()) or (
+            is_symmetric and may_be_derived(position.name, name, self.signatures)
+        ):
+            return Relation.DERIVED_NAME
+        if is_displaced and (
+            is_compressed(name) != is_compressed(position.name) or self._has_inode(position)
+        ):
+            return Relation.CONVERSION
+        return Relation.NONE
+
+    def _has_inode(self, position: Position) -> bool:
+        """Whether the position's name still has its inode."""
+        signature = self.signatures.get(position.name)
+        return signature is not None and signature.has_inode_of(position.signature)
+
+    def _match_content(self, name: str, position: Position) -> Position:
+        """Return `position` in the file `name`. Raises `InvalidInputError` if that starts otherwise."""
+        moved = position.move_to(name, self.signatures[name])
+        if position.content is None:  # Before format version 4, only the anchor identified the bytes.
+            is_edited = moved.signature[:3] != position.signature[:3] and (
+                moved.signature.size == position.signature.size
+            )
+            return self.open_reader(moved.invalidate_anchor() if is_edited else moved).position
+        if position.content.is_start_of(self.iterate_bytes(name)):
+            return moved
+        return self.open_reader(moved.invalidate_anchor()).position
+
+    def _continue_file(self, name: str, file_id: int) -> bool:
+        position = self._table.positions[file_id]
+        try:
+            self._move_file(file_id, self._match_content(name, position))
+        except InvalidInputError:
+            return False
+        if name != position.name or position.is_removed:
+            row_count = position.prefix.row_count
+            self._notices.report_once(
+                f"{name} continues after the {row_count} rows that were read from {position.name}"
+            )
+        return True
+
+    def _handle_changed_file(
+        self, file_id: int, related_names: list[str], displaced_ids: set[int]
+    ) -> InvalidInputError | None:
+        """Handle a position that no file continues, and whose name has unknown content."""
+        position = self._table.positions[file_id]
+        name, row_count = position.name, position.prefix.row_count
+        is_similar = self._is_similar(name, position)
+        if self._has_inode(position) and not is_similar:
+            # `copytruncate` loses the rows that are written between its copy and its truncation.
+            for copy_name in related_names:
+                if self._is_incomplete_copy(copy_name, position):
+                    copy = self.open_new_reader(copy_name, row_count).position
+                    self._remove_file(file_id)
+                    self._move_file(self._table.next_file_id, structs.replace(copy, earlier_names=(name,)))
+                    return None
+        is_name_reused = self._may_be_rotated_over(name, displaced_ids) or (
+            position.signature.is_symbolic_link and not self._has_inode(position)
+        )
+        is_being_written = (
+            self.should_follow
+            and not self._has_inode(position)
+            and (self._peek_first_row(name) is None or self._is_incomplete_copy(name, position))
+        )
+        if (is_name_reused and not is_similar) or is_being_written or self.declarations.is_new(name):
+            self._remove_file(file_id)
+            return None
+        try:
+            if self.declarations.is_continued(name):
+                self._move_file(file_id, self._open_declared_file(name, position).position)
+            else:
+                self._move_file(file_id, self._match_content(name, position))
+        except SourceChangedError as error:
+            return _create_doubt_error(error.change, name, position)
+        except InvalidInputError as error:
+            return _create_doubt_error(f"{name} has changed since it was read ({error})", name, position)
+        return None
+
+    def _may_be_rotated_over(self, name: str, displaced_ids: set[int]) -> bool:
+        """Whether a rotation may have given the name of its oldest file to another."""
+        if (index := get_rotation_index(name)) is None:
+            return False
+        has_unmoved_successor = any(
+            get_unrotated_stem(other) == get_unrotated_stem(name) and (get_rotation_index(other) or 0) < index
+            for other, file_id in self._table.file_ids.items()
+            if file_id not in displaced_ids
+        )
+        if not has_unmoved_successor or self._peek_first_row(name) is None:
+            return True
+        return bool(self._table.find_candidates(self._read_line_checksums(name), None))
+
+    def _is_copy(self, name: str, file_id: int) -> bool:
+        """Compression and rotation write the copy before they remove the original. The longer one is read."""
+        position = self._table.positions[file_id]
+        difference = compare_streams(self.iterate_bytes(name), self.iterate_bytes(position.name))
+        if difference is None or difference > 0:
+            if difference and self._continue_file(name, file_id):
+                return True
+            if position.content and not position.content.is_start_of(self.iterate_bytes(position.name)):
+                self._unverified_ids.add(file_id)
+                raise StaleCursorError
+            return False
+        self._notices.report_once(f"{name} is not read while {position.name} exists, of which it is a copy")
+        return True
+
+    def _resolve_doubt(self, name: str, file_id: int, relation: Relation) -> bool:
+        """Return whether `name` may have rows of the position. Raises unless it can wait or is declared."""
+        position, signature = self._table.positions[file_id], self.signatures[name]
+        row_count = position.prefix.row_count
+        is_same_time = signature.modification_time_ns == position.signature.modification_time_ns
+        if not (relation or row_count > 1 or is_same_time):
+            return False  # Files with one poll each are often equal.
+        is_incomplete = position.is_removed and self._is_incomplete_copy(name, position)
+        if is_incomplete:
+            change = f"{name} starts like {position.name}, but lacks some of its {row_count} rows"
+        elif relation and self._is_similar(name, position, should_compare_first_row=False):
+            change = (
+                f"{name} has some of the {row_count} rows that were fed from {position.name}, but not all"
+            )
+        elif not relation and self._has_content(name, position):
+            change = (
+                f"{name} starts with the {row_count} rows of the removed {position.name}, but is another file"
+            )
+        else:
+            return False
+        if self.declarations.is_continued(name):
+            continued = self._open_declared_file(name, position).position
+            is_replacement = position.is_removed and not is_incomplete
+            self._move_file(file_id if is_replacement else self._table.next_file_id, continued)
+        elif is_incomplete and self.should_follow and signature.get_age_s() < INCOMPLETE_COPY_TIMEOUT_S:
+            self._notices.report_once(f"{change}; waiting for the rest")
+        else:
+            raise _create_doubt_error(change, name, position)
+        return True
+
+    def _has_content(self, name: str, position: Position) -> bool:
+        try:
+            self._match_content(name, position)
+        except InvalidInputError:
+            return False
+        return True
+
+    def _is_incomplete_copy(self, name: str, position: Position) -> bool:
+        if (content := position.content) is None:
+            reader = self.open_new_reader(name, position.prefix.row_count)
+            skipped = reader.position
+            return skipped.prefix.row_count < position.prefix.row_count and (
+                skipped.head == position.head
+                or (
+                    skipped.first_row == position.first_row
+                    and skipped.head.row_count < position.head.row_count
+                )
+            )
+        head = read_head(self.iterate_bytes(name))
+        lines = compute_line_checksums(head[: max(head.rfind(b"\n"), head.rfind(b"\r")) + 1])
+        return (
+            content.has_sample_at_start(lines)
+            and sum(map(len, limit_chunks(self.iterate_bytes(name), content.size))) < content.size
+        )
+
+    def _is_similar(self, name: str, position: Position, should_compare_first_row: bool = True) -> bool:
+        if position.content and position.content.is_similar_to(self._read_line_checksums(name)):
+            return True
+        return (should_compare_first_row or not position.content) and (
+            self._peek_first_row(name) == position.first_row
+        )
+
+    def _read_line_checksums(self, name: str) -> tuple[int, ...]:
+        return compute_line_checksums(read_head(self.iterate_bytes(name)))
+
+    def _peek_first_row(self, name: str) -> RowPrefix | None:
+        try:
+            reader = self.open_new_reader(name)
+            return reader.position.first_row if reader.read_rows() else None
+        except InvalidInputError:
+            return None
+
+    def _move_file(self, file_id: int, position: Position) -> None:
+        if (replaced_id := self._table.file_ids.get(position.name, file_id)) != file_id:
+            self._table.set_positions(
+                {replaced_id: structs.replace(self._table.positions[replaced_id], is_removed=True)}
+            )
+        self._table.set_positions({file_id: position})
+        self._unverified_ids.discard(file_id)
+        self.move_count += 1
+
+    def _remove_file(self, file_id: int) -> None:
+        position = self._table.positions[file_id]
+        offset = position.anchor.cursor.offset if position.anchor else 0
+        if not position.is_complete and offset != position.signature.size:
+            self._notices.report_once(f"{position.name} was removed or renamed before its end was read")
+        self._table.set_positions({file_id: structs.replace(position, is_removed=True)})
+        self._verification_times.pop(file_id, None)
+        self._unverified_ids.discard(file_id)
+        self.move_count += 1
+
+
+def _may_share_rows(start: Position, position: Position) -> bool:
+    """Exclude a position without reading a file. Many files may have the same first row."""
+    if start.content is None or position.content is None:
+        return True
+    is_short = min(start.head.row_count, position.head.row_count) < HEAD_ROW_COUNT
+    return (
+        is_short
+        or start.head == position.head
+        or not set(start.content.sample).isdisjoint(position.content.sample[1:])
+    )
+
+
+def _matches_any(name: str, patterns: Iterable[str]) -> bool:
+    return any(fnmatch.fnmatchcase(name, pattern) for pattern in patterns)
+
+
+def format_pattern(name: str) -> str:
+    """Return the command-line argument that declares `name`."""
+    return shlex.quote(glob.escape(name))
+
+
+def _create_doubt_error(change: str, name: str, position: Position) -> SourceChangedError:
+    return SourceChangedError(
+        change,
+        f"Restore the data and the options, or pass --continue-file {format_pattern(name)} to skip its first "
+        f"{position.prefix.row_count} rows, or --new-file {format_pattern(name)} to feed all its rows",
+    )

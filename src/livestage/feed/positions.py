@@ -1,0 +1,74 @@
+"""The position in each file that has been read, also in those that were removed since."""
+
+from collections.abc import Hashable, Iterable, Mapping
+
+from livestage.feed.csv_reader.rows import RowPrefix
+from livestage.feed.file_reader import Position
+
+MAX_REMOVED_FILES = 16_384
+"""Positions of removed files that are kept, so that a file which returns is not read twice."""
+
+
+class PositionTable:
+    """A file gets an id with its first row."""
+
+    def __init__(self) -> None:
+        self.positions: dict[int, Position] = {}
+        self.file_ids: dict[str, int] = {}
+        """Of the files that are not removed, by name."""
+        self.next_file_id = 0
+        self._removed_ids: dict[int, None] = {}
+        """Oldest first."""
+        self._ids_by_key: dict[Hashable, set[int]] = {}
+        self._updated_ids: set[int] = set()
+
+    def set_positions(self, positions: Mapping[int, Position]) -> None:
+        for file_id, position in positions.items():
+            self._delete_position(file_id)
+            self.next_file_id = max(self.next_file_id, file_id + 1)
+            if position.prefix.row_count:
+                self.positions[file_id] = position
+                self._updated_ids.add(file_id)
+                for key in _list_keys(position):
+                    self._ids_by_key.setdefault(key, set()).add(file_id)
+                if position.is_removed:
+                    self._removed_ids[file_id] = None
+                else:
+                    self.file_ids[position.name] = file_id
+
+    def get_position(self, name: str) -> Position | None:
+        return self.positions.get(self.file_ids.get(name, -1))
+
+    def get_present_ids(self) -> set[int]:
+        return set(self.file_ids.values())
+
+    def pop_updated_positions(self) -> dict[int, Position]:
+        updated_ids, self._updated_ids = self._updated_ids, set()
+        return {file_id: self.positions[file_id] for file_id in sorted(updated_ids)}
+
+    def find_candidates(self, line_checksums: Iterable[int], first_row: RowPrefix | None) -> set[int]:
+        """Return the files that may share their first rows with a file that has these."""
+        return set().union(*(self._ids_by_key.get(key, ()) for key in (*line_checksums, first_row)))
+
+    def evict_removed_positions(self, max_count: int) -> None:
+        """Call it only when every listed file is identified."""
+        for _ in range(min(max_count, len(self._removed_ids) - MAX_REMOVED_FILES)):
+            self._delete_position(next(iter(self._removed_ids)))
+
+    def _delete_position(self, file_id: int) -> None:
+        if (position := self.positions.pop(file_id, None)) is None:
+            return
+        if self.file_ids.get(position.name) == file_id:
+            del self.file_ids[position.name]
+        self._removed_ids.pop(file_id, None)
+        self._updated_ids.discard(file_id)
+        for key in _list_keys(position):
+            self._ids_by_key[key].remove(file_id)
+            if not self._ids_by_key[key]:
+                del self._ids_by_key[key]
+
+
+def _list_keys(position: Position) -> set[Hashable]:
+    """The last sampled line finds a file whose first line was edited."""
+    sample = position.content.sample if position.content else ()
+    return {position.first_row, *sample[:1], *sample[-1:]}

@@ -1,0 +1,416 @@
+"""The feed continues a file that it can identify, stops if it is in doubt, and continues after each stop."""
+
+import gzip
+import os
+import shutil
+import time
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+
+from livestage.feed import file_identity, positions, source_reader, sources
+from livestage.feed.file_status import read_signature
+from livestage.feed.sources import FileSource, SourceChangedError, StreamSource
+from livestage.protocol.errors import InvalidInputError
+from tests.feed.receivers import (
+    HEADER,
+    JOB,
+    CrashError,
+    FakeCluster,
+    append_text,
+    feed_source,
+    format_rows,
+)
+
+
+class Trial:
+    """A spool and its feed. By default, each row is a batch."""
+
+    def __init__(self, directory, monkeypatch):
+        self.spool = directory / "spool"
+        (self.spool / "zold").mkdir(parents=True)
+        self.cluster = FakeCluster()
+        self._log_paths = [directory / "log.jsonl"]
+        self._monkeypatch = monkeypatch
+
+    def write_rows(self, name, start, stop):
+        (path := self.spool / name).write_text(HEADER + format_rows(start, stop))
+        return path
+
+    def run_feed(self, source=None, **options):
+        options = {"rows_per_batch": 1} | options
+        return feed_source(source or FileSource(self.spool), self.cluster, self._log_paths, **options)[1]
+
+    def follow_spool(self, *actions, **options):
+        """Run the next action whenever the spool is exhausted."""
+        remaining = list(actions)
+
+        def run_next_action(_):
+            if not remaining:
+                raise CrashError
+            remaining.pop(0)()
+
+        self._monkeypatch.setattr(source_reader, "time", SimpleNamespace(sleep=run_next_action))
+        with pytest.raises(CrashError):
+            self.run_feed(should_follow=True, **options)
+
+    def feed_pipe(self, text, **options):
+        read_end, write_end = os.pipe()
+        with open(write_end, "w") as writer:
+            writer.write(text)
+        with open(read_end):
+            self.run_feed(StreamSource(Path("stdin"), read_end), **options)
+
+    def list_indices(self):
+        return [value - 1000 for value in self.cluster.list_values()]
+
+
+@pytest.fixture
+def trial(tmp_path, monkeypatch):
+    monkeypatch.setattr(sources, "SETTLE_TIME_S", 0)
+    return Trial(tmp_path, monkeypatch)
+
+
+def replace_file(path, text, name=None):
+    """Give the text another inode, as an editor does."""
+    (temporary_path := path.with_name(".new")).write_text(text)
+    path.unlink()
+    temporary_path.rename(path.with_name(name or path.name))
+
+
+def compress_file(path):
+    path.with_name(path.name + ".gz").write_bytes(gzip.compress(path.read_bytes()))
+    path.unlink()
+
+
+def copy_and_truncate(path, name):
+    shutil.copyfile(path, path.parent / name)
+    os.truncate(path, 0)
+
+
+def test_signature_has_the_values_of_stat_and_distinguishes_a_reused_inode(tmp_path):
+    (path := tmp_path / "a.csv").write_text(HEADER)
+    (signature, device), status = read_signature(str(path)), path.stat()
+    assert (*signature[:3], device) == (status.st_ino, status.st_size, status.st_mtime_ns, status.st_dev)
+    assert not signature._replace(birth_time_ns=1).has_inode_of(signature._replace(birth_time_ns=2))
+
+
+@pytest.mark.parametrize("create_link", [Path.symlink_to, Path.hardlink_to])
+def test_file_with_two_names_is_fed_once(trial, create_link):
+    for day in range(3):
+        path = trial.write_rows(f"traffic{day}.csv", 10 * day, 10 * day + 10)
+        (trial.spool / "latest.csv").unlink(missing_ok=True)
+        create_link(trial.spool / "latest.csv", path)
+        trial.run_feed()
+    assert trial.list_indices() == list(range(30))
+
+
+def test_link_to_the_current_file_outside_the_spool_may_get_another_target(trial):
+    for day in range(2):
+        path = trial.write_rows(f"../{day}.csv", 10 * day, 10 * day + 10)
+        (trial.spool / "latest.csv").unlink(missing_ok=True)
+        (trial.spool / "latest.csv").symlink_to(path)
+        trial.run_feed()
+    assert trial.list_indices() == list(range(20))
+
+
+def test_more_compressed_files_than_the_limit_of_removed_ones_are_recognized(trial, monkeypatch):
+    monkeypatch.setattr(positions, "MAX_REMOVED_FILES", 1)
+    paths = [trial.write_rows(f"b{index}.csv", 4 * index, 4 * index + 4) for index in range(5)]
+    trial.run_feed()
+    for path in paths:
+        compress_file(path)
+    trial.write_rows("a.csv", 20, 24)
+    trial.run_feed()
+    assert trial.list_indices() == list(range(24))
+
+
+@pytest.mark.parametrize("should_compress", [False, True])
+def test_short_file_that_grows_and_is_renamed_is_continued(trial, should_compress):
+    path = trial.write_rows("current.csv", 0, 1)
+    trial.run_feed()
+    append_text(path, format_rows(1, 10))
+    renamed_path = path.rename(trial.spool / "18.csv")
+    if should_compress:
+        compress_file(renamed_path)
+    trial.write_rows("current.csv", 10, 12)
+    trial.run_feed()
+    assert trial.list_indices() == list(range(12))
+
+
+def test_changed_column_option_is_refused_after_a_rotation(trial):
+    rows = "".join(f"{i},{i**3 % 97},{i**2 % 89}\n" for i in range(40))
+    (path := trial.spool / "a.csv").write_text("time,a,b\n" + rows)
+    trial.run_feed(job=JOB, rows_per_batch=4)
+    compress_file(path.rename(trial.spool / "a.csv.1"))
+    with pytest.raises(SourceChangedError, match=r"a\.csv\.1\.gz: the first 40 rows differ"):
+        trial.run_feed(job=JOB, rows_per_batch=4, value_columns=("a",))
+    assert len(trial.cluster.batches) == 5
+
+
+def test_file_whose_columns_were_decided_from_one_row_is_recognized_after_compression(trial):
+    lines = [f"{i},{'LTE' if i else ''},{i**3 % 97}\n" for i in range(40)]
+    (path := trial.spool / "a.csv").write_text("time,technology,downlink\n" + lines[0])
+    actions = [lambda: append_text(path, "".join(lines[1:])), lambda: compress_file(path)]
+    trial.follow_spool(*actions, job=JOB, rows_per_batch=4)
+    assert len(trial.cluster.batches) == 5
+
+
+@pytest.mark.parametrize("edit", [Path.write_text, replace_file])
+@pytest.mark.parametrize("name", ["a.csv", "a.csv.1", "a.csv-20240614"])
+def test_edited_first_row_is_refused_until_the_file_is_declared(trial, name, edit):
+    path = trial.write_rows(name, 0, 20)
+    trial.run_feed()
+    edit(path, HEADER + format_rows(0, 24).replace("1000", "5"))
+    with pytest.raises(SourceChangedError, match=f"--continue-file {name} to skip its first 20 rows"):
+        trial.run_feed()
+    trial.run_feed(continued_files=[name])
+    append_text(path, format_rows(24, 26))
+    trial.run_feed()
+    assert trial.list_indices() == list(range(26))
+
+
+def test_edit_of_every_row_of_a_numbered_part_is_not_taken_for_a_rotation(trial):
+    path = trial.write_rows("a.csv.1", 0, 10)
+    trial.write_rows("a.csv", 10, 20)
+    trial.run_feed()
+    replace_file(path, path.read_text().replace(",1", ",2"))
+    with pytest.raises(SourceChangedError, match=r"a\.csv\.1"):
+        trial.run_feed()
+
+
+def test_edited_file_is_refused_although_its_backup_continues_it(trial):
+    path = trial.write_rows("a.csv", 0, 20)
+    trial.run_feed()
+    path.rename(trial.spool / "a.csv.1")
+    path.write_text(HEADER + format_rows(0, 24).replace("1003", "5"))
+    with pytest.raises(SourceChangedError, match=r"a\.csv has some of the 20 rows"):
+        trial.run_feed()
+    trial.run_feed(continued_files=["a.csv"])
+    assert trial.list_indices() == list(range(24))
+
+
+def test_edit_in_the_middle_of_a_growing_file_is_found_by_the_deferred_verification(trial, monkeypatch):
+    monkeypatch.setattr(sources, "VERIFIED_BYTES", 30)
+    path, clock = trial.write_rows("a.csv", 0, 40), SimpleNamespace(time_s=1.0)
+
+    def get_time():
+        clock.time_s += 1
+        return clock.time_s
+
+    monkeypatch.setattr(file_identity, "time", SimpleNamespace(monotonic=get_time))
+    with pytest.raises(SourceChangedError, match=r"a\.csv"):
+        trial.follow_spool(
+            lambda: append_text(path, format_rows(40, 42)),
+            lambda: path.write_text(HEADER + format_rows(0, 44).replace("1020", "9020")),
+            lambda: setattr(clock, "time_s", 1000),
+        )
+    assert trial.list_indices() == list(range(44))
+
+
+@pytest.mark.parametrize(
+    ("option", "expected"), [("new_files", [*range(10), *range(12)]), ("continued_files", list(range(12)))]
+)
+def test_unrelated_file_with_the_rows_of_a_removed_one_needs_a_declaration(trial, option, expected):
+    path = trial.write_rows("port1.csv", 0, 10)
+    trial.run_feed()
+    replace_file(path, HEADER + format_rows(0, 12), "port2.csv")
+    with pytest.raises(SourceChangedError, match=r"port2\.csv starts with the 10 rows of the removed port1"):
+        trial.run_feed()
+    trial.run_feed(**{option: ["port2.csv"]})
+    trial.run_feed()
+    assert trial.list_indices() == expected
+
+
+def test_equal_files_of_separate_writers_are_all_fed_once(trial):
+    paths = []
+    for directory in ("cabinet1", "cabinet2"):
+        (trial.spool / directory).mkdir()
+        paths += [trial.write_rows(f"{directory}/port{index}.csv", 0, 10) for index in range(2)]
+    trial.run_feed()
+    for path in paths:
+        compress_file(path)
+    trial.run_feed()
+    assert trial.list_indices() == list(range(10)) * 4
+
+
+def test_only_a_wildcard_declares_later_files(trial):
+    path = trial.write_rows("a.csv", 0, 4)
+    trial.follow_spool(lambda: path.write_text(HEADER + format_rows(4, 8)), new_files=["*.csv"])
+    with pytest.raises(SourceChangedError, match=r"--new-file a\.csv"):
+        trial.follow_spool(lambda: path.write_text(HEADER + format_rows(8, 12)), new_files=["a.csv"])
+    trial.run_feed(new_files=["a.csv"])
+    assert trial.list_indices() == list(range(12))
+
+
+@pytest.mark.parametrize("row_count", [1, 5, 15])
+def test_removed_file_that_is_uploaded_again_is_awaited_until_the_timeout(trial, monkeypatch, row_count):
+    path = trial.write_rows("a.csv", 0, 20)
+    upload_start = [path.unlink, lambda: trial.write_rows("a.csv", 0, row_count)]
+    trial.follow_spool(*upload_start, lambda: append_text(path, format_rows(row_count, 22)))
+    with pytest.raises(SourceChangedError, match="lacks some of its 22 rows"):
+        trial.follow_spool(*upload_start, lambda: os.utime(path, (0, 0)))
+    trial.run_feed(continued_files=["a.csv"])
+    assert trial.list_indices() == list(range(22))
+
+
+@pytest.mark.parametrize("name", ["a.csv.1", "a.1.csv", "zold/a.csv.1"])
+def test_rows_between_the_copy_and_the_truncation_are_fed_once(trial, name):
+    path = trial.write_rows("a.csv", 0, 10)
+    trial.follow_spool(
+        lambda: shutil.copyfile(path, trial.spool / name),
+        lambda: append_text(path, format_rows(10, 13)),
+        lambda: path.write_text(format_rows(13, 20)),
+        lambda: compress_file(trial.spool / name),
+    )
+    trial.run_feed()
+    assert trial.list_indices() == list(range(20))
+
+
+@pytest.mark.parametrize("is_first_run", [False, True])
+@pytest.mark.parametrize("name_format", ["a.{}.csv", "zold/a.csv.{}"])
+def test_parts_without_a_header_follow_the_part_that_has_it(trial, name_format, is_first_run):
+    path = trial.write_rows("a.csv", 0, 10)
+    if not is_first_run:
+        trial.run_feed()
+    for index, start in ((2, 10), (1, 20)):
+        copy_and_truncate(path, name_format.format(index))
+        append_text(path, format_rows(start, start + 10))
+    trial.run_feed()
+    assert trial.list_indices() == list(range(30))
+
+
+def test_part_without_a_header_waits_until_a_short_earlier_part_has_settled(trial, monkeypatch):
+    monkeypatch.setattr(sources, "SETTLE_TIME_S", 1000)
+    path = trial.write_rows("a.csv", 0, 2)
+    copy_and_truncate(path, "a.csv.1")
+    append_text(path, format_rows(2, 200))
+    trial.follow_spool(lambda: os.utime(trial.spool / "a.csv.1", (0, 0)))
+    assert trial.list_indices() == list(range(200))
+
+
+def test_short_file_with_a_future_modification_time_settles(trial, monkeypatch):
+    monkeypatch.setattr(sources, "SETTLE_TIME_S", 0.05)
+    os.utime(trial.write_rows("a.csv", 0, 2), (time.time() + 3600,) * 2)
+    trial.follow_spool(lambda: time.sleep(0.06))
+    assert trial.list_indices() == [0, 1]
+
+
+def test_rows_are_durable_in_their_file_before_they_are_submitted(trial, monkeypatch):
+    path, events = trial.write_rows("a.csv", 0, 4), []
+    monkeypatch.setattr(os, "fdatasync", lambda descriptor: events.append(os.fstat(descriptor).st_ino))
+    monkeypatch.setattr(trial.cluster, "submit_batch", lambda *_: events.append("submit"))
+    trial.run_feed()
+    assert events.index(path.stat().st_ino) < events.index("submit")
+
+
+@pytest.mark.parametrize("should_follow", [False, True])
+@pytest.mark.parametrize("should_compress", [False, True])
+def test_row_that_a_rotation_cut_in_its_last_cell_is_not_fed(trial, should_compress, should_follow):
+    run_feed = trial.follow_spool if should_follow else trial.run_feed
+    (path := trial.spool / "a.csv").write_text(HEADER + format_rows(0, 10)[:-3])
+    copy_and_truncate(path, "a.csv.1")
+    if should_compress:
+        compress_file(trial.spool / "a.csv.1")
+    run_feed()
+    append_text(path, "09\n" + format_rows(10, 20))
+    with pytest.raises(InvalidInputError, match="ends within a row"):
+        run_feed()
+    path.write_text(format_rows(10, 20))
+    run_feed(new_files=["a.csv"])
+    run_feed()
+    assert trial.list_indices() == [*range(9), *range(10, 20)]
+
+
+def test_unterminated_last_row_of_a_part_is_fed_if_the_next_part_has_a_header(trial):
+    for index, name in enumerate(["a.csv.2", "a.csv.1", "a.csv"]):
+        (trial.spool / name).write_text(HEADER + format_rows(10 * index, 10 * index + 10).rstrip())
+    trial.run_feed()
+    assert trial.list_indices() == list(range(30))
+
+
+def test_unterminated_line_is_not_fed_while_its_writer_has_the_file_open(trial):
+    with (trial.spool / "a.csv").open("w") as writer:
+        print(HEADER + format_rows(0, 10)[:-3], end="", file=writer, flush=True)
+        assert "waiting for the rest of: a.csv" in trial.run_feed()
+        writer.write("09")
+    trial.run_feed()
+    assert trial.list_indices() == list(range(10))
+
+
+def test_last_line_of_an_interrupted_pipe_is_not_fed_with_follow(trial):
+    text = HEADER + format_rows(0, 20)
+    trial.feed_pipe(text[: text.index("1009") + 2], should_follow=True)
+    trial.feed_pipe(text, should_follow=True)
+    assert trial.list_indices() == list(range(20))
+
+
+def test_pipe_that_does_not_repeat_its_rows_can_be_declared(trial):
+    trial.feed_pipe(HEADER + format_rows(0, 10))
+    trial.feed_pipe(HEADER + format_rows(0, 14).replace("1009", "7"), continued_files=["stdin"])
+    trial.feed_pipe(HEADER + format_rows(14, 20), new_files=["stdin"])
+    trial.feed_pipe(HEADER + format_rows(14, 22))
+    assert trial.list_indices() == list(range(22))
+
+
+@pytest.mark.parametrize("line_end", ["\n", "\r\n", "\r"])
+@pytest.mark.parametrize("encoding", ["utf-16-le", "utf-16-be", "utf-32-le"])
+def test_terminated_last_row_of_a_wide_encoding_is_fed_with_follow(trial, encoding, line_end):
+    (trial.spool / "a.csv").write_text(HEADER + format_rows(0, 10), encoding, newline=line_end)
+    trial.follow_spool(encoding=encoding)
+    assert trial.list_indices() == list(range(10))
+
+
+@pytest.mark.parametrize("later_cell", ['"Uplink', '19"'])
+def test_stray_quote_that_joins_rows_is_refused(trial, later_cell):
+    cells = ["port", "port", "port", '"Two\nlines, and a ""quote""" ', '"Uplink', "port", later_cell, "port"]
+    text = "time,description,value\n" + "".join(f"{i},{cell},{1000 + i}\n" for i, cell in enumerate(cells))
+    (path := trial.spool / "a.csv").write_text(text)
+    with pytest.raises(InvalidInputError, match="line 7: a quoted cell has no closing quote"):
+        trial.run_feed()
+    path.write_text(text.replace('"Uplink', "Uplink"))
+    trial.run_feed()
+    assert trial.list_indices() == list(range(8))
+
+
+@pytest.mark.parametrize("remedy", ["correct", "remove"])
+def test_valid_rows_of_a_removed_file_survive_the_error_of_another(trial, remedy):
+    valid_path = trial.write_rows("a.csv", 0, 7)
+    (invalid_path := trial.spool / "b.csv").write_text(HEADER + "7,\n" + format_rows(8, 12))
+    with pytest.raises(InvalidInputError, match="build_batch raised"):
+        trial.run_feed(rows_per_batch=4)
+    valid_path.unlink()
+    invalid_path.unlink()
+    trial.write_rows("b.csv" if remedy == "correct" else "c.csv", 7, 12)
+    trial.run_feed(rows_per_batch=4)
+    assert trial.list_indices() == list(range(12))
+
+
+def test_discard_removed_keeps_the_valid_rows_of_other_removed_files(trial):
+    paths = [trial.write_rows("a.csv", 0, 6), trial.spool / "b.csv"]
+    paths[1].write_text(HEADER + "6,1006\n")
+    paths.append(trial.spool / "c.csv")
+    paths[2].write_text(HEADER + "7,\n8,1\n")
+    trial.run_feed(rows_per_batch=10)
+    for path in paths:
+        path.unlink()
+    trial.write_rows("d.csv", 7, 10)
+    with pytest.raises(InvalidInputError, match="pass --discard-removed"):
+        trial.run_feed(rows_per_batch=10)
+    trial.run_feed(rows_per_batch=10, should_discard=True)
+    assert trial.list_indices() == list(range(10))
+
+
+@pytest.mark.parametrize("rows_per_batch", [4, 2])
+def test_feed_continues_after_an_update_that_changes_the_batches(trial, rows_per_batch):
+    path = trial.write_rows("a.csv", 0, 10)
+    trial.run_feed(rows_per_batch=4)
+    trial.cluster.batches[:] = [b"built by revision 0"] * 2
+    with pytest.raises(SourceChangedError, match="batch 2 is not the one"):
+        trial.run_feed(rows_per_batch=4)
+    for stop in (10, 20):
+        append_text(path, format_rows(10, stop))
+        trial.run_feed(rows_per_batch=rows_per_batch, job_revision=1)
+    del trial.cluster.batches[:2]
+    assert trial.list_indices() == list(range(8, 20))
