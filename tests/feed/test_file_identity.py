@@ -387,6 +387,16 @@ def test_valid_rows_of_a_removed_file_survive_the_error_of_another(trial, remedy
     assert trial.list_indices() == list(range(12))
 
 
+def test_waiting_rows_of_a_replaced_file_are_kept(trial):
+    path = trial.write_rows("a.csv", 0, 3)
+    trial.run_feed(rows_per_batch=4)
+    replace_file(path, HEADER + format_rows(3, 8))
+    with pytest.raises(SourceChangedError, match=r"--new-file a\.csv"):
+        trial.run_feed(rows_per_batch=4)
+    trial.run_feed(rows_per_batch=4, new_files=["a.csv"])
+    assert trial.list_indices() == list(range(8))
+
+
 def test_discard_removed_keeps_the_valid_rows_of_other_removed_files(trial):
     paths = [trial.write_rows("a.csv", 0, 6), trial.spool / "b.csv"]
     paths[1].write_text(HEADER + "6,1006\n")

@@ -120,9 +120,16 @@ class FileIdentifier:
     def remove_replaced_files(self) -> None:
         """Take each changed file that has other first rows for a new one, and not for an edited one."""
         for file_id in self.scan_files():
-            position = self._table.positions[file_id]
-            if not self._is_similar(position.name, position):
+            if not self.is_edited(file_id):
                 self._remove_file(file_id)
+
+    def is_edited(self, file_id: int) -> bool:
+        """Whether a changed file may still have some of its first rows."""
+        position = self._table.positions[file_id]
+        try:
+            return self._is_similar(position.name, position)
+        except (FileNotFoundError, StaleCursorError):
+            return True
 
     def verify_rows(self, file_id: int) -> FileReader:
         """Open a file that the last scan has identified. Raises if its rows are now parsed differently."""

@@ -219,9 +219,11 @@ class StreamFeed:
             identifier.remove_replaced_files()  # A successor's new input may reuse the names of the old one.
         errors = identifier.scan_files()
         queued_ids = {entry.file_id for entry in self._queue} & table.get_present_ids()
-        if row_count := self._rewind_files(
-            {*errors, *filter(self._has_extended_row, queued_ids - errors.keys())}
-        ):
+        # The queued rows of a file that was replaced are in no file any more.
+        edited_ids = {
+            i for i in queued_ids if (identifier.is_edited(i) if i in errors else self._has_extended_row(i))
+        }
+        if row_count := self._rewind_files(edited_ids):
             self._reader.notices.report_once(
                 f"{row_count} rows that were not submitted are read again from changed files"
             )
