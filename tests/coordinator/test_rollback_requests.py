@@ -1,17 +1,22 @@
 """A rollback happens completely or leaves no trace, and does not stop training for long."""
 
 from collections.abc import Iterator
+from functools import partial
 
 import pytest
+from msgspec.structs import replace
 
 from livestage.coordinator.errors import ConflictError
 from livestage.coordinator.leader.rollbacks import MAX_PENDING_S
-from livestage.protocol.api import RollbackRequest
+from livestage.protocol.api import RevisionRequest, RollbackRequest
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.messages import ObjectKind, ReadRequest, ReadResponse, Vote
+from livestage.protocol.nodes import WorkerConfig
 from livestage.protocol.records import ControlKind, Rollback
-from tests.coordinator.calls import call_method, wait_until
+from livestage.protocol.replication import CoordinatorHeartbeat
+from tests.coordinator.calls import call_method, get_followers, wait_until
 from tests.coordinator.test_trim_requests import request_trim
+from tests.simulation import cluster as cluster_module
 from tests.simulation.network import LinkFault
 from tests.simulation.restores import RollbackCommand
 from tests.simulation.scenarios import resume_feed, stop_feed
@@ -181,6 +186,17 @@ def test_invalid_retrained_ranges_are_refused(simulation: Simulation, ranges) ->
     assert isinstance(result, InvalidInputError)
 
 
+def test_rollback_is_refused_while_a_coordinator_runs_an_earlier_release(simulation: Simulation) -> None:
+    name = get_followers(simulation)[0].name
+    fault = LinkFault(frozenset([name]), None, lambda message: isinstance(message, CoordinatorHeartbeat))
+    fault.transform = lambda heartbeat: replace(heartbeat, compute_version=0)
+    simulation.cluster.network.add_fault(fault)
+    simulation.scheduler.run_for(1)
+    command = RollbackCommand(simulation.cluster, 2)
+    wait_until(simulation, lambda: command.result)
+    assert f"{name} runs an earlier release" in str(command.result)
+
+
 def test_state_is_served_only_to_holders_of_its_stage(simulation: Simulation) -> None:
     cluster, readers = simulation.cluster, set()
     command, _ = start_blocked_rollback(simulation)
@@ -213,3 +229,44 @@ def test_cancelled_rollback_keeps_the_skips_of_the_previous_one(simulation: Simu
     send_request(simulation, "resume")
     wait_until(simulation, lambda: simulation.history.head >= last_skipped_step)
     assert digests[last_skipped_step] == digests[status.rollbacks[0][0]]
+
+
+def test_update_that_waits_behind_a_rollback_ends_with_its_command(simulation: Simulation) -> None:
+    cluster = simulation.cluster
+    command, fault = start_blocked_rollback(simulation)
+    manifest = replace(cluster.manifest, config=replace(cluster.manifest.config, max_lag_steps=2), revision=1)
+    while call_method(simulation, "propose_revision", RevisionRequest(manifest, 1, True)).waiting_workers:
+        simulation.scheduler.run_for(0.1)
+    simulation.scheduler.run_for(5)
+    cluster.network.remove_fault(fault)
+    simulation.scheduler.run_for(5)
+    assert command.result.step and cluster.get_status().revision == 0
+
+
+@pytest.mark.parametrize(("state_count", "is_refused"), [(2.5, True), (3.25, False)])
+def test_consecutive_rollbacks_stay_within_max_disk_mb(
+    monkeypatch: pytest.MonkeyPatch, state_count: float, is_refused: bool
+) -> None:
+    settings = Settings()
+    max_bytes, peak_bytes = state_count * settings.shape.state_bytes, 0
+    monkeypatch.setattr(cluster_module, "WorkerConfig", partial(WorkerConfig, max_disk_mb=max_bytes / 1e6))
+    with create_simulation(settings=settings) as simulation:
+        simulation.warm_up()
+        stop_feed(simulation)
+        cluster = simulation.cluster
+
+        def measure_disks() -> None:
+            nonlocal peak_bytes
+            for node in cluster.workers:
+                sizes = (len(inode.durable_data) for _, inode in node.disk.iterate_durable_files())
+                peak_bytes = max(peak_bytes, sum(sizes))
+            simulation.scheduler.call_later(0.01, measure_disks)
+
+        measure_disks()
+        for version in (1, 2, 1):
+            command = RollbackCommand(cluster, version)
+            wait_until(simulation, lambda command=command: command.result)
+            assert "max_disk_mb" in command.result.failure if is_refused else command.result.step
+        resume_feed(simulation)
+        simulation.require_progress("rollbacks")
+        assert settings.shape.state_bytes < peak_bytes <= max_bytes

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 from livestage.compute.numerics import activate_profile
 from livestage.executor.cores import choose_thread_count, count_usable_cores
-from livestage.protocol.errors import InvalidInputError, LivestageError
+from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobManifest
 from livestage.protocol.state import StateImage
 from livestage.replay.executors import ReplayExecutors
@@ -20,9 +20,10 @@ def check_images_load(manifest: JobManifest, version: int, images: Sequence[Stat
             executors.close_executor(stage - 1)  # After the next has opened, so that the template stays.
             try:
                 executor.load(image)
-            except LivestageError as error:
+            except Exception as error:  # The errors of an executor have no common base class.
+                cause = str(error).strip().rpartition("\n")[2]  # Of a traceback, the exception's own line.
                 raise InvalidInputError(
-                    f"stage {stage} of the current revision cannot load the state of step {version}: {error}"
+                    f"stage {stage} of the current revision cannot load the state of step {version}: {cause}"
                 ) from error
     finally:
         for stage in range(len(images)):

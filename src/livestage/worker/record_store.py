@@ -98,6 +98,10 @@ class RecordStore:
             self._context.outbox.start_task(_WriteRecord(record))
         return False
 
+    def has_rollback_record(self, step: int) -> bool:
+        """Return whether the running or applied `step` is a rollback's, and its record is durable."""
+        return (record := self._stored.get(step)) is not None and record.spec.rollback is not None
+
     def load_record(self, step: int) -> StepRecord | None:
         """Return the record of `step`, which is in `sizes`, once it is read. A lost one leaves `sizes`."""
         if step in self._loaded:

@@ -38,8 +38,10 @@ class StateKeeper:
 
     def has_reserved_disk_space(self) -> bool:
         """The record of a later step than the settled one is replaced by that step's next execution."""
+        if not self.reserved_disk_bytes:
+            return True
         sizes = (size for step, size in self.records.sizes.items() if step <= self._version)
-        return not self.reserved_disk_bytes or sum(sizes) <= self._record_byte_limit
+        return sum(sizes) <= self._record_byte_limit
 
     def set_settled_state(self, version: int, image: StateImage | None, step_compute_s: float) -> None:
         if image is not self._image or version != self._version:
@@ -82,6 +84,10 @@ class StateKeeper:
             return True
         if len(versions) > 1 or self._version <= versions[0]:
             return False
+        if self.records.has_rollback_record(self._version + 1):
+            return False  # Only a checkpoint of that step makes its record, a whole state, unnecessary.
+        if not self.has_reserved_disk_space():
+            return True
         if max(self._due_version, self.records.last_lost_step) > versions[0]:
             return True
         if versions[0] < view.revision_step - 1 <= self._version:

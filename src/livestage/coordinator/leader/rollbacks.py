@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
+from livestage.coordinator.consensus.peers import Peers
 from livestage.coordinator.context import Context
 from livestage.coordinator.errors import ConflictError
 from livestage.coordinator.leader.commands import add_settings
@@ -61,7 +62,7 @@ class Rollbacks:
         self._requested: tuple[RollbackRequest, Rollback] | None = None
         self._attempt = _Attempt(0, context.get_time())
 
-    def handle_request(self, request: RollbackRequest, target: Rollback) -> RollbackProgress:
+    def handle_request(self, request: RollbackRequest, target: Rollback, peers: Peers) -> RollbackProgress:
         """`target` has the committed digests of `request.version`."""
         stored = self._state.settings.rollback
         if stored is None or (stored.attempt_id, stored.target) != (request.attempt_id, target):
@@ -70,6 +71,10 @@ class Rollbacks:
                 # A delayed request can still be stored, but no holder gets an image for it.
                 return RollbackProgress(failure=_CANCELLED_BY_CLIENT)
             self._check_request(request)
+            # As the leader, a coordinator of an earlier release would drop the batches to retrain.
+            for name in self._context.peer_names:
+                if name in peers.heartbeats and not peers.heartbeats[name].compute_version:
+                    raise InvalidInputError(f"{name} runs an earlier release: upgrade it before a rollback")
             self._requested = (request, target)
             return RollbackProgress()
         if stored.is_cancelled:
