@@ -1,6 +1,8 @@
 """The usual loss and gradient norm, against which a step counts as a spike."""
 
 import math
+import statistics
+from collections.abc import Sequence
 
 from msgspec import Struct
 
@@ -18,6 +20,8 @@ class SpikeBaseline(Struct, frozen=True, array_like=True):
     sample_count: int = 0
     loss: float = 0.0
     norm: float = 0.0
+    first_samples: tuple[tuple[float, float], ...] = ()
+    """Each loss and norm, until there is a limit."""
 
     def get_limit(self, factor: float | None) -> Reduction | None:
         if factor is None or self.sample_count < MIN_SAMPLE_COUNT or not (self.loss and self.norm):
@@ -30,6 +34,21 @@ class SpikeBaseline(Struct, frozen=True, array_like=True):
         limit = self.get_limit(factor) or Reduction(math.inf, math.inf)
         loss, norm = min(abs(total.loss), limit.loss), math.sqrt(min(total.squared_norm, limit.squared_norm))
         count = min(self.sample_count + 1, MAX_SAMPLE_COUNT)
+        samples = (*self.first_samples, (loss, norm))
+        if count == MIN_SAMPLE_COUNT:
+            losses, norms = zip(*samples, strict=True)
+            return SpikeBaseline(
+                count, _compute_limited_mean(losses, factor), _compute_limited_mean(norms, factor)
+            )
         return SpikeBaseline(
-            count, self.loss + (loss - self.loss) / count, self.norm + (norm - self.norm) / count
+            count,
+            self.loss + (loss - self.loss) / count,
+            self.norm + (norm - self.norm) / count,
+            samples if count < MIN_SAMPLE_COUNT else (),
         )
+
+
+def _compute_limited_mean(values: Sequence[float], factor: float) -> float:
+    """The first samples had no limit, so it is `factor` times the median of those that are not 0."""
+    limit = factor * statistics.median_low([value for value in values if value] or [0.0])
+    return statistics.fmean(min(value, limit) for value in values)
