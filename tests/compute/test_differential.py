@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from torch.optim.optimizer import register_optimizer_step_post_hook
 
 from livestage.protocol.errors import InvalidInputError
-from tests.compute import components
+from tests.compute import components, settings_models
 from tests.compute.composed import (
     assert_equals_unsplit,
     assert_restarts_keep_the_bits,
@@ -22,6 +22,7 @@ from tests.compute.composed import (
     start_pipeline,
 )
 from tests.compute.pipeline import LocalPipeline
+from tests.compute.revisions import PlainTraining, create_configured_job, update_pipeline
 
 SEEDS = range(*map(int, os.environ.get("LIVESTAGE_TEST_SEEDS", "0:40").split(":")))
 BATCHES = [create_batch(seed, row_count) for seed, row_count in enumerate([10, 16, 3, 9, 12])]
@@ -123,3 +124,45 @@ def test_random_job(tmp_path, seed):
     ):
         assert_equals_unsplit(pipeline, batches, tmp_path)
     assert_restarts_keep_the_bits(pipeline.job, batches, tmp_path)
+    assert_revisions_keep_the_bits(pipeline.job, batches, tmp_path)
+
+
+def assert_revisions_keep_the_bits(job, batches, directory):
+    """Before each step, a revision that changes nothing begins."""
+    undisturbed, updated = LocalPipeline(job), LocalPipeline(job)
+    for number, batch in enumerate(batches, 1):
+        update_pipeline(updated, number)
+        assert updated.run_step(batch).encode() == undisturbed.run_step(batch).encode()
+    expected = undisturbed.export(directory / "expected").read_bytes()
+    assert updated.export(directory / "actual").read_bytes() == expected
+
+
+@pytest.mark.parametrize("seed", SEEDS[::2])
+def test_random_settings(tmp_path, seed):
+    generator = random.Random(seed)
+    optimizer = generator.choice([*settings_models.OPTIMIZERS])
+    schedulers = (
+        ["none"] if optimizer in settings_models.UNSCHEDULED_OPTIMIZERS else [*settings_models.SCHEDULERS]
+    )
+    job = create_configured_job(
+        stage_count=generator.randint(1, 3),
+        optimizer=optimizer,
+        scheduler=generator.choice(schedulers),
+        has_buffers=generator.random() < 0.5,
+    )
+    assert_restarts_keep_the_bits(job, BATCHES, tmp_path)
+    assert_revisions_keep_the_bits(job, BATCHES, tmp_path)
+    pipeline = LocalPipeline(job)
+    plain = PlainTraining(job, pipeline.load_weights(tmp_path))
+    for number, batch in enumerate(BATCHES, 1):
+        # The other optimizers have running values that `replace_optimizer` would lose.
+        if optimizer in ("adamw", "tensor_rate", "sgd") and generator.random() < 0.5:
+            name = generator.choice(["scheduler", "rate", "decay", "scale", "gamma"])
+            changes = {
+                name: generator.choice(schedulers) if name == "scheduler" else generator.uniform(0.01, 0.1)
+            }
+            update_pipeline(pipeline, number, **changes)
+            plain.replace_optimizer(**changes)
+        pipeline.run_step(batch)
+        plain.run_step(batch)
+    plain.assert_same_weights(pipeline, tmp_path)

@@ -5,11 +5,13 @@ import subprocess
 import sys
 from functools import partial
 
+import pytest
 from msgspec.structs import replace
 
 from livestage.compute.manifest import build_manifest
 from livestage.executor.handle import ExecutorProcess, ProcessExecutor
 from livestage.executor.template import ExecutorTemplate
+from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.revisions import apply_revision, create_revision
 from tests.compute.composed import create_job
 from tests.compute.pipeline import LocalPipeline
@@ -35,6 +37,13 @@ class WorkerPipeline(LocalPipeline):
     def create_spec(self, batch):
         spec = super().create_spec(batch)
         return replace(spec, plan=replace(spec.plan, revision=self.revision))
+
+
+def test_new_job_may_not_count_layers_in_a_class_attribute():
+    with pytest.raises(
+        InvalidInputError, match=r"changes the .* class attribute .*CountedBlock\.block_count"
+    ):
+        build_manifest(create_job(GlobalSettings, stage_count=2, counts_blocks=True))
 
 
 def test_global_variables_reach_no_other_stage_or_revision(tmp_path):

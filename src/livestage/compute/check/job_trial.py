@@ -6,6 +6,8 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
+from torch import nn
+
 from livestage.compute.check.registry import TensorRegistry
 from livestage.compute.check.side_channels import SideChannels
 from livestage.compute.check.splitting import find_microbatch_effect, find_shard_effect
@@ -19,7 +21,7 @@ from livestage.compute.check.trial import (
     run_stage_passes,
 )
 from livestage.compute.executor import TorchStageExecutor, construct_model
-from livestage.compute.guards.global_variables import list_user_classes
+from livestage.compute.guards.global_variables import GlobalVariables, list_user_classes
 from livestage.compute.numerics import find_unportable_operators
 from livestage.compute.pretrained import convert_checkpoint
 from livestage.compute.state.initial_weights import select_layer_tensors
@@ -70,6 +72,7 @@ class JobTrial:
         self._may_depend_on_split = False
         self._may_depend_on_shards = False
         self._side_channels = SideChannels()
+        self._global_variables = GlobalVariables(self.model, nn.Module(), config.has_compute_fixes)
 
     def run_stages(self, on_stage: Callable[[int], None]) -> None:
         """Raises `UnsplittableError` if the model needs one microbatch, or `InvalidInputError`."""
@@ -93,15 +96,18 @@ class JobTrial:
 
     def _run_stage(self, stage: int) -> None:
         executor = TorchStageExecutor(self._config, stage, self.model, expects_pins=False)
+        inputs = self._payloads
+        self._global_variables.accept_changes()
         with find_unportable_operators() as unportable:
             with self._registry.record_parameters():
                 executor.prepare()
+            replaced_paths = self._global_variables.list_replaced_paths()
             self._registry.add_stage(stage, executor.module)
             initial_digest = executor.initialize()
             image = executor.capture()
             self._run_whole_batch(executor)
             try:
-                self._run_step(executor)
+                loss = self._run_step(executor)
             finally:
                 executor.abort_step()
         if unportable:
@@ -126,6 +132,25 @@ class JobTrial:
         executor.built.state.attributes.graph.restore_initial()  # The next stage uses the same model object.
         del image
         free_stage(executor)
+        if replaced_paths:
+            self._check_second_build(stage, inputs, (initial_digest, self._payloads, loss), replaced_paths)
+
+    def _check_second_build(
+        self, stage: int, inputs: list[Buffer], expected: tuple[bytes, list[Buffer], float], paths: list[str]
+    ) -> None:
+        """A worker builds only its own stage, and so has not counted the earlier stages' layers."""
+        executor = TorchStageExecutor(self._config, stage, self.model, expects_pins=False)
+        digest = executor.initialize()
+        run = run_stage_passes(executor, self._example.apply_config(self._config), inputs)
+        loss = complete_gradients(executor, run).loss
+        executor.abort_step()
+        executor.built.state.attributes.graph.restore_initial()
+        free_stage(executor)
+        if (digest, run.outputs) != expected[:2] or repr(loss) != repr(expected[2]):
+            raise InvalidInputError(
+                f"building the stage changes the global variable or class attribute {paths[0]}, and a second "
+                "build computes other results; pass that value to the layers as an argument"
+            )
 
     def _record_modules(self, executor: TorchStageExecutor) -> None:
         optimizer = executor.built.state.optimizer
@@ -148,7 +173,8 @@ class JobTrial:
         ):
             raise UnsplittableError(mismatch)
 
-    def _run_step(self, executor: TorchStageExecutor) -> None:
+    def _run_step(self, executor: TorchStageExecutor) -> float:
+        """Return the loss."""
         run = run_stage_passes(executor, self._example.apply_config(self._config), self._payloads)
         self._payloads = run.outputs
         _check_tied_weights_size(executor.built.gradients.tied.output_names, len(run.outputs[0]))
@@ -165,8 +191,9 @@ class JobTrial:
         self._may_depend_on_shards |= bool(buffers or attributes.get_carried_values())
         _check_objects_storable(state)
         self._side_channels.add_stage(executor.built)
-        complete_gradients(executor, run)
+        loss = complete_gradients(executor, run).loss
         executor.apply(Reduction())
+        return loss
 
     def _check_snapshot(self, path: Path) -> None:
         with SnapshotReader(path) as reader:

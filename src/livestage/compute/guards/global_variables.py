@@ -99,6 +99,10 @@ class GlobalVariables:
         """Return the changes since `accept_changes`."""
         return [change for change in self._graph.find_changes() if not isinstance(change.node, GeneratorNode)]
 
+    def list_replaced_paths(self) -> list[str]:
+        """Return the variables that have changed since `accept_changes`, other than as a cache does."""
+        return [change.path for change in self._find_effective_changes() if _find_additions(change) is None]
+
     def accept_changes(self) -> None:
         if self._find_effective_changes():
             self._graph = _GlobalGraph(self._module_names, self.packages, self._is_extended)
