@@ -10,7 +10,6 @@ from livestage.coordinator.leader import commands
 from livestage.coordinator.machine import Coordinator
 from livestage.protocol.commands import (
     MAX_HISTORY_SIZE,
-    TICKETS_PER_SECOND,
     Command,
     CommandHistory,
     CommandKind,
@@ -135,16 +134,28 @@ def test_late_request_applies_if_it_undoes_nothing(simulation: Simulation, earli
     assert not isinstance(send_request(simulation, earlier, ticket=ticket), Exception)
 
 
-def test_ticket_is_refused_if_it_is_from_the_future_or_belongs_to_another_command(
+def test_ticket_is_refused_if_it_was_never_issued_or_belongs_to_another_command(
     simulation: Simulation,
 ) -> None:
     ticket = send_request(simulation, "ticket")
-    future_ticket = ticket + TICKETS_PER_SECOND
-    assert isinstance(send_request(simulation, "scale_2", ticket=future_ticket), InvalidInputError)
+    assert isinstance(send_request(simulation, "scale_2", ticket=ticket + 1), InvalidInputError)
+    assert isinstance(send_request(simulation, "scale_2", ticket=ticket - 1), InvalidInputError)
     assert isinstance(send_request(simulation, "scale_2", ticket=ticket << 20), InvalidInputError)
     send_request(simulation, "scale_2", ticket=ticket)
     assert isinstance(send_request(simulation, "scale_10", ticket=ticket), ConflictError)
     assert get_commanded_state(simulation)[1] == 2
+
+
+def test_tickets_outlive_their_term_until_its_gap_is_dropped(
+    simulation: Simulation, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(commands, "MAX_TICKET_GAPS", 2)
+    tickets = []
+    for _ in range(3):
+        tickets.append(send_request(simulation, "ticket"))
+        replace_leader(simulation)
+    assert not isinstance(send_request(simulation, "scale_2", ticket=tickets[2]), Exception)
+    assert isinstance(send_request(simulation, "pause", ticket=tickets[0]), InvalidInputError)
 
 
 def test_history_is_bounded_and_refuses_a_ticket_whose_receipt_it_dropped() -> None:

@@ -254,9 +254,9 @@ def test_idle_leader_stores_a_choice(fleet: StoppedFleet) -> None:
 
 
 @pytest.mark.parametrize("other_image", ["old", "empty"])
-@pytest.mark.parametrize("other_election_count", [1, 3])
-def test_tickets_of_two_histories_are_in_the_order_given(
-    fleet: StoppedFleet, other_image: str, other_election_count: int
+@pytest.mark.parametrize(("other_election_count", "other_clock_offset_s"), [(1, 0), (3, 0), (1, 60)])
+def test_ticket_of_another_history_undoes_no_later_command(
+    fleet: StoppedFleet, other_image: str, other_election_count: int, other_clock_offset_s: float
 ) -> None:
     """The other history's term is lower than, equal to or higher than that of the receipts."""
     simulation, nodes = fleet.simulation, fleet.cluster.coordinators + fleet.cluster.workers
@@ -279,13 +279,15 @@ def test_tickets_of_two_histories_are_in_the_order_given(
     for _ in range(other_election_count - 1):
         fleet.stop_nodes([leader := fleet.get_leader()])
         fleet.cluster.start_node(leader)
-    first_ticket, second_ticket = issue_ticket(), issue_ticket()
+    (leader := fleet.get_leader()).unix_offset_s += other_clock_offset_s
+    other_ticket = issue_ticket()
+    leader.unix_offset_s -= other_clock_offset_s
     fleet.stop_nodes(nodes)
     fleet.boot_nodes(nodes, "current", True)
 
-    assert isinstance(send_scale(3.0, first_ticket), ControlRecord)
     assert isinstance(send_scale(5.0, issue_ticket()), ControlRecord)
-    assert "would undo a later" in str(send_scale(4.0, second_ticket))
+    simulation.scheduler.run_for(other_clock_offset_s)
+    assert "Give the command again" in str(send_scale(4.0, other_ticket))
     fleet.commit_batch("next")
     assert fleet.get_status().learning_rate_scale == 5.0
 

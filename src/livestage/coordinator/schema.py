@@ -62,6 +62,7 @@ BATCH_PREFIX = "data/batch/"
 COMMIT_PREFIX = "data/commit/"
 PRODUCER_PREFIX = "data/producer/"
 PREDECESSORS_KEY = "data/predecessors"
+TICKET_GAPS_KEY = "data/ticket_gaps"
 COORDINATORS_KEY = "data/coordinators"
 """A `CoordinatorSet`. Absent until the first change."""
 
@@ -204,7 +205,8 @@ class StoredState:
     """What the metadata store holds. The leader changes it only after a transaction has applied.
 
     Each field has one writer: `TransactionWriter` for `counters`, `add_settings` for `settings`, `Leader`
-    for `members` and `progress`, and `Sequencer` for the records and `predecessor_job_ids`.
+    for `members` and `progress`, `Sequencer` for the records and `predecessor_job_ids`, and `TicketIssuer`
+    for `ticket_gaps`.
     """
 
     leadership: Leadership
@@ -220,6 +222,8 @@ class StoredState:
     """Each producer's last accepted batch."""
     predecessor_job_ids: tuple[str, ...] = ()
     """The jobs whose producers this one continues, the newest first."""
+    ticket_gaps: tuple[tuple[int, int], ...] = ()
+    """In order, the ranges of tickets that this history skipped. Neither bound is part of a range."""
 
     @classmethod
     def decode(cls, values: dict[str, bytes]) -> "StoredState":
@@ -235,6 +239,7 @@ class StoredState:
                 batch.producer: batch for batch in _decode_prefix(values, PRODUCER_PREFIX, BatchRecord)
             },
             predecessor_job_ids=decode_value(values, PREDECESSORS_KEY, tuple[str, ...], ()),
+            ticket_gaps=decode_value(values, TICKET_GAPS_KEY, tuple[tuple[int, int], ...], ()),
         )
 
     def get_pending_rollback(self) -> StoredRollback | None:

@@ -1,7 +1,7 @@
 """Operator commands, and the rule by which each takes effect once and in order.
 
 A sender first takes a ticket from the leader, and sends it with every attempt. Tickets increase across
-terms and histories. The leader stores a receipt in the transaction that applies a command. It answers a
+the terms of a history. The leader stores a receipt in the transaction that applies a command. It answers a
 repeat from the receipt, and refuses a command that would undo one with a higher ticket.
 """
 

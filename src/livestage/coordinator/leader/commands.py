@@ -18,6 +18,9 @@ from livestage.coordinator.transactions import Draft
 from livestage.protocol.commands import TICKETS_PER_SECOND, Command, CommandOrder, Receipt
 from livestage.protocol.errors import InvalidInputError, LivestageError
 
+MAX_TICKET_OFFSET = 1 << 28
+MAX_TICKET_GAPS = 256
+
 
 class CommandRequest(NamedTuple):
     command: Command
@@ -29,15 +32,18 @@ class CommandRequest(NamedTuple):
 
 
 class TicketIssuer:
-    """A hybrid logical clock. The stored counter orders one history's tickets, whatever the clocks show.
+    """A term's tickets are consecutive, and start at a random offset above the stored counter.
 
-    Two histories share no counter, so only the Unix time can order their tickets.
+    Nothing can order the tickets of two histories. The store therefore has the ranges that this one skipped,
+    in which those of another one fall.
     """
 
     def __init__(self, context: Context, state: StoredState) -> None:
         self._context = context
         self._state = state
         self._last_ticket = self.get_stored_ticket()
+        self._gaps = state.ticket_gaps
+        self._has_issued_ticket = False
         self._replies: list[Callable[[], None]] = []
 
     def get_stored_ticket(self) -> int:
@@ -45,8 +51,16 @@ class TicketIssuer:
 
     def create_ticket(self) -> int:
         """Return a ticket, which the next transaction stores."""
-        clock_ticket = int(self._context.environment.get_unix_time() * TICKETS_PER_SECOND)
-        self._last_ticket = max(self._last_ticket + 1, clock_ticket)
+        if not self._has_issued_ticket:
+            self._has_issued_ticket, environment = True, self._context.environment
+            # The clock exceeds the receipts of a release that stored no counter.
+            start = max(self._last_ticket, int(environment.get_unix_time() * TICKETS_PER_SECOND))
+            start += environment.random.randrange(MAX_TICKET_OFFSET)
+            self._gaps += ((self._last_ticket, start + 1),)
+            if len(self._gaps) > MAX_TICKET_GAPS:  # The tickets of the oldest term expire.
+                self._gaps = ((0, self._gaps[1][1]), *self._gaps[2:])
+            self._last_ticket = start
+        self._last_ticket += 1
         return self._last_ticket
 
     def request_ticket(self, callback: Callable[[int], None]) -> None:
@@ -58,6 +72,12 @@ class TicketIssuer:
             draft.counters[schema.TICKET_KEY] = self._last_ticket
             draft.on_applied += self._replies
             self._replies = []
+            if self._gaps != self._state.ticket_gaps:
+                draft.puts[schema.TICKET_GAPS_KEY] = encode_value(self._gaps)
+                draft.on_applied.append(self._apply_gaps)
+
+    def _apply_gaps(self) -> None:
+        self._state.ticket_gaps = self._gaps
 
 
 def add_command_once(
@@ -91,13 +111,16 @@ def _get_draft_settings(draft: Draft, state: StoredState) -> Settings:
     return decode_value(draft.puts, schema.SETTINGS_KEY, Settings, state.settings)
 
 
+def _is_ticket_issued(state: StoredState, ticket: int) -> bool:
+    is_skipped = any(start < ticket < end for start, end in state.ticket_gaps)
+    return 0 < ticket <= state.counters[schema.TICKET_KEY] and not is_skipped
+
+
 def _apply_command(
     draft: Draft, state: StoredState, request: CommandRequest, add_effect: Callable[[], int]
 ) -> int:
     command, order, arrival_ticket, _ = request
     ticket = order.ticket or arrival_ticket
-    if order.ticket and order.ticket >= arrival_ticket:
-        raise InvalidInputError(f"ticket = {ticket}: no leader has issued it")
     history = _get_draft_settings(draft, state).commands
     if (receipt := history.find_receipt(ticket)) is not None:
         if receipt.command != command:
@@ -105,6 +128,11 @@ def _apply_command(
         if isinstance(receipt.result, str):
             raise ConflictError(receipt.result)
         return receipt.result
+    if order.ticket and not _is_ticket_issued(state, order.ticket):
+        raise InvalidInputError(
+            f"ticket = {ticket}: no recent leader of this history has issued it, so the command's order is "
+            "unknown. Give the command again"
+        )
     sent_after = ticket - 1 if order.ticket or order.sent_after is None else order.sent_after
     if conflict := history.find_conflict(command, sent_after):
         if order.ticket:
