@@ -81,16 +81,20 @@ def test_second_history_is_a_conflict_after_many_terms(fleet: StoppedFleet) -> N
     assert_refusal(fleet.simulation, "acknowledged data is missing")
 
 
-@pytest.mark.parametrize("election_count", [0, MAX_ENDED_TERMS + 4])
-def test_abandoned_coordinator_serves_no_record(fleet: StoppedFleet, election_count: int) -> None:
+def test_abandoned_coordinator_serves_no_record_after_many_terms(fleet: StoppedFleet) -> None:
     abandoned = fleet.fork_history("old")
     assert call_method(fleet.simulation, "choose_own_history", node=fleet.cluster.coordinators[0]) is None
-    if election_count:
-        fleet.stop_nodes([abandoned])
-        fleet.run_elections(election_count)
-        fleet.cluster.start_node(abandoned)
+    fleet.stop_nodes([abandoned])
+    fleet.run_elections(MAX_ENDED_TERMS + 4)
+    fleet.cluster.start_node(abandoned)
     fleet.simulation.scheduler.run_for(10)
     assert_log_is_withheld(fleet, abandoned)
+
+
+def test_running_coordinator_serves_no_record_once_it_is_abandoned(fleet: StoppedFleet) -> None:
+    assert call_method(fleet.simulation, "choose_own_history", node=fleet.fork_history("old")) is None
+    fleet.simulation.scheduler.run_for(10)
+    assert_log_is_withheld(fleet, fleet.cluster.coordinators[0])
 
 
 @pytest.mark.parametrize("further_step_count", [0, 3, 12])
@@ -118,9 +122,12 @@ def test_emptied_coordinator_refills_only_from_its_own_history(fleet: StoppedFle
     fleet.fork_history("old")
     source, emptied, _ = fleet.cluster.coordinators
     expected_hash = source.process.machine.node.log.last_hash
-    for _ in range(6):  # The source of a download is random.
-        fleet.boot_nodes([emptied], "empty")
-        assert emptied.process.machine.node.log.last_hash == expected_hash
+    fleet.stop_nodes([source])
+    fleet.boot_nodes([emptied], "empty")
+    assert emptied.process.machine.node.log.last_step == 0
+    fleet.cluster.start_node(source)
+    fleet.simulation.scheduler.run_for(3)
+    assert emptied.process.machine.node.log.last_hash == expected_hash
 
 
 def test_restored_coordinator_counts_although_its_reads_of_the_store_never_return() -> None:

@@ -1,6 +1,8 @@
 """No damaged value of the metadata store is used, and a lineage identifies every term of its history."""
 
+import asyncio
 import random
+from pathlib import Path
 
 import msgspec
 import pytest
@@ -8,6 +10,13 @@ import pytest
 from livestage.coordinator import schema
 from livestage.coordinator.consensus.integrity import is_store_intact
 from livestage.coordinator.consensus.lineage import ARCHIVE_PREFIX, MAX_ENDED_TERMS, Lineage
+from livestage.coordinator.events import Observation
+from livestage.coordinator.stores import open_store
+from livestage.coordinator.stores.event_history import EventHistory
+from livestage.protocol.health import Severity
+from livestage.protocol.history import Event
+from livestage.protocol.metadata import Transaction
+from livestage.protocol.nodes import StoreConfig
 from livestage.protocol.witness import Position
 from tests.coordinator.calls import call_method, get_followers, wait_until
 from tests.simulation.profiles import heal_and_require_progress
@@ -52,6 +61,26 @@ def test_lagging_follower_does_not_adopt_a_damaged_store(key: str) -> None:
         assert is_store_intact(cluster.store.values) and simulation.scheduler.coverage["store_damaged"]
         resume_feed(simulation)
         heal_and_require_progress(simulation, "store_damage")
+
+
+@pytest.mark.parametrize("key", ["head/count", "head/observation", "page/000000000000", "curve"])
+def test_events_continue_after_a_damaged_value(tmp_path: Path, key: str) -> None:
+    async def append_and_read() -> list[Event]:
+        store = open_store(StoreConfig(kind="sqlite", path=str(tmp_path / "store.db")), "job")
+        history, results = EventHistory(store, "c0"), asyncio.Queue()
+        for message in ("first", "second"):
+            event = Event(0.0, "test", Severity.OK, message)
+            assert await history.append_items(await history.read_head(), [event], Observation())
+            if message == "first":
+                store.execute(Transaction(puts={f"events/{key}": b"\xc1"}), results.put_nowait)
+                assert (await results.get()).is_applied
+        assert await history.read_curve() == []
+        events = await history.read_items(0, 9, 9)
+        await store.close()
+        return events
+
+    expected = ["first", "second"] if key in ("head/observation", "curve") else ["second"]
+    assert [event.message for event in asyncio.run(append_and_read())] == expected
 
 
 def test_lineage_contains_exactly_its_own_positions_after_many_terms() -> None:

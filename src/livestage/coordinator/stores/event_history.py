@@ -3,9 +3,9 @@
 from msgspec.structs import replace
 
 from livestage.coordinator.events import Observation
-from livestage.coordinator.schema import decode_value, encode_value
+from livestage.coordinator.schema import encode_value
 from livestage.coordinator.stores.base import AsyncioStore
-from livestage.coordinator.stores.paged_history import PagedHistory
+from livestage.coordinator.stores.paged_history import PagedHistory, decode_intact_value
 from livestage.protocol.history import CurvePoint, Event
 from livestage.protocol.metadata import Transaction
 from livestage.protocol.validation import ValidationResult
@@ -20,7 +20,7 @@ class EventHistory(PagedHistory[Event, Observation]):
 
     async def read_curve(self) -> list[CurvePoint]:
         values = (await self._execute(Transaction(reads=(_CURVE_KEY,)))).values
-        return decode_value(values, _CURVE_KEY, list[CurvePoint], [])
+        return decode_intact_value(values, _CURVE_KEY, list[CurvePoint], [])
 
     async def write_curve(self, points: list[CurvePoint]) -> None:
         await self._execute(Transaction(puts={_CURVE_KEY: encode_value(points)}))

@@ -1,6 +1,7 @@
 """A history of numbered items, in the metadata store, where every coordinator reads and appends it.
 
-Its keys are apart from the job's, and no transaction of the job compares them.
+Its keys are apart from the job's, and no transaction of the job compares them. A value that does not
+decode counts as lost, like all of them after a loss of the store, so that it cannot stop the coordinators.
 """
 
 import asyncio
@@ -8,6 +9,7 @@ import secrets
 from collections.abc import Sequence
 from typing import Generic, NamedTuple, TypeVar
 
+import msgspec
 from msgspec.structs import replace
 
 from livestage.coordinator.schema import decode_value, encode_value
@@ -17,6 +19,7 @@ from livestage.protocol.metadata import Transaction, TransactionResult
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.protocol.validation import ValidationResult
 
+T = TypeVar("T")
 Item = TypeVar("Item", Event, ValidationResult)
 Observation = TypeVar("Observation")
 """A value that each append replaces."""
@@ -25,6 +28,13 @@ ITEMS_PER_PAGE = 50
 MAX_PAGE_COUNT = 400
 MAX_APPENDED_ITEMS = 100
 """Keeps a transaction within the store's size limit."""
+
+
+def decode_intact_value(values: dict[str, bytes], key: str, value_type: type[T], default: T) -> T:
+    try:
+        return decode_value(values, key, value_type, default)
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return default
 
 
 class HistoryHead(NamedTuple, Generic[Observation]):
@@ -60,14 +70,14 @@ class PagedHistory(Generic[Item, Observation]):
         values = (await self._execute(Transaction(reads=(self._head_prefix,)))).values
         return HistoryHead(
             values.get(self._version_key),
-            decode_value(values, self._count_key, int, 0),
-            decode_value(values, self._observation_key, self._observation_type, self._observation_type()),
+            decode_intact_value(values, self._count_key, int, 0),
+            decode_intact_value(values, self._observation_key, self._observation_type, self._observation_type()),
         )
 
     async def read_items(self, after: int, before: int, limit: int) -> list[Item]:
         """Return the newest `limit` items with `after < number < before`, the oldest first."""
         values = (await self._execute(Transaction(reads=(self._count_key,)))).values
-        last = min(before - 1, decode_value(values, self._count_key, int, 0))
+        last = min(before - 1, decode_intact_value(values, self._count_key, int, 0))
         numbers = range(max(after, last - limit) + 1, last + 1)
         pages = await self._read_pages(numbers)
         return [item for page in pages.values() for item in page if item.number in numbers]
@@ -78,6 +88,8 @@ class PagedHistory(Generic[Item, Observation]):
         """Return whether the history was still at `head`. If not, nothing is stored."""
         numbers = range(head.item_count + 1, head.item_count + 1 + len(items))
         pages = await self._read_pages(numbers)
+        for page in pages.values():  # After a loss of the count, a page has items of these numbers.
+            page[:] = [item for item in page if item.number < numbers.start]
         for number, item in zip(numbers, items, strict=True):
             pages[self._get_page_key(number)].append(replace(item, number=number))
         version, retained_count = secrets.token_bytes(8), ITEMS_PER_PAGE * MAX_PAGE_COUNT
@@ -94,7 +106,7 @@ class PagedHistory(Generic[Item, Observation]):
     async def _read_pages(self, numbers: range) -> dict[str, list[Item]]:
         keys = tuple(dict.fromkeys(map(self._get_page_key, numbers)))
         values = (await self._execute(Transaction(reads=keys))).values if keys else {}
-        return {key: decode_value(values, key, self._page_type, []) for key in keys}
+        return {key: decode_intact_value(values, key, self._page_type, []) for key in keys}
 
     async def _execute(self, transaction: Transaction) -> TransactionResult:
         while True:
