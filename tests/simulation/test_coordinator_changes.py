@@ -87,6 +87,7 @@ def run_removed_majority_with_old_disks(simulation: Simulation, operator: Coordi
     old_store.values = dict(cluster.store.values)
     added_names = frozenset(node.name for node in replace_coordinators(operator, old_nodes))
     cluster.network.add_fault(LinkFault(added_names, frozenset(node.name for node in workers), None, 1.0))
+    simulation.scheduler.run_for(3)  # The other workers learn the last set, and stop reporting to old nodes.
     store, cluster.store = cluster.store, old_store
     for node, disk in zip(old_nodes, old_disks, strict=True):
         cluster.replace_disk(node, disk)
