@@ -71,7 +71,9 @@ class PagedHistory(Generic[Item, Observation]):
         return HistoryHead(
             values.get(self._version_key),
             decode_intact_value(values, self._count_key, int, 0),
-            decode_intact_value(values, self._observation_key, self._observation_type, self._observation_type()),
+            decode_intact_value(
+                values, self._observation_key, self._observation_type, self._observation_type()
+            ),
         )
 
     async def read_items(self, after: int, before: int, limit: int) -> list[Item]:
