@@ -19,7 +19,7 @@ from livestage.protocol.metadata import Transaction
 from livestage.protocol.nodes import StoreConfig
 from livestage.protocol.witness import Position
 from tests.coordinator.calls import call_method, get_followers, wait_until
-from tests.simulation.profiles import heal_and_require_progress
+from tests.simulation.profiles import heal_and_require_progress, run_seed
 from tests.simulation.scenarios import resume_feed, stop_feed
 from tests.simulation.settings import Settings
 from tests.simulation.test_rollbacks import start_job
@@ -81,6 +81,11 @@ def test_events_continue_after_a_damaged_value(tmp_path: Path, key: str) -> None
 
     expected = ["first", "second"] if key in ("head/observation", "curve") else ["second"]
     assert [event.message for event in asyncio.run(append_and_read())] == expected
+
+
+@pytest.mark.parametrize("seed", [*range(5), 60])
+def test_random_damage_reaches_no_copy(seed: int) -> None:
+    assert run_seed(seed, profile="store_damage").violation is None
 
 
 def test_lineage_contains_exactly_its_own_positions_after_many_terms() -> None:

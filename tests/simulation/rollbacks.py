@@ -300,7 +300,9 @@ def run_store_damage(simulation: Simulation) -> None:
         values, key = cluster.store.values, schema.TRANSACTION_KEY
         while key in transaction.puts and values.get(key) in intact_values:
             values[key] = intact_values.pop(values[key])
-        record_transaction(sender, transaction)
+        # A counter that is damaged to its previous value lets the last write apply again, unchanged.
+        if key not in transaction.puts or transaction.puts[key] != values.get(key):
+            record_transaction(sender, transaction)
 
     with create_forgetful_store(simulation):
         record_transaction, cluster.store.on_apply = cluster.store.on_apply, record_with_intact_lineage
