@@ -1,5 +1,6 @@
 """A holder that kept running and one that loaded the state compute the same bits."""
 
+import numpy as np
 import pytest
 import torch
 from msgspec.structs import replace
@@ -90,6 +91,7 @@ ALLOCATIONS = {
     "empty_like": lambda like: torch.empty_like(like),
     "new_empty": lambda like: like.new_empty(like.shape),
     "new": lambda like: like.new(*like.shape),
+    "numpy": lambda like: np.empty(like.numel(), np.float32),
     "constructor": lambda like: torch.Tensor(*like.shape),
 }
 
@@ -98,24 +100,29 @@ class Allocating(nn.Module):
     def __init__(self, name):
         super().__init__()
         self.name = name
+        self.forward(torch.ones(100))
 
     def forward(self, hidden):
         for _ in range(8):
-            freed = [torch.ones_like(hidden) for _ in range(8)]
+            freed = [(torch.ones_like(hidden), np.ones(hidden.numel(), np.float32)) for _ in range(8)]
             del freed
             assert not ALLOCATIONS[self.name](hidden).any()
         return hidden
 
 
+GARBAGE_VALUES = iter(range(1000))
+
+
 class Uninitialized(Configured):
     def build_unsplit(self):
         module = super().build_unsplit().append(Allocating(self.options["allocation"]))
-        module[0].register_buffer("loaded", torch.FloatTensor(64))
+        module[0].register_buffer("loaded", torch.FloatTensor(1 << 19))
+        module[0].loaded.numpy()[:] = next(GARBAGE_VALUES)
         return module
 
 
 @pytest.mark.parametrize("allocation", ALLOCATIONS)
-def test_step_allocates_no_uninitialized_tensor(allocation):
+def test_model_code_allocates_no_uninitialized_tensor(allocation):
     assert (
         LocalPipeline(create_configured_job(Uninitialized, allocation=allocation))
         .run_step(BATCHES[0])
@@ -128,9 +135,4 @@ def test_step_allocates_no_uninitialized_tensor(allocation):
 def test_buffer_that_only_the_snapshot_initializes_leaves_no_trace(tmp_path):
     job = create_configured_job(Uninitialized, allocation="empty")
     job = replace(job, initial_snapshot=str(LocalPipeline(job).export(tmp_path / "weights.safetensors")))
-    digests = set()
-    for value in range(4):
-        freed = [torch.full((64,), float(value)) for _ in range(100)]
-        del freed
-        digests.add(TorchStageExecutor(job, 0).initialize())
-    assert len(digests) == 1
+    assert TorchStageExecutor(job, 0).initialize() == TorchStageExecutor(job, 0).initialize()

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from livestage.compute.executor import TorchStageExecutor
 from livestage.compute.manifest import build_manifest, build_revised_manifest
+from livestage.compute.state.schedule import Schedule
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import LegacyRevision
 from livestage.protocol.revisions import apply_revision, create_revision, describe_changes
@@ -149,6 +150,21 @@ def test_added_group_cannot_move_to_another_split(tmp_path):
     pipeline, _ = start_runs(tmp_path, optimizer="growing")
     with pytest.raises(InvalidInputError, match="steps have added a parameter group"):
         start_successor(tmp_path, pipeline, stage_count=1)
+
+
+def test_group_that_a_legacy_revision_added_is_not_dropped(tmp_path):
+    pipeline, _ = start_runs(tmp_path, optimizer="growing", is_legacy=True)
+    with pytest.raises(InvalidInputError, match="steps have added a parameter group"):
+        update_pipeline(pipeline, legacy_revision=LegacyRevision(0, {}))
+
+
+def test_unchanged_schedule_of_pytorch_is_not_recomputed(tmp_path, monkeypatch):
+    pipeline, plain = start_runs(tmp_path, scheduler="sequential")
+    with monkeypatch.context() as patch:
+        patch.delattr(Schedule, "advance_scheduler")
+        update_pipeline(pipeline, gain=2.0)
+    run_steps(LATER_BATCHES, pipeline, plain)
+    plain.assert_same_weights(pipeline, tmp_path)
 
 
 def test_update_ties_parameters_that_shared_memory_across_stages(tmp_path):

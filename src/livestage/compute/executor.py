@@ -3,7 +3,7 @@
 import contextlib
 import math
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import torch
@@ -24,7 +24,7 @@ from livestage.compute.guards.repetition import (
     suppress_output,
 )
 from livestage.compute.guards.torchscript import disable_script_optimization
-from livestage.compute.guards.uninitialized import UninitializedTensors
+from livestage.compute.guards.uninitialized import UninitializedTensors, zero_new_arrays
 from livestage.compute.model import (
     PipelineModel,
     generator_states_after_import,
@@ -60,12 +60,22 @@ CLIPPING_EPSILON = 1e-6
 _CLIPPING_HISTORY_STEPS = 7
 
 
+@contextlib.contextmanager
+def _zero_allocations(config: JobConfig) -> Iterator[UninitializedTensors]:
+    uninitialized = UninitializedTensors()
+    with contextlib.ExitStack() as stack:
+        if config.has_compute_fixes:
+            stack.enter_context(uninitialized)
+            stack.enter_context(zero_new_arrays())
+        yield uninitialized
+
+
 def construct_model(config: JobConfig) -> PipelineModel:
     """Like `load_model`, but a constructor that draws random numbers gets the same ones in every process."""
     torch.compiler.set_stance("force_eager")  # The kernels of `torch.compile` depend on the CPU.
     with MODEL_CODE_LOCK:
         load_model(config)  # An import may draw random numbers too, but only the first time.
-        with seed_generators(derive_seed(config, Phase.CONSTRUCT)):
+        with seed_generators(derive_seed(config, Phase.CONSTRUCT)), _zero_allocations(config):
             return load_model(config)
 
 
@@ -133,10 +143,7 @@ class TorchStageExecutor:
             load_model(config)  # A constructor that seeds NumPy or `random` determines what the build draws.
             torch.default_generator.manual_seed(seed)
             generator_states = get_python_generator_states()
-            # Only a snapshot can give an uninitialized buffer its values.
-            uninitialized = UninitializedTensors()
-            is_loaded = config.has_compute_fixes and config.initial_snapshot is not None
-            with uninitialized if is_loaded else contextlib.nullcontext():
+            with _zero_allocations(config) as uninitialized:
                 module = self._model.build_stage(self._stage, config.stage_count)
             self._has_build_draws = generator_states != get_python_generator_states()
             if not isinstance(module, nn.Module):

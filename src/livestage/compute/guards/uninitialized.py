@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterator
 from contextvars import ContextVar
 from typing import Any
 
+import numpy as np
 import torch
 import torch.jit._builtins
 import torch.utils._device
@@ -18,6 +19,8 @@ from livestage.compute.guards.interception import intercept_function
 _ALLOCATION_OPERATORS = frozenset(
     f"aten::{name}" for name in ("empty", "empty_like", "empty_strided", "new_empty", "new_empty_strided")
 )
+_MAX_ZEROED_BUILD_BYTES = 1 << 20
+"""A build allocates the other stages' parameters too. Zeroing those would fault in the whole model."""
 _is_zeroing: ContextVar[bool] = ContextVar("is_zeroing", default=False)
 
 
@@ -27,9 +30,20 @@ def zero_new_tensors() -> Iterator[None]:
     _intercept_allocations()
     token = _is_zeroing.set(True)
     try:
-        yield
+        with zero_new_arrays():
+            yield
     finally:
         _is_zeroing.reset(token)
+
+
+@contextlib.contextmanager
+def zero_new_arrays() -> Iterator[None]:
+    originals = {name: vars(np)[name] for name in ("empty", "empty_like")}
+    vars(np).update(empty=np.zeros, empty_like=np.zeros_like)
+    try:
+        yield
+    finally:
+        vars(np).update(originals)
 
 
 def _should_zero(caller_depth: int) -> bool:
@@ -82,7 +96,7 @@ def _intercept_allocations() -> None:
 
 
 class UninitializedTensors(TorchDispatchMode):
-    """Records the allocations that no operator has overwritten. Zeroing them would fault in a whole model."""
+    """For a build. It zeroes small allocations, and records the others until an operator overwrites them."""
 
     def __init__(self) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
@@ -99,7 +113,10 @@ class UninitializedTensors(TorchDispatchMode):
         result = operator(*args, **kwargs or {})
         if _has_storage(result):
             storage = result.untyped_storage()
-            if operator._schema.name in _ALLOCATION_OPERATORS:
+            is_allocation = operator._schema.name in _ALLOCATION_OPERATORS
+            if is_allocation and storage.nbytes() <= _MAX_ZEROED_BUILD_BYTES:
+                storage.fill_(0)
+            elif is_allocation:
                 self._storages[storage] = None
             elif operator._schema.is_mutable and result.nbytes == storage.nbytes():
                 self._storages.pop(storage, None)
@@ -107,4 +124,4 @@ class UninitializedTensors(TorchDispatchMode):
 
 
 def _has_storage(value: Any) -> bool:
-    return type(value) is torch.Tensor and value.layout is torch.strided
+    return type(value) is torch.Tensor and value.layout is torch.strided and value.is_cpu

@@ -64,10 +64,10 @@ def merge_groups(
     `old_groups` and `new_groups` are as the two revisions built them. A value in which they differ is new.
     """
     is_regrouped |= len(old_groups) != len(new_groups)
-    if is_regrouped and len(stored_groups) != len(old_groups):
+    if len(stored_groups) != len(old_groups) and (is_regrouped or len(groups) != len(stored_groups)):
         raise InvalidInputError(
-            "steps have added a parameter group, so the split and the groups of create_optimizer must stay; "
-            "keep them, or start a new job from a weights-only export"
+            "steps have added a parameter group, which the new optimizer cannot continue; keep the split and "
+            "the groups of create_optimizer, or start a new job from a weights-only export"
         )
     written_keys = set()
     for index, (group, new) in enumerate(zip(groups, new_groups, strict=False)):

@@ -51,6 +51,11 @@ class StageOptimizer:
         packages = [package] if (package := get_user_package(type(self.scheduler))) else []
         roots = {"groups": self.groups, "scheduler": self.scheduler}
         self._settings = ObjectGraph(roots, packages, excluded=[self.optimizer, model, module])
+        self.has_pytorch_schedule = not any(
+            item is not self.optimizer and (callable(item) or get_user_package(type(item)))
+            for item in self._settings.objects.values()
+        )
+        """Whether the scheduler runs no code of the model, so that its values determine its steps."""
 
     def _create_optimizer(
         self, model: PipelineModel, module: nn.Module, build_unsplit: Callable[[], nn.Module] | None

@@ -207,27 +207,14 @@ class RevisionMerge:
         A schedule that is a function of the position is recomputed, since its code may have changed.
         """
         optimizer, (_, continued, old_settings, unscheduled_keys) = self._optimizer, differences
-        advanced, is_deterministic = self._schedule.advance_scheduler(update_count)
-        others = StoredAttributes(
-            [item for item in continued.values if not item[0].startswith(SCHEDULER_ROOT)], continued.tensors
+        has_history = self._is_schedule_unchanged(values, old_settings) or not self._recompute_schedule(
+            values, continued, SCHEDULER_KEY in unscheduled_keys, update_count
         )
-        changed_paths = {path for path, _, _ in advanced.changes.values} - self.group_paths
-        has_history = (
-            optimizer.scheduler is not None
-            and values["types"] == optimizer.get_type_names()
-            and (
-                not is_deterministic
-                or not all(path.startswith(SCHEDULE_ROOTS) for path in changed_paths)
-                or SCHEDULER_KEY in unscheduled_keys
-                or self._schedule.depends_on(others, update_count)
-            )
-        )
-        self._schedule.restore_version(self._schedule.initial if has_history else advanced)
         if has_history:
+            self._schedule.restore_version(self._schedule.initial)
             self._attributes.restore(continued)
             self._continue_scheduler(values["scheduler"], old_settings["scheduler"])
         else:
-            self._attributes.restore(others, advanced.changes)
             unscheduled_keys = unscheduled_keys - {SCHEDULER_KEY}
         continued_keys = merge_groups(
             optimizer.groups,
@@ -238,6 +225,40 @@ class RevisionMerge:
             is_regrouped=REGROUPED_KEY in values,
         )
         return unscheduled_keys & {*continued_keys, SCHEDULER_KEY}
+
+    def _is_schedule_unchanged(self, values: dict[str, Any], old_settings: dict[str, Any]) -> bool:
+        """Recomputing the schedule of a job that has run for months takes seconds."""
+        return (
+            BASELINE_KEY in values
+            and REGROUPED_KEY not in values
+            and self._optimizer.has_pytorch_schedule
+            and values["types"] == self._optimizer.get_type_names()
+            and are_values_equal(old_settings, self._settings)
+        )
+
+    def _recompute_schedule(
+        self, values: dict[str, Any], continued: StoredAttributes, is_edited: bool, update_count: int
+    ) -> bool:
+        """Return `False`, with the attributes in any state, if the stored scheduler must continue instead."""
+        advanced, is_deterministic = self._schedule.advance_scheduler(update_count)
+        others = StoredAttributes(
+            [item for item in continued.values if not item[0].startswith(SCHEDULER_ROOT)], continued.tensors
+        )
+        changed_paths = {path for path, _, _ in advanced.changes.values} - self.group_paths
+        if (
+            self._optimizer.scheduler is not None
+            and values["types"] == self._optimizer.get_type_names()
+            and (
+                is_edited
+                or not is_deterministic
+                or not all(path.startswith(SCHEDULE_ROOTS) for path in changed_paths)
+                or self._schedule.depends_on(others, update_count)
+            )
+        ):
+            return False
+        self._schedule.restore_version(advanced)
+        self._attributes.restore(others, advanced.changes)
+        return True
 
     def _continue_scheduler(self, stored: Mapping[str, Any], old: Mapping[str, Any]) -> None:
         """Load what the attributes lack, as those of a legacy image or of another split do."""
