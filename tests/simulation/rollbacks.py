@@ -301,7 +301,8 @@ def run_store_damage(simulation: Simulation) -> None:
         while key in transaction.puts and values.get(key) in intact_values:
             values[key] = intact_values.pop(values[key])
         # A counter that is damaged to its previous value lets the last write apply again, unchanged.
-        if key not in transaction.puts or transaction.puts[key] != values.get(key):
+        is_duplicate = key in transaction.puts and transaction.puts[key] == values.get(key)
+        if schema.TERM_KEY in transaction.puts or not is_duplicate:
             record_transaction(sender, transaction)
 
     with create_forgetful_store(simulation):
