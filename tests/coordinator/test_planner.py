@@ -73,13 +73,13 @@ def test_needed_disk_is_not_reassigned() -> None:
     }
 
 
-def test_halt_allows_only_a_returning_copy_and_a_recovery() -> None:
+def test_lost_stage_gets_only_a_returning_copy_and_a_recovery() -> None:
     lost = create_holder("lost", 1, is_live=False, silent_s=100.0)
     servers = [*create_holders(0, 1), lost, *create_spares(3), create_server("returned", disk_stage=1)]
     roster = create_roster(servers, 2)
-    assert plan_assignments(roster) == {"returned": 1}
+    assert plan_assignments(roster) == {"returned": 1, "s0": 0}
     start_recovery(roster, 1)
-    assert plan_assignments(roster) == {"returned": 1, "s0": 1, "s1": 1}
+    assert plan_assignments(roster) == {"returned": 1, "s0": 1, "s1": 1, "s2": 0}
     assert roster.stages[1].holders == []
 
 

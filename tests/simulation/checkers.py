@@ -168,6 +168,9 @@ class CopyChecker:
         for stage, voters in enumerate(record.voters):
             if len(set(voters)) < 2:
                 raise Violation("P1", f"step {step}, stage {stage} has the voters {voters}")
+            hosts = {self._cluster.get_address(name).partition(":")[0] for name in voters}
+            if len(hosts) < 2 and self._cluster.settings.has_two_hosts_per_stage:
+                raise Violation("P1", f"step {step}, stage {stage} has the voters {voters} on one host")
             result = record.results[stage]
             if record.spec.is_sharded:
                 self._check_computations(record, stage, votes)

@@ -86,6 +86,12 @@ class Cluster:
         stored = self.history.coordinator_set or CoordinatorSet.from_config(self.endpoints)
         return [self.get_node(name) for name in stored.voters]
 
+    def get_address(self, name: str) -> str:
+        """A worker that is added later has its own host."""
+        index, settings = int(name[1:]), self.settings
+        offset = index % settings.host_worker_count if index < settings.server_count else 0
+        return f"w{index - offset}:{1 + offset}"
+
     def get_node(self, name: str) -> Node:
         return self.network.nodes[name]
 
@@ -123,7 +129,7 @@ class Cluster:
             process.check_invariants = partial(_check_coordinator_invariants, process.machine)
         else:
             zone = f"zone{int(node.name[1:]) % self.settings.zone_count}"
-            config = WorkerConfig(**common, address=f"{node.name}:1", zone=zone)
+            config = WorkerConfig(**common, address=self.get_address(node.name), zone=zone)
             process.machine = Worker(
                 process,
                 node.disk,

@@ -57,6 +57,8 @@ class VirtualDisk:
     def __init__(self) -> None:
         self.directories = {"": Directory()}
         self.is_full = False
+        self.is_read_only = False
+        """As on ext4 after an error, a sync fails too."""
         self.has_transient_error: Callable[[], bool] | None = None
         """Called before each read and each modifying operation. True makes it fail, with no damage."""
         self.transferred_bytes = 0
@@ -205,6 +207,8 @@ class VirtualDisk:
     def _begin_operation(self, can_fail: bool = True) -> None:
         if self.before_operation is not None:
             self.before_operation()
+        if self.is_read_only:
+            raise OSError(errno.EROFS, "Read-only file system")
         if can_fail:
             self._raise_transient_error()
 

@@ -86,6 +86,12 @@ class FaultInjector:
                 faults += (lambda: self._set_temporarily(node, "has_faulty_processor", True, False),)
         self._start_until_heal(self._random.choice(faults))
 
+    def disconnect_nodes(self, nodes: list[Node]) -> None:
+        """Disconnect `nodes` from all others, until `heal`."""
+        names = frozenset(node.name for node in nodes)
+        faults = LinkFault(names, loss_probability=1.0), LinkFault(None, names, loss_probability=1.0)
+        self._start_until_heal(lambda: self._add_link_faults("two_way_partition", *faults))
+
     def start_migration_fault(self, node: Node) -> None:
         """Keep `node` from copying a state until `heal`, while the coordinators hear it."""
         names = frozenset([node.name])

@@ -1,13 +1,15 @@
 """The kinds of run. A seed chooses one, along with the fleet, the model and the faults."""
 
+import contextlib
 import random
 import statistics
 import time
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 from livestage.protocol.status import HaltReason, JobState
+from livestage.storage.worker_disk import CHECKPOINT_DIRECTORY
 from tests.simulation.coordinator_changes import CoordinatorOperator
 from tests.simulation.floor_checker import check_floor_periodically
 from tests.simulation.node import Node
@@ -17,7 +19,7 @@ from tests.simulation.resources import check_resources
 from tests.simulation.restores import RollbackOperator
 from tests.simulation.revisions import Updater
 from tests.simulation.scheduler import Violation
-from tests.simulation.settings import add_shards, draw_settings
+from tests.simulation.settings import add_shards, draw_settings, share_hosts
 from tests.simulation.simulation import (
     CONVERGENCE_LIMIT_S,
     RESUME_LIMIT_S,
@@ -37,6 +39,11 @@ FIRST_REVISED_SEED = 3_000_000
 """From this seed on, an operator also updates the job every few seconds, until the faults heal."""
 FIRST_ROLLBACK_SEED = 4_000_000
 """From this seed on, an operator also rolls the job back during the faults, and trims the log meanwhile."""
+SEEDS_PER_GROUP = 1_000_000
+FIRST_SHARED_HOST_OFFSET = 900_000
+"""From this offset in each group of seeds on, several workers share each host."""
+FIRST_HALTED_RECLAIM_OFFSET = 800_000
+"""From this offset on, a fifth of the seeds has the profile `halted_reclaim`."""
 COORDINATOR_CHANGE_SEEDS = range(5_000_000, 6_000_000)
 """These have the profile `coordinators`, and neither shards, updates nor rollbacks."""
 
@@ -54,24 +61,27 @@ class RunResult:
     durations: dict[str, float]
 
 
+@contextlib.contextmanager
+def run_rollbacks(simulation: Simulation) -> Iterator[None]:
+    """Have an operator roll the job back repeatedly, if the seed's range has rollbacks."""
+    seed, operator = simulation.cluster.seed, None
+    if seed >= FIRST_ROLLBACK_SEED and seed not in COORDINATOR_CHANGE_SEEDS:
+        operator = RollbackOperator(simulation.cluster, Operations(simulation).perform_log_trim)
+    yield
+    if operator is not None:
+        operator.is_stopped = True
+
+
 def disturb_cluster(simulation: Simulation, duration_s: float) -> None:
     """Inject a random subset of the kinds of fault, so that no kind always masks another."""
     generator, scheduler = simulation.random, simulation.scheduler
     actions = simulation.faults.list_faults() + Operations(simulation).list_operations()
     actions = generator.sample(actions, generator.choice((2, 4, 8, len(actions))))
     mean_gap_s, end_s = generator.choice((0.3, 1.0, 2.5)), scheduler.now + duration_s
-    seed = simulation.cluster.seed
-    has_rollbacks = seed >= FIRST_ROLLBACK_SEED and seed not in COORDINATOR_CHANGE_SEEDS
-    operator = (
-        RollbackOperator(simulation.cluster, Operations(simulation).perform_log_trim)
-        if has_rollbacks
-        else None
-    )
-    while scheduler.now < end_s:
-        generator.choice(actions)()
-        scheduler.run_for(min(generator.expovariate(1 / mean_gap_s), duration_s))
-    if operator is not None:
-        operator.is_stopped = True
+    with run_rollbacks(simulation):
+        while scheduler.now < end_s:
+            generator.choice(actions)()
+            scheduler.run_for(min(generator.expovariate(1 / mean_gap_s), duration_s))
 
 
 def heal_and_require_progress(simulation: Simulation, cause: str) -> None:
@@ -227,6 +237,12 @@ def run_planned_changes(simulation: Simulation) -> None:
         raise Violation("P4", f"planned changes stalled a step for {stall_s:.1f} s")
 
 
+def _has_stage_files(node: Node, stage: int) -> bool:
+    return any(
+        path.startswith(f"{CHECKPOINT_DIRECTORY}/{stage:03d}") for path, _ in node.disk.iterate_files()
+    )
+
+
 def run_stage_loss(simulation: Simulation) -> None:
     """P5: with only old copies of a stage, training halts and says so. A recovery offer resumes it."""
     cluster, generator, history = simulation.cluster, simulation.random, simulation.history
@@ -242,6 +258,8 @@ def run_stage_loss(simulation: Simulation) -> None:
     simulation.wait_until(lambda: history.head > last_step, RESUME_LIMIT_S, "P4", "commits without a fault")
     simulation.scheduler.run_for(generator.uniform(1, 3))
     members = [cluster.get_node(name) for name in history.get_members(stage)]
+    if simulation.updater is not None:  # Fewer shards retire holders, whose disks are recent copies too.
+        members += [node for node in cluster.workers if node not in members and _has_stage_files(node, stage)]
     disks = [node.disk for node in members]
     for node in members:
         cluster.replace_disk(node, old_disks.get(node))
@@ -255,8 +273,9 @@ def run_stage_loss(simulation: Simulation) -> None:
         expected = (HaltReason.STAGE_LOST, (stage,), history.head)
         return halt is not None and (halt.reason, halt.stages, halt.last_committed_step) == expected
 
-    simulation.wait_until(is_halt_reported, RESUME_LIMIT_S, "P5", f"a halt that names stage {stage}")
-    simulation.scheduler.run_for(generator.uniform(0, 8))
+    with run_rollbacks(simulation):
+        simulation.wait_until(is_halt_reported, RESUME_LIMIT_S, "P5", f"a halt that names stage {stage}")
+        simulation.scheduler.run_for(generator.uniform(0, 8))
     if history.head > last_possible_step:
         raise Violation("P5", f"step {history.head} was committed without a copy of stage {stage}")
     if generator.random() < 0.4:
@@ -282,6 +301,31 @@ def run_stage_loss(simulation: Simulation) -> None:
     heal_and_require_progress(simulation, "stage_loss")
 
 
+def run_halted_reclaim(simulation: Simulation) -> None:
+    """All holders of a stage are reclaimed with ample notice while another stage's links are down."""
+    cluster, generator, operations = simulation.cluster, simulation.random, Operations(simulation)
+    simulation.warm_up()
+    stages = range(simulation.settings.shape.stage_count)
+    *halted_stages, reclaimed_stage = generator.sample(stages, min(2, len(stages)))
+    for _ in range(2):
+        cluster.start_node(cluster.add_worker())
+    simulation.scheduler.run_for(generator.uniform(1, 4))
+    for stage in halted_stages:
+        simulation.faults.disconnect_nodes(
+            [cluster.get_node(name) for name in cluster.history.get_members(stage)]
+        )
+    simulation.scheduler.run_for(generator.choice((0, 0.5, 5)))
+    leavers = cluster.get_holders(reclaimed_stage)
+    for node in leavers:
+        operations.drain_worker(node, DRAIN_NOTICE_S, is_signal=True)
+    simulation.wait_until(
+        lambda: not any(node.process for node in leavers), DRAIN_NOTICE_S + 2, "drain", "the leavers' exit"
+    )
+    for node in leavers:
+        cluster.replace_disk(node)
+    heal_and_require_progress(simulation, "halted_reclaim")
+
+
 def run_failed_migration(simulation: Simulation) -> None:
     """F1: a migration that cannot succeed is reported and ended, and its server can be used again."""
     cluster, generator, coverage = simulation.cluster, simulation.random, simulation.scheduler.coverage
@@ -295,7 +339,8 @@ def run_failed_migration(simulation: Simulation) -> None:
         is_removed = simulation.history.members[node.name].stage is None
         return bool(coverage["migration_failed"] or (is_removed and coverage["disk_error"]))
 
-    simulation.wait_until(has_failed, CONVERGENCE_LIMIT_S, "F1", "a reported failure")
+    with run_rollbacks(simulation):
+        simulation.wait_until(has_failed, CONVERGENCE_LIMIT_S, "F1", "a reported failure")
     if generator.random() < 0.5:
         disturb_cluster(simulation, generator.uniform(1, 8))
     heal_and_require_progress(simulation, "failed_migration")
@@ -324,6 +369,7 @@ PROFILES: dict[str, tuple[int, Callable[[Simulation], None]]] = {
     "planned": (8, run_planned_changes),
     "stage_loss": (6, run_stage_loss),
     "failed_migration": (2, run_failed_migration),
+    "halted_reclaim": (0, run_halted_reclaim),
     "coordinators": (0, run_coordinator_changes),
 }
 """Name to percentage of seeds, and function."""
@@ -338,6 +384,8 @@ def run_seed(
 ) -> RunResult:
     start_s, generator = time.process_time(), random.Random(seed)
     drawn_profile = generator.choices(list(PROFILES), [weight for weight, _ in PROFILES.values()])[0]
+    if seed % SEEDS_PER_GROUP >= FIRST_HALTED_RECLAIM_OFFSET and seed % 5 == 0:
+        drawn_profile = "halted_reclaim"
     if changes_coordinators := seed in COORDINATOR_CHANGE_SEEDS:
         drawn_profile = "coordinators"
     profile, settings, violation = profile or drawn_profile, draw_settings(generator, server_count), None
@@ -345,6 +393,8 @@ def run_seed(
         settings = add_shards(
             settings, generator, 1 if FIRST_SINGLE_COMPUTATION_SEED <= seed < FIRST_REVISED_SEED else 2
         )
+    if seed % SEEDS_PER_GROUP >= FIRST_SHARED_HOST_OFFSET:
+        settings = share_hosts(settings, generator)
     has_updates = seed >= FIRST_REVISED_SEED and not changes_coordinators
     if trace is not None:
         trace(f"seed {seed}, {profile}, {settings}")
@@ -352,9 +402,9 @@ def run_seed(
         simulation.cluster.network.traced_types = traced_messages
         try:
             check_floor_periodically(simulation)
-            # Fewer shards retire holders, whose disks can end a stage loss, and cancel migrations.
-            if has_updates and profile not in ("stage_loss", "failed_migration"):
-                simulation.updater = Updater(simulation.cluster)
+            if has_updates:
+                # A lower target of holders would end the migration that must fail.
+                simulation.updater = Updater(simulation.cluster, keeps_target=profile == "failed_migration")
             PROFILES[profile][1](simulation)
         except Violation as error:
             violation = (error.kind, error.detail)

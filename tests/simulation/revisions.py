@@ -17,7 +17,9 @@ ABANDON_PROBABILITY = 0.01
 class Updater:
     """Checks that each step has the revision that its client was told of, and never one that cannot work."""
 
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, keeps_target: bool = False) -> None:
+        """With `keeps_target`, no update changes the target number of holders."""
+        self._keeps_target = keeps_target
         self.is_stopped = False
         self.first_steps: dict[int, int] = {}
         """By revision number."""
@@ -44,6 +46,8 @@ class Updater:
             microbatch_count=self._random.randint(1, cluster.settings.microbatch_count),
             max_lag_steps=self._random.randint(1, cluster.settings.max_lag_steps),
         )
+        if self._keeps_target:
+            config = replace(config, holders_per_stage=cluster.manifest.config.target_holder_count)
         number = (leader.process.machine.manifest.revision or 0) + 1
         manifest = replace(cluster.manifest, config=config, revision=number)
         self._send_request(RevisionRequest(manifest, self._random.getrandbits(62)))

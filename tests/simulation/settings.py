@@ -29,6 +29,7 @@ class Settings:
     computations_per_shard: int = 2
     row_counts: tuple[int, ...] = (1, 2, 8, 8)
     zone_count: int = 1
+    host_worker_count: int = 1
     step_period_s: float = 0.5
     producer_count: int = 1
     max_pending_batches: int = 1024
@@ -42,6 +43,14 @@ class Settings:
     @property
     def max_copy_wire_s(self) -> float:
         return self.shape.state_bytes / min(self.link_bytes_per_s)
+
+    @property
+    def has_two_hosts_per_stage(self) -> bool:
+        """Whether the initial workers can give every stage two hosts."""
+        stage_count = self.shape.stage_count
+        host_count, remainder = divmod(self.server_count, self.host_worker_count)
+        usable_count = host_count * min(self.host_worker_count, stage_count) + min(remainder, stage_count)
+        return usable_count >= 2 * stage_count
 
     @property
     def trim_margin_steps(self) -> int:
@@ -99,6 +108,14 @@ def add_shards(settings: Settings, generator: random.Random, computation_count: 
     holder_count = min(9, computation_count * shard_count + generator.choice((0, 0, 1, shard_count)))
     server_count = stage_count * holder_count + generator.randrange(3)
     return replace(settings, holders_per_stage=holder_count, server_count=server_count)
+
+
+def share_hosts(settings: Settings, generator: random.Random) -> Settings:
+    """Run two or three workers on each host, and add workers until every stage can have two hosts."""
+    settings = replace(settings, host_worker_count=generator.choice((2, 2, 3)))
+    while not settings.has_two_hosts_per_stage:
+        settings = replace(settings, server_count=settings.server_count + 1)
+    return settings
 
 
 def draw_settings(generator: random.Random, server_count: int | None = None) -> Settings:

@@ -82,6 +82,7 @@ RULES = {
         (
             Substitution(votes.find_quorums, "QUORUM_SIZE", "1"),
             Substitution(_VoteSet.add_vote, "QUORUM_SIZE", "1"),
+            Substitution(Fleet.is_quorum, ">= QUORUM_SIZE", ">= 1"),
         ),
     ),
     "wait_for_the_record_before_a_vote": Rule(
@@ -150,7 +151,7 @@ RULES = {
     "confirmation_before_a_release": Rule(
         scenarios.run_drain_after_undetected_crashes,
         "P4: a commit after drain",
-        (Substitution(retirement.count_confirmations, "member.migration_version", "0"),),
+        (Substitution(retirement.find_confirming_hosts, "member.migration_version", "0"),),
         Settings(server_count=8),
     ),
     "single_step_pin_of_an_export": Rule(

@@ -3,14 +3,17 @@
 import pytest
 
 from tests.simulation.profiles import (
+    FIRST_HALTED_RECLAIM_OFFSET,
     FIRST_REVISED_SEED,
     FIRST_ROLLBACK_SEED,
     FIRST_SHARDED_SEED,
+    FIRST_SHARED_HOST_OFFSET,
     FIRST_SINGLE_COMPUTATION_SEED,
     run_seed,
 )
 
 SEED_COUNTS = {0: 400, FIRST_SHARDED_SEED: 200, FIRST_SINGLE_COMPUTATION_SEED: 40}
+SEED_COUNTS |= {FIRST_HALTED_RECLAIM_OFFSET: 10, FIRST_SHARED_HOST_OFFSET: 20}
 SEEDS_PER_TEST = 10
 SEEDS = [first_seed + offset for first_seed, count in SEED_COUNTS.items() for offset in range(count)]
 

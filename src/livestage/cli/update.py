@@ -1,5 +1,6 @@
 """`livestage update`."""
 
+import sys
 from pathlib import Path
 from typing import Annotated
 
@@ -7,7 +8,7 @@ import typer
 
 from livestage.cli.options import ConfigOption, JsonOption, create_client
 from livestage.cli.output import escape_text, print_json, show_progress
-from livestage.client.updates import DEFAULT_UPDATE_TIMEOUT_S, apply_manifest
+from livestage.client.updates import DEFAULT_UPDATE_TIMEOUT_S, apply_manifest, wait_for_checkpoints
 from livestage.protocol.config_files import load_config
 from livestage.protocol.job import JobConfig
 from livestage.protocol.revisions import describe_changes
@@ -49,6 +50,9 @@ def update_job(
                     timeout_s,
                     lambda waiting: update_progress(worker_count - len(waiting), worker_count),
                 )
+            if not wait_for_checkpoints(client, timeout_s):
+                message = "Some holders have no checkpoint of the new revision yet. Keep the old packages."
+                print(message, file=sys.stderr)
     if is_json:
         number = (current if step is None else revised).revision or 0
         print_json({"changes": changes, "revision": number, "step": step})

@@ -34,3 +34,13 @@ def apply_manifest(
             )
         time.sleep(_POLL_INTERVAL_S)
     return progress.step
+
+
+def wait_for_checkpoints(client: ApiClient, timeout_s: float) -> bool:
+    """Return whether, within `timeout_s`, no holder's restart needs the code of an earlier revision."""
+    deadline = time.monotonic() + timeout_s
+    while client.get_status().is_earlier_revision_needed:
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(_POLL_INTERVAL_S)
+    return True

@@ -222,16 +222,17 @@ def _check_links(facts: ClusterFacts) -> Iterator[Condition]:
 
 
 def _check_progress(facts: ClusterFacts) -> Iterator[Condition]:
-    short_stages = [stage for stage in facts.stages if len(stage.holders) < QUORUM_SIZE]
+    short_stages = [s for s in facts.stages if facts.count_copies(s, s.holders) < QUORUM_SIZE]
     indexes = tuple(stage.stage for stage in short_stages)
     short_names = format_stages(indexes)
+    host_note = " on separate hosts" if any(len(s.holders) >= QUORUM_SIZE for s in short_stages) else ""
     if facts.halt is not None:
         yield _describe_halt(facts.halt)
     elif facts.state is JobState.STARTING:
-        message = f"Starting: waiting for two holders of {short_names}."
+        message = f"Starting: waiting for two holders of {short_names}{host_note}."
         yield Condition(Kind.STARTING, WARNING, message, _get_starting_advice(facts))
     elif facts.state is JobState.DEGRADED:
-        message = f"Degraded: commits wait for a second holder of {short_names}."
+        message = f"Degraded: commits wait for a second holder of {short_names}{host_note}."
         yield Condition(
             Kind.DEGRADED, CRITICAL, message, _get_replacement_advice(facts, short_stages), indexes
         )
@@ -339,6 +340,15 @@ def _check_workers(facts: ClusterFacts) -> Iterator[Condition]:
         names = format_stages([stage.stage for stage in reduced])
         message = f"Fewer than the configured {configured_count} holders are live in {names}."
         yield Condition(Kind.LOW_REDUNDANCY, WARNING, message, _get_replacement_advice(facts, reduced))
+    if len(facts.find_hosts({worker.name for worker in facts.workers})) >= QUORUM_SIZE and (
+        indexes := [
+            stage.stage
+            for stage in facts.stages
+            if not stage.needs_two_hosts and len(stage.holders) > len(facts.find_hosts(stage.holders)) == 1
+        ]
+    ):
+        message = f"All holders of {format_stages(indexes)} are on one host."
+        yield Condition(Kind.LOW_REDUNDANCY, WARNING, message, "Start or add workers on other hosts.")
     if faulty := [worker for worker in facts.workers if worker.is_live and worker.problem]:
         others = f" {len(faulty) - 1} more have a problem." if len(faulty) > 1 else ""
         message = f"{faulty[0].name} has a problem: {faulty[0].problem}.{others}"

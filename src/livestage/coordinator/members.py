@@ -39,6 +39,7 @@ class Member(Struct, frozen=True, kw_only=True, array_like=True):
     migration_version: int = 0
     """The membership version at which the worker last became a learner, or began to retire."""
     migration_time: float = 0.0
+    """The Unix time at which the worker last became a learner, or was called safe to take."""
     exit_head: int = NO_VERSION
     """The head when the worker stopped being a holder, until another member has confirmed that it has it."""
 

@@ -63,7 +63,7 @@ def _check_workers(facts: ClusterFacts, stopped: set[str]) -> Iterator[str]:
     lost_stages = [stage.stage for stage in facts.stages if facts.head and not stage.holders]
     for stage in facts.stages:
         names = sorted(stopped.intersection((*stage.holders, *stage.learners, *stage.offline)))
-        remaining_count = len(set(stage.holders) - leaving)
+        remaining_count = facts.count_copies(stage, set(stage.holders) - leaving)
         lost_neighbors = [index for index in lost_stages if abs(index - stage.stage) == 1]
         if names and remaining_count < QUORUM_SIZE:
             yield (

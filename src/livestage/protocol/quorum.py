@@ -1,4 +1,21 @@
-"""The number of servers on which every promise rests."""
+"""The number of servers on which every promise rests, and which workers share a server."""
+
+from collections import Counter
+from collections.abc import Iterable
 
 QUORUM_SIZE = 2
-"""A step commits once this many holders of each stage have stored the same result."""
+"""A step commits once holders on this many servers have stored the same result of each stage."""
+
+
+def get_host(address: str) -> str:
+    """Return the host of `host:port`. Workers with equal hosts share a server."""
+    return address.rpartition(":")[0].lower()
+
+
+def has_hosts_for_quorums(addresses: Iterable[str], stage_count: int) -> bool:
+    """Return whether workers with `addresses` can give every stage holders on `QUORUM_SIZE` hosts.
+
+    If not, as in a fleet on one host, each worker counts as a server.
+    """
+    worker_counts = Counter(map(get_host, addresses))
+    return sum(min(count, stage_count) for count in worker_counts.values()) >= QUORUM_SIZE * stage_count

@@ -2,12 +2,13 @@
 
 import enum
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Collection, Iterable, Sequence
 
 from msgspec import Struct
 
 from livestage.protocol.health import Condition, Severity
 from livestage.protocol.messages import Role, WorkerCounters
+from livestage.protocol.quorum import get_host
 from livestage.protocol.snapshots import find_discarding_rollback
 
 
@@ -75,6 +76,8 @@ class StageStatus(Struct, frozen=True, kw_only=True):
     """Members that the leader does not hear."""
     shards: tuple[tuple[str, ...], ...] = ()
     """By shard, the live holders that compute it in the next step. Empty in a job with one shard."""
+    needs_two_hosts: bool = False
+    """Holders that share a host count as one copy."""
 
     def count_serial_shards(self) -> int:
         """Return the most shards that one holder computes, which multiplies the time of the passes."""
@@ -262,6 +265,14 @@ class ClusterFacts(CoordinatorFacts, frozen=True, kw_only=True):
     last_spike_step: int | None = None
     retrain_batch_count: int = 0
     """The batches of `rollback --retrain` that the leader has yet to queue."""
+
+    def count_copies(self, stage: StageStatus, holders: Iterable[str]) -> int:
+        """Return the number of servers for which `holders` of `stage` count."""
+        names = set(holders)
+        return len(self.find_hosts(names) if stage.needs_two_hosts else names)
+
+    def find_hosts(self, names: Collection[str]) -> set[str]:
+        return {get_host(worker.address) for worker in self.workers if worker.name in names}
 
 
 class ClusterStatus(ClusterFacts, frozen=True, kw_only=True):

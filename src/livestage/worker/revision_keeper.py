@@ -1,17 +1,19 @@
 """Keeps the worker's installations in line with the view, and tries a proposed revision.
 
 A trial checks the fingerprint, builds the worker's stage in a standby executor, and loads the settled state.
+A learner that refuses the job has no settled state, so it replays its disk as it would after the update.
 """
 
 from dataclasses import dataclass
 
 from livestage.protocol.environment import Lane
 from livestage.protocol.executors import Installations
-from livestage.protocol.messages import MAX_TRACEBACK_LENGTH, NO_VERSION, View
+from livestage.protocol.messages import MAX_TRACEBACK_LENGTH, NO_VERSION, Role, View
 from livestage.protocol.records import Revision
 from livestage.protocol.revisions import Proposal, ProposalResult
 from livestage.protocol.state import StateImage
 from livestage.worker.actions import InstallationTask, Outbox, SelectRevisions, TaskFinished
+from livestage.worker.record_fetcher import MAX_ATTEMPT_COUNT
 from livestage.worker.report import Report
 from livestage.worker.session import StageSession
 
@@ -51,13 +53,17 @@ class RevisionKeeper:
         self.proposal_result: ProposalResult | None = None
         self._outbox = outbox
         self._report = report
-        self._checked_revision = checked_revision
+        self._checked_revision = self._current_revision = checked_revision
         self._selection = SelectRevisions(checked_revision, None, retains_earlier=False)
 
     def handle_tick(self, view: View, session: StageSession | None) -> None:
         """Also call it for each view, before the session gets that."""
         base_version = NO_VERSION if session is None else session.get_base_version()
         selection = SelectRevisions(view.revision, view.proposal, 0 <= base_version < view.revision_step)
+        if view.proposal is not None and view.role is Role.LEARNER and self._report.refusal is not None:
+            selection = SelectRevisions(view.proposal.revision, view.proposal, retains_earlier=True)
+            self._check_replay(view.proposal, session)
+        self._current_revision = view.revision
         if selection != self._selection:
             if view.proposal != self._selection.proposal:
                 self.proposal_result = None
@@ -80,7 +86,7 @@ class RevisionKeeper:
         error = None if event.result is None else str(event.result)[-MAX_TRACEBACK_LENGTH:]
         image = None if session is None else session.stepper.image
         match event.task:
-            case _CheckRevision(revision) if revision == self._selection.current:
+            case _CheckRevision(revision) if revision == self._current_revision:
                 self._checked_revision = revision
                 self._report.record_refusal(error)
             case _PrepareProposal(proposal) if error is None and image is not None:
@@ -88,3 +94,17 @@ class RevisionKeeper:
             case _PrepareProposal(proposal) | _LoadStandby(proposal):
                 self.proposal_result = ProposalResult(proposal.proposal_id, error)
                 self._outbox.log_event("revision_tried", revision=proposal.revision.number, error=error)
+
+    def _check_replay(self, proposal: Proposal, session: StageSession | None) -> None:
+        result = self.proposal_result
+        if session is None or result is None or result.error is not None:
+            return
+        if (stepper := session.stepper).failed_attempt_count > MAX_ATTEMPT_COUNT:
+            cause = (
+                "the result differs from the log" if stepper.failure is None else stepper.failure.traceback
+            )
+            error = (
+                f"the installed code cannot repeat step {stepper.next_step} from the checkpoint: {cause}. "
+                "Restore the job's installation, and install the new code beside it"
+            )
+            self.proposal_result = ProposalResult(result.proposal_id, error[-MAX_TRACEBACK_LENGTH:])

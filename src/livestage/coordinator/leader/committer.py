@@ -290,13 +290,15 @@ class Committer:
         self, counted: StepVotes
     ) -> tuple[list[votes.Quorum], list[shard_votes.ConfirmedResults]] | None:
         vote_set = self._vote_sets[self._state.head + 1, self._state.generation]
-        if not vote_set.is_sharded:
-            quorums = votes.find_commit(counted, self._get_parent_digests())
-            return None if quorums is None else (quorums, [])
-        agreements = shard_votes.find_commit(vote_set.get_tallies(counted, self._get_parent_digests()))
-        if agreements is None:
+        parent_digests, agreements = self._get_parent_digests(), []
+        if vote_set.is_sharded:
+            agreements = shard_votes.find_commit(vote_set.get_tallies(counted, parent_digests)) or []
+            quorums = [item.quorum for item in agreements]
+        else:
+            quorums = votes.find_commit(counted, parent_digests) or []
+        if not quorums or not all(self._fleet.is_quorum(quorum.voters) for quorum in quorums):
             return None
-        return [item.quorum for item in agreements], [item.confirmed_results for item in agreements]
+        return quorums, [item.confirmed_results for item in agreements]
 
     def _get_parent_digests(self) -> list[bytes]:
         if self._state.head == 0:

@@ -7,7 +7,7 @@ from livestage.coordinator.leader.deadlines import MAX_PLANNED_DELAY_S, compute_
 from livestage.coordinator.leader.migrations import Migrations
 from livestage.coordinator.members import DrainKind, Member
 from livestage.coordinator.placement.planner import plan_assignments
-from livestage.coordinator.placement.roster import Roster, Server, StageServers
+from livestage.coordinator.placement.roster import Roster, Server, StageServers, count_hosts
 from livestage.protocol.catch_up import ASSUMED_LINK_BYTES_PER_S
 from livestage.protocol.job import JobManifest
 from livestage.protocol.messages import NO_VERSION, Role
@@ -23,6 +23,9 @@ def start_drain(roster: Roster, server: Server, kind: DrainKind, timeout_s: floa
     """Start a drain, or shorten a running one."""
     member = server.member
     if member.role is Role.RELEASED:
+        if kind is DrainKind.OPERATOR:  # The worker may have restarted without having registered.
+            drain = kind if member.drain is DrainKind.SIGNAL else member.drain
+            roster.update_member(server, None, drain=drain, migration_time=roster.unix_time)
         return
     if member.drain is None or (member.drain is DrainKind.SIGNAL and kind is DrainKind.OPERATOR):
         roster.update_member(server, "drain_started", drain=kind)
@@ -65,9 +68,9 @@ class DrainForecast:
         self._times_to_head_s = migrations.estimate_times_to_head(step_period_s)
         self._throttled_times_s = migrations.estimate_times_to_head(max(step_period_s, MAX_PLANNED_DELAY_S))
         self._manifest = manifest
-        self._has_spares = any(
-            s.member.role is Role.SPARE and s.is_staying and not s.is_refused for s in servers
-        )
+        self._spare_hosts = {
+            s.host for s in servers if s.member.role is Role.SPARE and s.is_staying and not s.is_refused
+        }
         measured_mbps = [s.member.link_mbps for s in servers if s.member.link_mbps]
         self._link_mbps = min(measured_mbps, default=ASSUMED_LINK_BYTES_PER_S * 8e-6)
         self._has_measured_link = bool(measured_mbps)
@@ -82,7 +85,8 @@ class DrainForecast:
     def _get_status(self, member: Member) -> DrainStatus:
         roster = self._roster
         expected_s, risk = 0.0, None
-        if member.role is not Role.RELEASED and member.stage is not None and roster.head > 0:
+        is_member = member.role is not Role.RELEASED
+        if is_member and member.stage is not None and roster.has_state_to_keep(roster.stages[member.stage]):
             if not roster.stages[member.stage].get_live_holders():
                 risk = f"stage {member.stage} has no live holder, and this server may have its only copy"
             elif member.role is Role.HOLDER:
@@ -103,11 +107,12 @@ class DrainForecast:
 
     def _forecast_stage(self, index: int, time_left_s: float) -> tuple[float, str | None]:
         stage, state_bytes = self._roster.stages[index], self._manifest.stages[index].state_bytes
-        staying_count, leading_count = len(stage.get_staying_holders()), self._roster.leading_count
-        if staying_count >= leading_count:
+        staying, leading_count = stage.get_staying_holders(), self._roster.leading_count
+        has_quorum = count_hosts(staying) >= QUORUM_SIZE
+        if has_quorum and len(staying) >= leading_count:
             return 0.0, None
         copy_s = CATCH_UP_FACTOR * state_bytes * 8e-6 / self._link_mbps
-        if staying_count >= QUORUM_SIZE:  # The server stays only to keep the steps at full speed.
+        if has_quorum:  # The server stays only to keep the steps at full speed.
             expected_s = self._estimate_replacement(stage, self._times_to_head_s, copy_s, leading_count)
             return 0.0 if expected_s == math.inf else max(0.0, min(expected_s, time_left_s)), None
         expected_s = self._estimate_replacement(stage, self._times_to_head_s, copy_s)
@@ -136,8 +141,13 @@ class DrainForecast:
         holder_count: int = QUORUM_SIZE,
     ) -> float:
         """Return the time until `stage` has `holder_count` staying holders, which can be infinite."""
-        missing_count = holder_count - len(stage.get_staying_holders())
+        staying = stage.get_staying_holders()
+        missing_count = max(holder_count - len(staying), QUORUM_SIZE - count_hosts(staying))
+        if len(members := stage.list_staying_members()) > count_hosts(members) == 1:
+            return math.inf
         times_s = [times_to_head_s.get(s.member.name, copy_s) for s in stage.learners if s.is_staying]
         if len(times_s) >= missing_count:
             return sorted(times_s)[missing_count - 1]
-        return max(times_s) + copy_s if times_s and self._has_spares else math.inf
+        has_spare = count_hosts(members) >= QUORUM_SIZE and bool(self._spare_hosts)
+        has_spare |= not self._spare_hosts <= {server.host for server in members}
+        return max(times_s) + copy_s if times_s and has_spare else math.inf

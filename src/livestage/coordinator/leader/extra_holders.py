@@ -11,7 +11,7 @@ from collections import Counter
 
 from livestage.coordinator.context import Context
 from livestage.coordinator.leader.committer import Committer, StepVotes
-from livestage.coordinator.leader.fleet import Fleet, WorkerState
+from livestage.coordinator.leader.fleet import Fleet, WorkerState, count_hosts
 from livestage.coordinator.leader.health import Health, has_reported_fault
 from livestage.coordinator.leader.migrations import MigrationPhase, Migrations
 from livestage.coordinator.leader.step_clock import StepClock
@@ -61,6 +61,10 @@ class ExtraHolders:
 
     def is_copy_awaited(self) -> bool:
         return self._context.get_time() - self._no_copy_time > TIMEOUTS.silence_s
+
+    def get_stuck_stages(self) -> set[int]:
+        """Return the stages whose learners the running step may wait for, whatever the target of holders."""
+        return set(self.counts) if self._state.head < self._added_step else set()
 
     def is_rerun_due(self) -> bool:
         return self._rerun_key == (self._state.head, self._state.generation)
@@ -134,10 +138,10 @@ class ExtraHolders:
         is_overdue = all(counted) and (self._clock.get_running_s(now) or 0.0) > timeout_s
         for index, stage in enumerate(self._fleet.stages):
             is_covered = index in self.counts or self._is_copying(index)
-            if is_covered or len(stage.get_live_holders()) != QUORUM_SIZE:
+            if is_covered or count_hosts(stage.get_live_holders()) != QUORUM_SIZE:
                 self._single_vote_s[index] = 0.0
                 continue
-            if len(counted[index]) >= QUORUM_SIZE:
+            if self._fleet.is_quorum(counted[index]):
                 self._single_vote_s[index] = 0.0
             elif all(counted):
                 self._single_vote_s[index] += TIMEOUTS.tick_s
@@ -152,7 +156,9 @@ class ExtraHolders:
         for index, stage in enumerate(self._fleet.stages):
             if any(map(self._is_catching_up, stage.learners)):
                 self._copy_times[index] = now
-                is_awaited |= len(counted[index]) < QUORUM_SIZE or index in self._committer.tied_stages
+                is_awaited |= (
+                    not self._fleet.is_quorum(counted[index]) or index in self._committer.tied_stages
+                )
         if not is_awaited or self._clock.get_running_s(now) is None:
             self._no_copy_time = now
 
@@ -191,9 +197,9 @@ class ExtraHolders:
             return None  # The batch is the cause, and would delay a further holder too.
         candidates = []
         for index, stage_votes in enumerate(counted):
-            if len(stage_votes) < QUORUM_SIZE or self._committer.find_unconfirmed_groups(index):
+            if not self._fleet.is_quorum(stage_votes) or self._committer.find_unconfirmed_groups(index):
                 stage = self._fleet.stages[index]
-                working_count = sum(map(self._is_ready, stage.get_live_holders()))
+                working_count = count_hosts(filter(self._is_ready, stage.get_live_holders()))
                 has_learner = self._is_copying(index)
                 extra_count = self.counts.get(index, 0)
                 candidates.append(

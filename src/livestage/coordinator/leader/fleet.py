@@ -16,7 +16,7 @@ from livestage.coordinator.schema import StoredState
 from livestage.protocol.errors import check_invariant
 from livestage.protocol.heartbeats import IDLE_HEARTBEAT_INTERVAL_S, compute_heartbeat_interval
 from livestage.protocol.messages import NO_VERSION, Heartbeat, Role, Vote
-from livestage.protocol.quorum import QUORUM_SIZE
+from livestage.protocol.quorum import QUORUM_SIZE, get_host, has_hosts_for_quorums
 from livestage.protocol.timeouts import TIMEOUTS
 
 MAX_ADDRESS_LENGTH = 260
@@ -33,6 +33,8 @@ class WorkerState:
 
     member: Member
     liveness: Liveness
+    host: str = ""
+    """Members of a stage with equal values count as one copy."""
     heartbeat: Heartbeat | None = None
     """The last one from `member.incarnation`."""
     report: Heartbeat | None = None
@@ -83,15 +85,24 @@ class WorkerState:
         )
 
 
+def count_hosts(workers: Iterable[WorkerState]) -> int:
+    return len({worker.host for worker in workers})
+
+
 @dataclass(slots=True)
 class StageWorkers:
     holders: list[WorkerState] = field(default_factory=list)
     """In the order of their stored replica indexes."""
     learners: list[WorkerState] = field(default_factory=list)
     former_members: list[WorkerState] = field(default_factory=list)
+    needs_two_hosts: bool = False
+    """If false, each worker counts as a server."""
 
     def get_live_holders(self) -> list[WorkerState]:
         return [worker for worker in self.holders if worker.is_live]
+
+    def is_short_of_holders(self) -> bool:
+        return count_hosts(self.get_live_holders()) < QUORUM_SIZE
 
     def are_all_computing(self) -> bool:
         holders = self.get_live_holders()
@@ -106,6 +117,8 @@ class Fleet:
         self.stages: list[StageWorkers] = []
         self.registrations: dict[str, Heartbeat] = {}
         """Incarnations that wait to be stored."""
+        self.has_hosts_for_quorums = False
+        self._revoked = state.settings.revoked
         self._context = context
         self._state = state
         self._common_delay = CommonDelay()
@@ -119,9 +132,11 @@ class Fleet:
         self.apply_members((), ())
 
     def get_short_stages(self) -> list[int]:
-        return [
-            index for index, stage in enumerate(self.stages) if len(stage.get_live_holders()) < QUORUM_SIZE
-        ]
+        return [index for index, stage in enumerate(self.stages) if stage.is_short_of_holders()]
+
+    def is_quorum(self, names: Iterable[str]) -> bool:
+        """Return whether the members `names` of one stage are on `QUORUM_SIZE` servers."""
+        return count_hosts(self.workers[name] for name in names) >= QUORUM_SIZE
 
     def is_compute_bound(self, step_time_s: float | None) -> bool:
         """Return whether holders' speeds matter more than their links. See journal/racing-replicas.md."""
@@ -141,7 +156,12 @@ class Fleet:
         return min(versions)
 
     def iterate_awaited_floors(self) -> Iterator[int]:
-        """Yield the base versions of the learners that cannot be promoted until the floor has risen."""
+        """Yield the base versions of the learners that cannot be promoted until the floor has risen.
+
+        Also yield the version before a new revision, below which a restart needs the earlier code.
+        """
+        if self._state.progress.retention_floor < (version := self._state.settings.revision_step - 1):
+            yield version
         for stage in self.stages:
             for worker in stage.learners:
                 version = worker.report.base_version if worker.is_live and worker.report else NO_VERSION
@@ -216,6 +236,8 @@ class Fleet:
 
     def update_liveness(self, is_idle: bool) -> bool:
         """Return whether a worker has fallen silent. If `is_idle`, members may know of no pending step."""
+        if self._revoked != self._state.settings.revoked:
+            self._update_hosts()
         self._heartbeat_interval_s = (
             IDLE_HEARTBEAT_INTERVAL_S if is_idle else compute_heartbeat_interval(self._context.job)
         )
@@ -244,6 +266,7 @@ class Fleet:
                 stage = self.stages[worker.member.stage]
                 groups = {Role.HOLDER: stage.holders, Role.LEARNER: stage.learners}
                 groups.get(worker.member.role, stage.former_members).append(worker)
+        self._update_hosts()
 
     def check_invariants(self) -> None:
         members, floor = self._state.members, self._state.progress.retention_floor
@@ -258,6 +281,20 @@ class Fleet:
         for worker in self.workers.values():
             fields = (worker.is_live, worker.is_responsive, worker.is_member, worker.version)
             check_invariant(fields == worker.compute_derived_fields(), "derived fields are current")
+
+    def _update_hosts(self) -> None:
+        """A stage that has trained on one host continues to, until it has had holders on two."""
+        state, self._revoked = self._state, self._state.settings.revoked
+        hosts = {name: get_host(worker.member.address) for name, worker in self.workers.items()}
+        addresses = (self.workers[name].member.address for name in hosts.keys() - self._revoked)
+        self.has_hosts_for_quorums = has_hosts_for_quorums(addresses, len(self.stages))
+        for index, stage in enumerate(self.stages):
+            names = [worker.member.name for worker in stage.holders]
+            names += state.commits[state.head].voters[index] if state.head else ()
+            has_had_two_hosts = len({hosts.get(name, name) for name in names}) >= QUORUM_SIZE
+            stage.needs_two_hosts = self.has_hosts_for_quorums and (has_had_two_hosts or not state.head)
+            for worker in stage.holders + stage.learners:
+                worker.host = hosts[worker.member.name] if stage.needs_two_hosts else worker.member.name
 
     def _add_worker(self, member: Member, liveness: Liveness) -> None:
         self.workers[member.name] = WorkerState(

@@ -3,7 +3,7 @@
 from livestage.coordinator.consensus.peers import Peers
 from livestage.coordinator.context import Context
 from livestage.coordinator.leader.committer import MAX_SILENT_RERUNS, Committer
-from livestage.coordinator.leader.fleet import Fleet, WorkerState
+from livestage.coordinator.leader.fleet import Fleet, WorkerState, count_hosts
 from livestage.coordinator.leader.step_clock import StepClock
 from livestage.coordinator.schema import StoredState
 from livestage.protocol.messages import MAX_TRACEBACK_LENGTH, NO_VERSION, StepFailure
@@ -58,7 +58,8 @@ class Health:
             failures = [(w, failure) for w in holders if (failure := get_current_failure(w, self._state))]
             # A failing shard is passed from holder to holder, which would take long to reach all of them.
             is_shard_failing = self._context.job.data_parallel_size > 1 and len(failures) >= 2 * QUORUM_SIZE
-            if is_shard_failing or (failures and len(holders) - len(failures) < QUORUM_SIZE):
+            working = (w for w in holders if not get_current_failure(w, self._state))
+            if is_shard_failing or (failures and count_hosts(working) < QUORUM_SIZE):
                 traceback = failures[0][1].traceback[-MAX_TRACEBACK_LENGTH:]
                 return self._create_halt(HaltReason.MODEL_ERROR, [index], [w for w, _ in failures], traceback)
         if self._committer.rerun_count >= MAX_SILENT_RERUNS:

@@ -13,10 +13,11 @@ from livestage.coordinator.leader.extra_holders import ExtraHolders
 from livestage.coordinator.leader.fleet import Fleet
 from livestage.coordinator.leader.migrations import MigrationPhase, Migrations
 from livestage.coordinator.leader.replica_order import find_late_holders
+from livestage.coordinator.leader.revisions import Revisions
 from livestage.coordinator.leader.step_clock import StepClock
 from livestage.coordinator.members import DrainKind, Member
 from livestage.coordinator.placement import promotion, retirement
-from livestage.coordinator.placement.planner import can_start_learner, plan_assignments
+from livestage.coordinator.placement.planner import can_start_learner, find_donor_stage, plan_assignments
 from livestage.coordinator.placement.roster import Roster
 from livestage.coordinator.placement.slots import arrange_slots
 from livestage.coordinator.schema import StoredState
@@ -48,6 +49,7 @@ class Membership:
         migrations: Migrations,
         extra_holders: ExtraHolders,
         assignments: Assignments,
+        revisions: Revisions,
     ) -> None:
         self.registration_time = self.change_time = context.get_time()
         self._context = context
@@ -58,6 +60,7 @@ class Membership:
         self._migrations = migrations
         self._extra_holders = extra_holders
         self._assignments = assignments
+        self._revisions = revisions
         self._edits: list[Callable[[Roster, Draft], None]] = []
         self._faulty_steps: dict[str, int] = {}
         self._forecast: DrainForecast | None = None
@@ -104,13 +107,17 @@ class Membership:
             state.head,
             retention_floor=state.progress.retention_floor,
             has_initial_snapshot=job.initial_snapshot is not None,
+            has_revision=state.settings.revision is not None,
+            has_proposal=self._revisions.proposal is not None,
             version=state.membership_version + 1,
             unix_time=self._context.environment.get_unix_time(),
             extra_holders=self._extra_holders.counts,
             shard_count=job.data_parallel_size,
             leading_count=job.leading_holder_count,
             step_time_s=self._clock.step_time_s or 0.0,
+            has_hosts_for_quorums=self._fleet.has_hosts_for_quorums,
         )
+        roster.stuck_stages = self._extra_holders.get_stuck_stages()
         recent_head = self._clock.get_recent_head(now)
         for index, stage in enumerate(self._fleet.stages):
             voters = state.commits[state.head].voters[index] if state.head else ()
@@ -190,13 +197,14 @@ class Membership:
                 start_drain(roster, server, DrainKind.SIGNAL, heartbeat.drain_remaining_s)
             if server.member.role is not Role.LEARNER:
                 continue
-            if server.is_refused:
+            if server.is_refused and not roster.is_replaying_for_proposal(server):
                 roster.retire_member(server, "learner_refused")
                 continue
             if server.is_verified and (heartbeat.link_mbps or 0.0) > 1.5 * (server.member.link_mbps or 0.0):
                 roster.update_member(server, None, link_mbps=heartbeat.link_mbps)
             has_failed = self._migrations.get_phase(name) is MigrationPhase.FAILED
-            if has_failed and not (server.member.has_unconfirmed_exit or roster.is_halted()):
+            is_stage_lost = roster.is_stage_lost(roster.get_stage(server))
+            if has_failed and not (server.member.has_unconfirmed_exit or is_stage_lost):
                 roster.update_member(server, None, failure_count=server.member.failure_count + 1)
                 roster.make_spare(server, "learner_removed")
                 server.is_cooling_down = True
@@ -208,6 +216,7 @@ class Membership:
         )
         limits, self._pass_head = self._compute_limits(now), roster.head
         promotion.promote_learners(roster, limits)
+        roster.donor_stage = find_donor_stage(roster)
         if now >= self._settled_time:
             promotion.demote_holders(roster, limits)
             # The previous leader may have added a server because the running step cannot commit without it.

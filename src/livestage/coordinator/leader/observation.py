@@ -56,8 +56,7 @@ def register_worker(roster: Roster, name: str, heartbeat: Heartbeat) -> None:
     if (previous := roster.servers.get(name)) is not None:
         if previous.member.role is Role.HOLDER:
             roster.demote_holder(previous, None)
-        is_drain_over = previous.member.role is Role.RELEASED or roster.get_time_left(previous) <= 0
-        if is_drain_over or previous.member.drain is DrainKind.SIGNAL:
+        if _has_restart_ended_drain(previous.member, roster.unix_time - heartbeat.uptime_s):
             roster.update_member(previous, None, drain=None, drain_deadline=None)
         roster.remove_server(previous)
         member = previous.member
@@ -73,7 +72,9 @@ def register_worker(roster: Roster, name: str, heartbeat: Heartbeat) -> None:
     _observe_heartbeat(server, heartbeat, len(roster.stages))
     roster.add_server(server)
     has_other_disk = server.disk_stage is not None and server.disk_stage != member.stage
-    if member.stage is None or (
+    if member.role is Role.RELEASED and member.drain is not None:
+        roster.events.append(("worker_registered", name))
+    elif member.stage is None or (
         has_other_disk and roster.stages[server.disk_stage or 0].is_short_of_holders()
     ):
         roster.make_spare(server, "worker_registered")
@@ -81,6 +82,14 @@ def register_worker(roster: Roster, name: str, heartbeat: Heartbeat) -> None:
         roster.retire_member(server, "worker_registered")
     else:
         roster.assign_stage(server, member.stage, "member_restarted")
+
+
+def _has_restart_ended_drain(member: Member, start_unix_time: float) -> bool:
+    """A process that started before the release or the deadline is drained too, however late it registers."""
+    end_unix_time = member.migration_time if member.role is Role.RELEASED else member.drain_deadline
+    return member.drain is DrainKind.SIGNAL or (
+        end_unix_time is not None and start_unix_time >= end_unix_time
+    )
 
 
 def _observe_heartbeat(server: Server, heartbeat: Heartbeat, stage_count: int) -> None:

@@ -9,13 +9,13 @@ transaction stores the revision and increments the generation, so no step mixes 
 from livestage.coordinator.context import Context
 from livestage.coordinator.errors import ConflictError
 from livestage.coordinator.leader.commands import add_settings
-from livestage.coordinator.leader.fleet import Fleet
+from livestage.coordinator.leader.fleet import Fleet, WorkerState
 from livestage.coordinator.schema import StoredState
 from livestage.coordinator.transactions import Draft
 from livestage.protocol.api import RevisionProgress
 from livestage.protocol.batches import accepts_schema
 from livestage.protocol.job import JobManifest
-from livestage.protocol.messages import Role
+from livestage.protocol.messages import Heartbeat, Role
 from livestage.protocol.revisions import Proposal, create_revision, describe_changes, get_revision_number
 from livestage.protocol.text import format_names, format_stages
 from livestage.protocol.timeouts import TIMEOUTS
@@ -94,11 +94,17 @@ class Revisions:
             self._proposed_manifest.batch_schema, self._context.manifest.batch_schema
         )
 
+    def _must_replay(self, worker: WorkerState, heartbeat: Heartbeat) -> bool:
+        """Only a replay shows that a changed installation can repeat the steps after its checkpoint."""
+        has_head = self._state.head == 0 or worker.version >= self._state.head
+        return heartbeat.refusal is not None and not has_head
+
     def _check_workers(self, proposal: Proposal) -> tuple[str, ...]:
         """Return the live workers that have not answered. One that refuses the job already may fail."""
         waiting_workers: list[str] = []
         errors: dict[str, str] = {}
         ready_stages: set[int | None] = set()
+        replaying_stages: dict[str, int | None] = {}
         for name, worker in sorted(self._fleet.workers.items()):
             heartbeat = worker.heartbeat
             if not worker.is_live or worker.member.role is Role.RELEASED:
@@ -106,12 +112,15 @@ class Revisions:
             result = None if heartbeat is None else heartbeat.proposal_result
             if heartbeat is None or result is None or result.proposal_id != proposal.proposal_id:
                 waiting_workers.append(name)
+            elif result.error is None and self._must_replay(worker, heartbeat):
+                replaying_stages[name] = heartbeat.disk_stage
             elif result.error is None:
                 ready_stages.add(heartbeat.disk_stage)
             elif heartbeat.refusal is None:
                 raise ConflictError(f"{name} cannot run the revision: {result.error}")
             else:
                 errors[name] = result.error
+        waiting_workers += (name for name, stage in replaying_stages.items() if stage not in ready_stages)
         stages = [stage for stage in range(self._context.job.stage_count) if stage not in ready_stages]
         if stages and not waiting_workers:
             cause = (

@@ -1,14 +1,13 @@
 """Reads the facts for the status from the leader's parts. `coordinator.health` judges them."""
 
 import math
-from collections import Counter
 
 from msgspec.structs import asdict, replace
 
 from livestage.coordinator.leader.bottlenecks import find_slowest_link, find_slowest_stage
 from livestage.coordinator.leader.committer import MAX_UNARCHIVED_STEPS
 from livestage.coordinator.leader.controls import get_learning_rate_scale
-from livestage.coordinator.leader.fleet import WorkerState
+from livestage.coordinator.leader.fleet import WorkerState, count_hosts
 from livestage.coordinator.leader.term import Leader
 from livestage.coordinator.members import DrainKind
 from livestage.coordinator.placement.planner import find_replacement_delays
@@ -106,6 +105,7 @@ def _create_stage_status(leader: Leader, index: int) -> StageStatus:
         learners=tuple(worker.member.name for worker in stage.learners if worker.is_live),
         offline=tuple(w.member.name for w in stage.holders + stage.learners if not w.is_live),
         shards=tuple(tuple(filter(holders.__contains__, names)) for names in assignment.list_shard_holders()),
+        needs_two_hosts=stage.needs_two_hosts,
     )
 
 
@@ -188,11 +188,8 @@ def _end_offline_migration(leader: Leader, migration: MigrationStatus) -> Migrat
 
 def _list_drains_at_risk(leader: Leader, workers: tuple[WorkerStatus, ...]) -> tuple[DrainStatus, ...]:
     """The forecast costs a placement, so it is made only while some stage would lack its quorum."""
-    staying_counts = Counter(
-        w.stage for w in workers if w.role is Role.HOLDER and w.is_live and not w.is_draining
-    )
+    staying = ((w for w in stage.get_live_holders() if not w.member.drain) for stage in leader.fleet.stages)
     names = [worker.name for worker in workers if worker.is_draining and not worker.is_quarantined]
-    stages = range(leader.context.job.stage_count)
-    if not names or all(staying_counts[stage] >= QUORUM_SIZE for stage in stages):
+    if not names or all(count_hosts(holders) >= QUORUM_SIZE for holders in staying):
         return ()
     return tuple(status for status in leader.membership.get_forecast().get_statuses(names) if status.risk)

@@ -99,6 +99,7 @@ class Leader:
             self.migrations,
             self._extra_holders,
             self.assignments,
+            self.revisions,
         )
         self.throttle = Throttle(context, self.fleet, self.clock, self.migrations)
         self._views = Views(
@@ -280,12 +281,8 @@ class Leader:
             return False
         job_state = self.health.get_job_state(self.health.find_halt())
         is_progressing = job_state is JobState.RUNNING and self.health.get_stuck_time() is None
-        # A lower target of holders could cancel the copy for which the step waits.
-        is_copying = job_state is not JobState.HALTED and any(
-            w.is_live and w.version < self.state.head for stage in self.fleet.stages for w in stage.learners
-        )
         is_step_running = self.state.head < self.clock.runnable_step and not self._was_commit_last
-        if is_step_running and (is_progressing or is_copying):
+        if is_step_running and is_progressing:
             return False
         return self.revisions.add_revision(draft)
 

@@ -16,7 +16,7 @@ from livestage.coordinator.leader.deadlines import (
     compute_planned_delay,
     should_hold_head,
 )
-from livestage.coordinator.leader.fleet import Fleet, StageWorkers, WorkerState
+from livestage.coordinator.leader.fleet import Fleet, StageWorkers, WorkerState, count_hosts
 from livestage.coordinator.leader.migrations import MigrationPhase, Migrations
 from livestage.coordinator.leader.step_clock import StepClock
 from livestage.protocol.catch_up import CatchUpEstimate
@@ -84,7 +84,7 @@ class Throttle:
         self.priority_stages = {
             index
             for index in indexes
-            if len(_list_staying_holders(stages[index])) < QUORUM_SIZE
+            if count_hosts(_list_staying_holders(stages[index])) < QUORUM_SIZE
             and self._list_times_left(stages[index])
             and self._list_estimates(stages[index])
         }
@@ -109,11 +109,11 @@ class Throttle:
             return 0.0
         staying, estimates = _list_staying_holders(stage), self._list_estimates(stage)
         handoff_s = compute_handoff_time(self._context.manifest.stages[index].state_bytes)
-        missing_count = QUORUM_SIZE - len(staying)
+        missing_count = QUORUM_SIZE - count_hosts(staying)
         if missing_count <= 0:
-            can_retire = sum(worker.version >= head for worker in staying) >= QUORUM_SIZE
+            can_retire = count_hosts(w for w in staying if w.version >= head) >= QUORUM_SIZE
             return 0.0 if can_retire or times_left_s[0] > MIN_HANDOFF_S else MAX_PLANNED_DELAY_S
-        if not estimates or len(stage.get_live_holders()) < QUORUM_SIZE:
+        if not estimates or stage.is_short_of_holders():
             return 0.0
         step_time_s = self._clock.step_time_s or 0.0
         if not staying and should_hold_head(estimates, step_time_s, times_left_s[-1], handoff_s):
@@ -128,11 +128,11 @@ class Throttle:
         if not (estimates := self._list_estimates(stage)):
             return 0.0
         holders, step_time_s = stage.get_live_holders(), self._clock.step_time_s or 0.0
-        missing_count = QUORUM_SIZE - sum(worker.member.drain is None for worker in holders)
+        missing_count = QUORUM_SIZE - count_hosts(w for w in holders if w.member.drain is None)
         if missing_count > 0:
             time_left_s = min(self._list_times_left(stage), default=None)
             delays_s = sorted(compute_delay(estimate, step_time_s, time_left_s) for estimate in estimates)
-            return delays_s[:missing_count][-1] if len(holders) >= QUORUM_SIZE else 0.0
+            return 0.0 if stage.is_short_of_holders() else delays_s[:missing_count][-1]
         if self._context.job.data_parallel_size > 1:
             return 0.0  # Its replay is short, and any delay ends the overlap of a step with the last commit.
         # A learner that could not keep up as a holder is helped only as a stage's new third holder.
@@ -163,7 +163,8 @@ class Throttle:
 
 def _has_replaced_leaver(stage: StageWorkers) -> bool:
     holders = stage.get_live_holders()
-    return not stage.learners and len(holders) > sum(w.member.drain is None for w in holders) >= QUORUM_SIZE
+    staying = [worker for worker in holders if worker.member.drain is None]
+    return not stage.learners and len(holders) > len(staying) and count_hosts(staying) >= QUORUM_SIZE
 
 
 def _list_staying_holders(stage: StageWorkers) -> list[WorkerState]:

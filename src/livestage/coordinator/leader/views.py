@@ -17,7 +17,6 @@ from livestage.coordinator.leader.step_clock import StepClock
 from livestage.coordinator.leader.throttle import Throttle
 from livestage.coordinator.schema import StoredState
 from livestage.protocol.messages import NO_VERSION, Heartbeat, Peer, Role, View
-from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.protocol.records import Rollback, StepSpec
 from livestage.protocol.shards import StepAssignment
 from livestage.protocol.timeouts import TIMEOUTS
@@ -154,7 +153,7 @@ class Views:
             ),
             is_slow,
             list_restarting_holders(stage, self._state.head, is_slow, previous.restarting_holders),
-            len(stage.get_live_holders()) < QUORUM_SIZE,
+            stage.is_short_of_holders(),
             tuple(filter(self._migrations.is_deferred, (worker.member.name for worker in stage.learners))),
             max((w.member.migration_version for w in stage.learners + stage.former_members), default=0),
         )

@@ -6,7 +6,7 @@ import math
 from collections import Counter
 
 from livestage.coordinator.members import DrainKind
-from livestage.coordinator.placement.roster import Roster, Server, StageServers
+from livestage.coordinator.placement.roster import Roster, Server, StageServers, count_hosts
 from livestage.protocol.messages import Role
 from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.protocol.timeouts import TIMEOUTS
@@ -22,9 +22,13 @@ class _StagePlan:
         self.holders = stage.get_staying_holders()
         self.learners = [server for server in stage.learners if server.is_staying]
         self.source_count = len(stage.get_live_holders())
+        self.is_lost = roster.is_stage_lost(stage)
         self.count = len(self.holders) + len(self.learners)
         """Members that are, or are becoming, holders."""
         self.zones = Counter(server.member.zone for server in self.holders + self.learners)
+        self.hosts = Counter(server.host for server in self.holders + self.learners)
+        self.source_hosts = {server.host for server in stage.get_live_holders()}
+        self.is_donor = index == roster.donor_stage
         self.target = roster.get_target(index)
         self.is_stuck = index == next(reversed(roster.extra_holders), None)
         """Whether this is the stage that got an extra holder last."""
@@ -36,7 +40,9 @@ class _StagePlan:
         self.copy_capacity = math.inf
         if roster.head > 0:
             # One copy for each source. A recovery's source is a client.
-            limit = QUORUM_SIZE if index in roster.recovering_stages else self.source_count
+            limit = self.source_count or _count_stranded_copies(roster, stage)
+            if index in roster.recovering_stages:
+                limit = QUORUM_SIZE
             live_learner_count = sum(server.is_live for server in stage.learners)
             self.copy_capacity = limit - len(self.learners)
             if index not in roster.recovering_stages:
@@ -44,17 +50,43 @@ class _StagePlan:
                     self.copy_capacity, limit + MAX_STALLED_LEARNERS - live_learner_count
                 )
 
+    @property
+    def is_short(self) -> bool:
+        """Whether commits would wait even if every learner became a holder."""
+        return len(self.hosts) < QUORUM_SIZE
+
+    def accepts_server(self, server: Server) -> bool:
+        return not (self.is_short and server.host in self.hosts)
+
     def get_priority(self) -> tuple[int, ...]:
         """Stages that commits wait for come first, so a server that retires for one is not taken back."""
-        return self.count >= QUORUM_SIZE, not self.is_stuck, self.count, self.source_count, self.index
+        return not self.is_short, not self.is_stuck, self.count, self.source_count, self.index
 
     def needs_learner(self) -> bool:
-        return self.count + self.awaited_count < self.target and self.copy_capacity > 0
+        is_below_target = self.count + self.awaited_count < self.target
+        return (is_below_target or (self.is_short and not self.awaited_count)) and self.copy_capacity > 0
 
     def add_learner(self, server: Server) -> None:
         self.count += 1
         self.copy_capacity -= 1
         self.zones[server.member.zone] += 1
+        self.hosts[server.host] += 1
+
+    def remove_member(self, server: Server) -> None:
+        (self.holders if server.member.role is Role.HOLDER else self.learners).remove(server)
+        self.count -= 1
+        self.hosts -= Counter([server.host])
+
+
+def _count_stranded_copies(roster: Roster, stage: StageServers) -> int:
+    """Return the learners from whose state the head can be reached, but which may not reach it themselves."""
+    return sum(
+        server.is_live
+        and server.is_verified
+        and server.version >= roster.retention_floor
+        and not server.is_staying
+        for server in stage.learners
+    )
 
 
 def find_replacement_delays(roster: Roster, stage: StageServers) -> dict[str, float]:
@@ -67,7 +99,10 @@ def find_replacement_delays(roster: Roster, stage: StageServers) -> dict[str, fl
     ]
     if not absent:
         return {}
-    grace_s = _get_grace_period(len(stage.get_staying_holders()), len(absent), roster.leading_count)
+    holders = stage.get_staying_holders()
+    if count_hosts(holders) < QUORUM_SIZE:
+        return {}
+    grace_s = _get_grace_period(len(holders), len(absent), roster.leading_count)
     delays_s = {
         s.member.name: (min(grace_s, TIMEOUTS.restart_s) if s.member.drain else grace_s) - s.silent_s
         for s in absent
@@ -98,32 +133,52 @@ def _rank_spare(server: Server) -> tuple[object, ...]:
     )
 
 
+def _list_spares(roster: Roster) -> list[Server]:
+    return [
+        server
+        for server in roster.servers.values()
+        if server.member.role is Role.SPARE
+        and server.is_live
+        and not server.member.drain
+        and (not server.is_refused or roster.is_replaying_for_proposal(server))
+    ]
+
+
+def find_donor_stage(roster: Roster) -> int | None:
+    """Return the stage through which a stage on one host gets another, if all spares share that host."""
+    for stage in roster.stages:
+        members = stage.list_staying_members()
+        if count_hosts(members) != 1:
+            continue
+        host = members[0].host
+        has_second_worker = sum(s.host == host and s.is_staying for s in roster.servers.values()) > 1
+        if has_second_worker and all(s.host == host or not s.is_staying for s in _list_spares(roster)):
+            for index, donor in enumerate(roster.stages):
+                if sum(s.host != host for s in donor.get_staying_holders()) >= QUORUM_SIZE:
+                    return index
+    return None
+
+
 def plan_assignments(roster: Roster) -> dict[str, int]:
     """Return the new stage of each server that should become a learner, the most urgent first."""
     plans = [_StagePlan(roster, index) for index in range(len(roster.stages))]
     assignments: dict[str, int] = {}
     spares: dict[str, Server] = {}
     spares_by_disk: dict[int, list[Server]] = {}
-    candidates = [
-        server
-        for server in roster.servers.values()
-        if server.member.role is Role.SPARE
-        and server.is_live
-        and not (server.member.drain or server.is_refused)
-    ]
-    is_halted = roster.is_halted()
-    if not is_halted and not any(plan.needs_learner() for plan in plans):
+    if not any(plan.is_lost or plan.needs_learner() for plan in plans):
         return assignments
-    for server in sorted(candidates, key=_rank_spare):
-        disk_stage = server.disk_stage if roster.head > 0 else None
-        if disk_stage is not None and plans[disk_stage].source_count == 0:
+    for server in sorted(_list_spares(roster), key=_rank_spare):
+        disk_stage = None if roster.can_create_state else server.disk_stage
+        if disk_stage is not None and plans[disk_stage].is_lost:
             assignments[server.member.name] = disk_stage  # It may have the only copy.
             continue
         if disk_stage is not None:
             spares_by_disk.setdefault(disk_stage, []).append(server)
-        if disk_stage is None or plans[disk_stage].source_count >= QUORUM_SIZE:
-            spares[server.member.name] = server
-    queue = [p.get_priority() for p in plans if not is_halted or p.index in roster.recovering_stages]
+            source_hosts = plans[disk_stage].source_hosts
+            if len(source_hosts) < QUORUM_SIZE and server.host not in source_hosts:
+                continue  # Commits wait for its stage, of which it has a part.
+        spares[server.member.name] = server
+    queue = [plan.get_priority() for plan in plans]
     heapq.heapify(queue)
     while queue:
         plan = plans[heapq.heappop(queue)[-1]]
@@ -154,16 +209,18 @@ def can_start_learner(roster: Roster, stage_index: int) -> bool:
 
 def _choose_spare(plan: _StagePlan, returning: list[Server], spares: dict[str, Server]) -> Server | None:
     """Return the first spare, in rank order, with the lowest cost for this stage."""
+    host_count = len(plan.source_hosts)
     # A spare that was heard since the stage's other holders fell silent has survived their crash.
-    max_silent_s = TIMEOUTS.silence_s - TIMEOUTS.lag_s if plan.source_count == 1 else math.inf
-    best, best_cost = None, (True, True, math.inf)
-    blocks_commits = plan.source_count < QUORUM_SIZE or (plan.is_stuck and plan.source_count == QUORUM_SIZE)
-    for server in itertools.chain(returning, spares.values()):
+    max_silent_s = TIMEOUTS.silence_s - TIMEOUTS.lag_s if host_count == 1 else math.inf
+    best, best_cost = None, (True, True, math.inf, math.inf)
+    blocks_commits = host_count < QUORUM_SIZE or (plan.is_stuck and host_count == QUORUM_SIZE)
+    for server in filter(plan.accepts_server, itertools.chain(returning, spares.values())):
         if server.is_cooling_down and (plan.learners or not blocks_commits):
             continue
         cost = (
             server.has_disk_error or server.is_cooling_down,
             server.silent_s > max_silent_s,
+            plan.hosts.get(server.host, 0),
             plan.zones.get(server.member.zone, 0),
         )
         if not any(cost):
@@ -176,11 +233,19 @@ def _choose_spare(plan: _StagePlan, returning: list[Server], spares: dict[str, S
 def _take_from_largest_stage(plan: _StagePlan, plans: list[_StagePlan], roster: Roster) -> Server | None:
     # One at a time, or two stuck stages would take each other's learners in turn.
     needs_any_server = plan.is_stuck and len(plan.holders) == plan.count < plan.essential_count
-    minimum_count = QUORUM_SIZE + 1 if needs_any_server else max(plan.count, 1) + 2
+    is_short = plan.is_short
+    is_exchanging = plan.is_donor and plan.count == QUORUM_SIZE
+    count = len(plan.hosts) if is_short else plan.count
+    minimum_count = QUORUM_SIZE + 1 if needs_any_server else max(count, 1) + 2
     if roster.head == 0:
-        minimum_count = plan.count + 2
-    is_short = plan.count < QUORUM_SIZE
-    larger_plans = [p for p in plans if p.count >= minimum_count and (is_short or not p.is_stuck)]
+        minimum_count = count + 2
+    larger_plans = [
+        p
+        for p in plans
+        if (p.count >= minimum_count or ((is_short or is_exchanging) and p.count > len(p.hosts)))
+        and (is_short or not p.is_stuck)
+        and p is not plan
+    ]
     for source in sorted(
         larger_plans,
         key=lambda p: (
@@ -188,26 +253,37 @@ def _take_from_largest_stage(plan: _StagePlan, plans: list[_StagePlan], roster: 
             (p.essential_count if roster.is_sharded else 0) - p.count,
         ),
     ):
-        if not roster.has_state_to_keep(roster.stages[source.index]):
-            servers = source.learners + source.holders
-        elif sum(server.can_vote or is_short for server in source.holders) < QUORUM_SIZE:
-            continue
-        else:
-            current = [s for s in source.holders if s.version >= roster.head and (s.can_vote or is_short)]
-            servers = source.learners + [
-                s for s in source.holders if len(current) - (s in current) >= QUORUM_SIZE
-            ]
-        if servers:
+        if servers := list(filter(plan.accepts_server, _list_movable_members(source, roster, is_short))):
             server = min(
                 servers,
                 key=lambda s: (
                     s.member.role is Role.HOLDER,
                     not s.is_departing,
+                    plan.hosts[s.host] - source.hosts[s.host],
                     plan.zones[s.member.zone],
                     -s.member.replica_index,
                 ),
             )
-            (source.holders if server.member.role is Role.HOLDER else source.learners).remove(server)
-            source.count -= 1
+            source.remove_member(server)
             return server
     return None
+
+
+def _list_movable_members(source: _StagePlan, roster: Roster, is_needed_for_commits: bool) -> list[Server]:
+    """Return the members without which `source` keeps `QUORUM_SIZE` hosts, or as many as it has."""
+    members = source.learners + source.holders
+    if not roster.can_create_state or source.count > len(source.hosts):
+        members = [s for s in members if source.hosts[s.host] > 1 or len(source.hosts) > QUORUM_SIZE]
+    if not roster.has_state_to_keep(roster.stages[source.index]):
+        return members
+    voters = [server for server in source.holders if server.can_vote or is_needed_for_commits]
+    if len(voters) < QUORUM_SIZE:
+        return []
+    current = [server for server in voters if server.version >= roster.head]
+    required_count = min(QUORUM_SIZE, count_hosts(source.holders))
+    return [
+        server
+        for server in members
+        if server.member.role is Role.LEARNER
+        or count_hosts(other for other in current if other is not server) >= required_count
+    ]

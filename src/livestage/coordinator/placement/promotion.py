@@ -8,7 +8,7 @@ later step again. A worker that stops being a holder keeps bounding the floor un
 import math
 from dataclasses import dataclass
 
-from livestage.coordinator.placement.roster import Roster, Server, StageServers
+from livestage.coordinator.placement.roster import Roster, Server, StageServers, count_hosts
 from livestage.protocol.messages import NO_VERSION, Role
 from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.protocol.timeouts import TIMEOUTS
@@ -28,7 +28,7 @@ class VersionLimits:
 
 
 def is_ready(learner: Server, stage: StageServers, roster: Roster, limits: VersionLimits) -> bool:
-    if not learner.is_verified or learner.version < limits.blocking_version:
+    if not learner.is_verified or learner.is_refused or learner.version < limits.blocking_version:
         return False
     if not learner.base_version <= roster.retention_floor <= learner.version:
         return False
@@ -84,7 +84,9 @@ def _find_demotion_cause(
     ):
         return "holder_demoted_for_silence" if is_silent else "holder_demoted_for_promotion"
     is_lagging = holder.is_live and holder.version < limits.demotion_version and not is_halted
-    return "holder_demoted_for_lag" if is_lagging and len(stage.get_live_holders()) > QUORUM_SIZE else None
+    if is_lagging and count_hosts(s for s in stage.get_live_holders() if s is not holder) >= QUORUM_SIZE:
+        return "holder_demoted_for_lag"
+    return None
 
 
 def _promote_learner(roster: Roster, stage: StageServers, learner: Server) -> None:

@@ -3,13 +3,13 @@
     member -> retiring -> released | spare        retiring -> learner, if the stage needs it after all
 
 The holders that seem live may have just crashed. A retiring server therefore keeps its disk, and is not
-called safe to take, until `QUORUM_SIZE` holders have reported after its retirement was stored.
+called safe to take, until holders on `QUORUM_SIZE` hosts have reported after its retirement was stored.
 """
 
 from collections import Counter
 
 from livestage.coordinator.members import DrainKind
-from livestage.coordinator.placement.roster import Roster, Server, StageServers
+from livestage.coordinator.placement.roster import Roster, Server, StageServers, count_hosts
 from livestage.protocol.messages import NO_VERSION, Role
 from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.protocol.timeouts import TIMEOUTS
@@ -40,24 +40,30 @@ def retire_leavers(roster: Roster, is_step_running: bool = False) -> None:
 def finish_retirements(roster: Roster) -> None:
     for index, stage in enumerate(roster.stages):
         for server in [server for server in stage.former_members if server.member.is_retiring]:
-            if not roster.has_state_to_keep(stage) or count_confirmations(server, stage) >= QUORUM_SIZE:
-                if server.member.drain is None:
+            hosts = find_confirming_hosts(server, stage)
+            # A worker that moves to another stage takes no server away from a holder on its own host.
+            is_moving = server.member.drain is None
+            is_confirmed = len(hosts) >= QUORUM_SIZE or (is_moving and server.host in hosts)
+            is_duplicate = is_moving and any(s.host == server.host for s in stage.get_live_holders())
+            if not roster.has_state_to_keep(stage) or is_confirmed:
+                if is_moving:
                     roster.make_spare(server, None)
                 else:
                     _release_server(roster, server)
-            elif stage.is_short_of_holders() and not server.is_refused:
+            elif stage.is_short_of_holders() and not (server.is_refused or is_duplicate):
                 roster.assign_stage(server, index, "retirement_cancelled")
     for server in roster.servers.values():
         if server.member.drain and server.member.role is Role.SPARE and server.member.stage is None:
             _release_server(roster, server)
 
 
-def count_confirmations(retiring: Server, stage: StageServers) -> int:
+def find_confirming_hosts(retiring: Server, stage: StageServers) -> set[str]:
     member = retiring.member
-    return sum(
-        holder.membership_version >= member.migration_version and holder.version >= member.exit_head
+    return {
+        holder.host
         for holder in stage.get_live_holders()
-    )
+        if holder.membership_version >= member.migration_version and holder.version >= member.exit_head
+    }
 
 
 def trim_surplus(roster: Roster, is_step_running: bool = False) -> None:
@@ -65,8 +71,9 @@ def trim_surplus(roster: Roster, is_step_running: bool = False) -> None:
         return
     for index, stage in enumerate(roster.stages):
         if not roster.has_state_to_keep(stage) or not stage.is_short_of_holders():
-            is_full = len(stage.get_staying_holders()) >= roster.get_target(index)
-            _trim_learners(roster, stage, is_full)
+            staying = stage.get_staying_holders()
+            is_full = len(staying) >= roster.get_target(index) and count_hosts(staying) >= QUORUM_SIZE
+            _trim_learners(roster, stage, is_full and index not in roster.stuck_stages)
             if is_full and not is_step_running:
                 _trim_holders(roster, stage, roster.get_target(index))
     for server in list(roster.servers.values()):
@@ -94,7 +101,7 @@ def _should_stay(leaver: Server, roster: Roster, is_step_running: bool) -> bool:
             return True
         return not roster.request_departure(leaver) and time_left_s > TIMEOUTS.retry_s
     if time_left_s <= TIMEOUTS.deadline_margin_s:
-        can_leave_at_commit = sum(not holder.is_late for holder in staying) >= QUORUM_SIZE
+        can_leave_at_commit = count_hosts(s for s in staying if not s.is_late) >= QUORUM_SIZE
         return is_step_running and can_leave_at_commit and time_left_s > TIMEOUTS.retry_s
     return is_step_running or _is_needed_for_copy(leaver, roster)
 
@@ -128,8 +135,8 @@ def _is_needed_for_copy(leaver: Server, roster: Roster) -> bool:
     )
     # With two holders left, one link drop would stop commits, so a leaver waits for its replacement.
     is_third_holder = (
-        roster.holders_per_stage > QUORUM_SIZE + 1 >= len(stage.get_live_holders())
-        and sum(holder.version >= roster.head - 1 for holder in staying) <= QUORUM_SIZE
+        roster.holders_per_stage > QUORUM_SIZE + 1 >= count_hosts(stage.get_live_holders())
+        and count_hosts(s for s in staying if s.version >= roster.head - 1) <= QUORUM_SIZE
     )
     return is_last_source or (is_third_holder and bool(learners))
 
@@ -141,6 +148,7 @@ def _release_server(roster: Roster, server: Server) -> None:
         server,
         "worker_released",
         role=Role.RELEASED,
+        migration_time=roster.unix_time,
         stage=member.stage if is_restart else None,
         last_version=member.last_version if is_restart else NO_VERSION,
         exit_head=NO_VERSION,
@@ -174,17 +182,19 @@ def _trim_holders(roster: Roster, stage: StageServers, target: int) -> None:
     surplus = [s for s in stage.get_live_holders() if s.has_disk_error and s.member.drain is None]
     if len(staying) > target:
         zone_counts = Counter(server.member.zone for server in staying)
+        host_counts = Counter(server.host for server in staying)
         # A holder that is cut off from its neighbors follows the head through step records, but too late.
         needs_both_voters = len(staying) == QUORUM_SIZE + 1
         surplus.append(
             max(
-                staying,
+                (s for s in staying if host_counts[s.host] > 1 or len(host_counts) > QUORUM_SIZE),
                 key=lambda s: (
                     not s.has_reached_neighbors,
                     s.is_departing,
                     s.version < roster.head - 1,
                     needs_both_voters and not s.is_head_voter,
                     s.is_late,
+                    host_counts[s.host],
                     zone_counts[s.member.zone],
                     not s.member.is_permanent,
                     s.member.failure_count,

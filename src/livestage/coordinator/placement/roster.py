@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from livestage.coordinator.members import Member
 from livestage.protocol.errors import InvariantError
 from livestage.protocol.messages import NO_VERSION, Role
-from livestage.protocol.quorum import QUORUM_SIZE
+from livestage.protocol.quorum import QUORUM_SIZE, get_host
 
 
 @dataclass(slots=True, eq=False)
@@ -52,11 +52,17 @@ class Server:
     is_cooling_down: bool = False
     is_stalled: bool = False
     """A learner has made no progress for so long that the stage needs another."""
+    host: str = ""
+    """Workers with equal values count as one copy. `Roster.add_server` sets it."""
 
     @property
     def is_staying(self) -> bool:
         """Whether the stage can count on this member."""
         return self.is_live and self.member.drain is None and not (self.has_disk_error or self.is_stalled)
+
+
+def count_hosts(servers: Iterable[Server]) -> int:
+    return len({server.host for server in servers})
 
 
 @dataclass(slots=True)
@@ -82,7 +88,10 @@ class StageServers:
         return [server for server in self.holders if server.is_staying]
 
     def is_short_of_holders(self) -> bool:
-        return len(self.get_live_holders()) < QUORUM_SIZE
+        return count_hosts(self.get_live_holders()) < QUORUM_SIZE
+
+    def list_staying_members(self) -> list[Server]:
+        return [server for server in self.holders + self.learners if server.is_staying]
 
 
 class Roster:
@@ -95,12 +104,15 @@ class Roster:
         *,
         retention_floor: int = 0,
         has_initial_snapshot: bool = False,
+        has_revision: bool = False,
+        has_proposal: bool = False,
         version: int = 1,
         unix_time: float = 0.0,
         extra_holders: dict[int, int] | None = None,
         shard_count: int = 1,
         leading_count: int = QUORUM_SIZE,
         step_time_s: float = 0.0,
+        has_hosts_for_quorums: bool = False,
     ) -> None:
         """`version` is the membership version that the changes will have."""
         self.holders_per_stage = holders_per_stage
@@ -111,14 +123,21 @@ class Roster:
         self.step_time_s = step_time_s
         self.head = head
         self.retention_floor = retention_floor
-        self._has_initial_snapshot = has_initial_snapshot
+        self.can_create_state = not (head or has_initial_snapshot or has_revision)
+        """Whether any server can create the current version from the job's seed."""
+        self._has_proposal = has_proposal
         self.version = version
         self.unix_time = unix_time
         self.extra_holders = extra_holders or {}
         """Holders beyond `holders_per_stage`, for stages that are stuck."""
+        self._has_hosts_for_quorums = has_hosts_for_quorums
+        self.donor_stage: int | None = None
+        """It gets a further holder, so that it can give one to a stage that lacks a second host."""
         self.servers: dict[str, Server] = {}
         self.stages = [StageServers() for _ in range(stage_count)]
         self.recovering_stages: set[int] = set()
+        self.stuck_stages: set[int] = set()
+        """Those that got an extra holder for the running step."""
         self.growing_stages: set[int] = set()
         """Those for which placement has a server, which may still have to leave another stage."""
         self.departure_requests: set[str] = set()
@@ -128,7 +147,9 @@ class Roster:
             self.add_server(server)
 
     def add_server(self, server: Server) -> None:
-        self.servers[server.member.name] = server
+        member = server.member
+        server.host = get_host(member.address) if self._has_hosts_for_quorums else member.name
+        self.servers[member.name] = server
         if server.member.stage is not None:
             self.stages[server.member.stage].get_group(server.member.role).append(server)
 
@@ -137,7 +158,7 @@ class Roster:
         self._leave_stage(server)
 
     def get_target(self, stage: int) -> int:
-        return self.holders_per_stage + self.extra_holders.get(stage, 0)
+        return self.holders_per_stage + self.extra_holders.get(stage, 0) + (stage == self.donor_stage)
 
     def get_stage(self, server: Server) -> StageServers:
         if server.member.stage is None:
@@ -150,19 +171,26 @@ class Roster:
         return math.inf if deadline is None else deadline - self.unix_time
 
     def has_state_to_keep(self, stage: StageServers) -> bool:
-        """Before step 1, any server can create the state, unless it came from the job's initial snapshot."""
         others = stage.learners + stage.former_members
         is_seeded = bool(stage.holders) or any(server.member.last_version != NO_VERSION for server in others)
-        return self.head > 0 or (self._has_initial_snapshot and is_seeded)
+        return self.head > 0 or (is_seeded and not self.can_create_state)
 
     def is_halted(self) -> bool:
-        return self.head > 0 and not all(stage.get_live_holders() for stage in self.stages)
+        return any(map(self.is_stage_lost, self.stages))
+
+    def is_stage_lost(self, stage: StageServers) -> bool:
+        return self.head > 0 and not stage.get_live_holders()
+
+    def is_replaying_for_proposal(self, server: Server) -> bool:
+        """Return whether `server`, even if it refuses the job, must show that it can rebuild a lost stage."""
+        stage = server.disk_stage
+        return self._has_proposal and stage is not None and self.is_stage_lost(self.stages[stage])
 
     def can_retire(self, holder: Server) -> bool:
-        """Return whether two other staying holders have the head and reach their neighbors."""
+        """Return whether other staying holders on two hosts have the head and reach their neighbors."""
         others = [] if holder.member.stage is None else self.stages[holder.member.stage].get_staying_holders()
         current = (other for other in others if other is not holder and other.version >= self.head)
-        return sum(other.has_reached_neighbors for other in current) >= QUORUM_SIZE
+        return count_hosts(other for other in current if other.has_reached_neighbors) >= QUORUM_SIZE
 
     def request_departure(self, server: Server) -> bool:
         """Return whether `server` can retire without restarting a shard. If not, it gets no further shard."""

@@ -1,0 +1,143 @@
+"""Two copies are two servers, also if a server runs several workers."""
+
+import pytest
+
+from livestage.coordinator.leader import fleet, membership
+from livestage.coordinator.placement.roster import Roster
+from livestage.coordinator.stop_safety import assess_stop
+from livestage.protocol.health import ConditionKind
+from livestage.protocol.messages import Role
+from livestage.protocol.status import JobState
+from tests.simulation.executor import ModelShape
+from tests.simulation.node import Node
+from tests.simulation.operations import Operations
+from tests.simulation.scenarios import wait_for_setup
+from tests.simulation.settings import Settings
+from tests.simulation.simulation import Simulation, create_simulation
+
+
+def get_host(simulation: Simulation, node: Node) -> str:
+    return simulation.cluster.get_address(node.name).partition(":")[0]
+
+
+def list_workers(simulation: Simulation, host: str) -> list[Node]:
+    return [node for node in simulation.cluster.workers if get_host(simulation, node) == host]
+
+
+def count_voter_hosts(simulation: Simulation) -> list[int]:
+    """Return the number for each stage of the last commit."""
+    voters, get_node = simulation.history.commits[simulation.history.head].voters, simulation.cluster.get_node
+    return [len({get_host(simulation, get_node(name)) for name in names}) for names in voters]
+
+
+def drain_nodes(simulation: Simulation, nodes: list[Node]) -> None:
+    for node in nodes:
+        Operations(simulation).drain_worker(node, 600, is_signal=False)
+
+
+def are_released(simulation: Simulation, nodes: list[Node]) -> bool:
+    return all(simulation.history.members[node.name].role is Role.RELEASED for node in nodes)
+
+
+def test_stage_survives_the_loss_of_a_host_after_a_drain() -> None:
+    settings = Settings(server_count=8, holders_per_stage=2, host_worker_count=2)
+    with create_simulation(settings=settings) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        leavers = cluster.get_holders(0)
+        drain_nodes(simulation, leavers)
+        wait_for_setup(simulation, lambda: are_released(simulation, leavers), "the release")
+        Operations(simulation).uncordon_workers(leavers)
+        for node in list_workers(simulation, get_host(simulation, cluster.get_holders(0)[0])):
+            cluster.replace_disk(node)
+        simulation.require_progress("the_loss_of_a_host")
+
+
+@pytest.mark.parametrize("shard_count", [1, 2])
+def test_holders_on_one_host_commit_nothing_and_release_nobody(shard_count: int) -> None:
+    settings = Settings(
+        server_count=8, holders_per_stage=4, host_worker_count=4, data_parallel_size=shard_count
+    )
+    with create_simulation(settings=settings) as simulation:
+        cluster, history = simulation.cluster, simulation.history
+        simulation.warm_up()
+        leavers = list_workers(simulation, "w4")
+        assert not assess_stop(cluster.get_status(), [node.name for node in leavers]).is_safe
+        drain_nodes(simulation, leavers)
+        simulation.scheduler.run_for(20)
+        assert not are_released(simulation, leavers) and cluster.get_status().drains_at_risk
+        for node in leavers:
+            cluster.kill_node(node)
+        simulation.scheduler.run_for(2)
+        head = history.head
+        simulation.scheduler.run_for(20)
+        status = cluster.get_status()
+        assert (history.head, status.state) == (head, JobState.DEGRADED)
+        assert "on separate hosts" in status.summary
+        for _ in range(2):
+            cluster.start_node(cluster.add_worker())
+        simulation.require_progress("further_hosts")
+
+
+def place_workers(patch: pytest.MonkeyPatch, stages: dict[str, int]) -> None:
+    """Give the workers `stages`, whatever their hosts."""
+
+    def plan_assignments(roster: Roster) -> dict[str, int]:
+        spares = (name for name, server in roster.servers.items() if server.member.stage is None)
+        return {name: stages[name] for name in spares if name in stages}
+
+    patch.setattr(membership, "plan_assignments", plan_assignments)
+
+
+def test_stage_gets_a_holder_of_another_stage_if_the_only_spare_shares_its_host() -> None:
+    settings = Settings(server_count=5, holders_per_stage=2, host_worker_count=2)
+    with create_simulation(settings=settings) as simulation:
+        with pytest.MonkeyPatch.context() as patch:
+            simulation.cluster.add_worker()
+            place_workers(patch, {"w0": 0, "w2": 0, "w4": 1, "w5": 1})
+            simulation.warm_up()
+        for node in list_workers(simulation, "w2"):
+            simulation.cluster.replace_disk(node)
+        simulation.require_progress("the_loss_of_a_host")
+
+
+@pytest.mark.parametrize(("server_count", "stage_count"), [(4, 2), (6, 3), (8, 2)])
+def test_placement_of_an_earlier_release_is_repaired(server_count: int, stage_count: int) -> None:
+    shape = ModelShape(stage_count, 3, False, 64, 0.05, 0)
+    settings = Settings(shape=shape, server_count=server_count, holders_per_stage=2, host_worker_count=2)
+    with create_simulation(settings=settings) as simulation:
+        cluster = simulation.cluster
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(fleet, "has_hosts_for_quorums", lambda addresses, stage_count: False)
+            patch.setattr(Settings, "has_two_hosts_per_stage", False)
+            place_workers(patch, {f"w{index}": index // 2 for index in range(2 * stage_count)})
+            simulation.warm_up()
+            assert count_voter_hosts(simulation) == [1] * stage_count
+            assert cluster.get_status().conditions[0].kind is ConditionKind.LOW_REDUNDANCY
+            patch.undo()
+            patch.setattr(Settings, "has_two_hosts_per_stage", False)
+            cluster.kill_node(cluster.get_leader())
+            wait_for_setup(simulation, lambda: count_voter_hosts(simulation) == [2] * stage_count, "a repair")
+        simulation.require_progress("the_repair")
+
+
+def test_fleet_on_one_host_trains_and_keeps_training_while_it_gains_hosts() -> None:
+    settings = Settings(server_count=5, holders_per_stage=2, host_worker_count=5)
+    with create_simulation(settings=settings) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        assert cluster.get_status().severity.is_healthy
+        for _ in range(2):
+            cluster.start_node(cluster.add_worker())
+        states = set()
+        wait_for_setup(
+            simulation,
+            lambda: states.add(cluster.get_status().state) or count_voter_hosts(simulation) == [2, 2],
+            "two hosts for each stage",
+        )
+        assert states == {JobState.RUNNING}
+        for node in list_workers(simulation, "w0"):
+            cluster.replace_disk(node)
+        for _ in range(2):
+            cluster.start_node(cluster.add_worker())
+        simulation.require_progress("the_loss_of_a_host")
