@@ -97,7 +97,7 @@ class Revisions:
     def _must_replay(self, worker: WorkerState, heartbeat: Heartbeat) -> bool:
         """Only a replay shows that a changed installation can repeat the steps after its checkpoint."""
         has_head = self._state.head == 0 or worker.version >= self._state.head
-        return heartbeat.refusal is not None and not has_head
+        return heartbeat.refusal is not None and heartbeat.disk_stage is not None and not has_head
 
     def _check_workers(self, proposal: Proposal) -> tuple[str, ...]:
         """Return the live workers that have not answered. One that refuses the job already may fail."""
