@@ -5,6 +5,7 @@ import os
 import random
 import shutil
 import threading
+import time
 from pathlib import Path
 from types import SimpleNamespace
 from unittest import mock
@@ -542,6 +543,7 @@ def test_new_small_file_with_the_rows_of_a_deleted_one_is_fed(tmp_path):
         os.utime(path, (index, index))
         run_feed(tmp_path, FileSource(spool), cluster)
         path.unlink()
+        time.sleep(0.02)  # The next file may reuse the inode, and birth times advance by kernel ticks.
     assert cluster.list_values() == [7] * 4
 
 

@@ -1,6 +1,7 @@
 """The feed continues a file that it can identify, stops if it is in doubt, and continues after each stop."""
 
 import gzip
+import itertools
 import os
 import shutil
 import time
@@ -104,6 +105,22 @@ def test_file_with_two_names_is_fed_once(trial, create_link):
         create_link(trial.spool / "latest.csv", path)
         trial.run_feed()
     assert trial.list_indices() == list(range(30))
+
+
+def test_file_that_is_replaced_during_the_listing_is_not_fed_again_through_its_link(trial):
+    path = trial.write_rows("a.csv", 0, 10)
+    (trial.spool / "latest.csv").symlink_to(path)
+    trial.run_feed()
+    link_accesses = itertools.count(1)
+
+    class RacingSource(FileSource):
+        def _get_path(self, name):
+            if name == "latest.csv" and next(link_accesses) == 2:  # The first scan is that of the replay.
+                replace_file(path, path.read_text())
+            return super()._get_path(name)
+
+    trial.follow_spool(source=RacingSource(trial.spool))
+    assert trial.list_indices() == list(range(10))
 
 
 def test_link_to_the_current_file_outside_the_spool_may_get_another_target(trial):

@@ -12,7 +12,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from livestage.feed import read_log, source_reader, sources
+from livestage.feed import file_identity, read_log, source_reader, sources
 from livestage.feed.csv_reader.options import DecimalMark
 from livestage.feed.sources import FileSource, SourceChangedError
 from tests.feed.receivers import HEADER, ROWS_PER_BATCH, CrashError, FakeCluster, feed_source, format_rows
@@ -157,7 +157,8 @@ def test_random_file_operations_feed_each_row_once(tmp_path, monkeypatch, seed):
     generator = random.Random(seed)
     monkeypatch.setattr(sources, "MAX_EXTENT_BYTES", generator.choice([50, 1 << 20]))
     monkeypatch.setattr(read_log, "MIN_UPDATE_BYTES", generator.choice([1500, 1 << 20]))
-    monkeypatch.setattr("livestage.feed.file_identity.INCOMPLETE_COPY_TIMEOUT_S", float("inf"))
+    monkeypatch.setattr(file_identity, "INCOMPLETE_COPY_TIMEOUT_S", float("inf"))
+    monkeypatch.setattr(file_identity, "time", SimpleNamespace(monotonic=itertools.count().__next__))
     monkeypatch.setattr(os, "fdatasync", lambda _: None)
     spool, cluster = Spool(tmp_path / "spool", generator), FakeCluster(0.02, seed)
     steps, race_probability = spool.iterate_steps(), generator.choice([0, 0.01, 0.05])

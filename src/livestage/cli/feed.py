@@ -92,6 +92,16 @@ def list_read_logs(
     return [own_path, *(other_paths[job_id] for job_id in predecessor_ids if job_id in other_paths)]
 
 
+def has_batch_in_revision(client: "Client", producer: str) -> bool:
+    """Whether the log has a batch of `producer` after the job's last update."""
+    step = max(client.get_status().revision_step, client.get_log_info().first_step)
+    while commits := client.get_commits(step):
+        if any(commit.producer == producer for commit in commits):
+            return True
+        step = commits[-1].step + 1
+    return False
+
+
 @app.command()
 @add_csv_options
 def feed_batches(
@@ -200,7 +210,9 @@ def feed_batches(
             print_notice(f"producer {producer!r} resumes after batch {progress.resumed_sequence}")
 
         if steps:
-            feed_steps(opened_source, batcher_factory(), submitter, steps, train_fraction)
+            is_updated = revision and progress.resumed_sequence
+            can_rebuild = not (client and is_updated) or has_batch_in_revision(client, producer)
+            feed_steps(opened_source, batcher_factory(), submitter, steps, train_fraction, can_rebuild)
         else:
             declarations = Declarations(new_file or (), continue_file or ())
             feed = resume_feed(

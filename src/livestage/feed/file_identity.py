@@ -166,7 +166,12 @@ class FileIdentifier:
             self._resolve_doubt(name, i, relations[i]) for i in (*removed_ids, *original_ids)
         ):
             return False
-        if not start.content.is_start_of(self.iterate_bytes(name)):
+        # A listing is not atomic. A file is a copy beside another only if both exist at once.
+        present_names = [positions[i].name for i in file_ids if not positions[i].is_removed]
+        if not (
+            all(self._source.read_signature(n).has_inode_of(self.signatures[n]) for n in present_names)
+            and start.content.is_start_of(self.iterate_bytes(name))
+        ):
             raise StaleCursorError
         return True
 
@@ -248,7 +253,7 @@ class FileIdentifier:
         positions, pairs = self._table.positions, []
         ids_by_inode = {positions[i].signature.inode: i for i in displaced_ids}
         is_legacy = any(positions[i].content is None for i in displaced_ids)
-        for name in names:
+        for name in sorted(names):
             first_row = self._peek_first_row(name) if is_legacy else None
             file_ids = self._table.find_candidates(self._read_line_checksums(name), first_row)
             file_ids |= {

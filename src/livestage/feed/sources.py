@@ -89,6 +89,8 @@ class Source(Protocol):
     def iterate_bytes(self, name: str, inode: int) -> Iterator[bytes]:
         """Yield the decompressed bytes that can be read now. A pipe has none, as it is read only once."""
 
+    def read_signature(self, name: str) -> Signature: ...
+
     def is_cursor_valid(self, name: str, cursor: Cursor | None) -> bool: ...
 
     def has_writer(self, name: str) -> bool:
@@ -159,6 +161,9 @@ class FileSource:
             while chunk := stream.read(min(size, MAX_EXTENT_BYTES)):
                 yield chunk
                 size += len(chunk)
+
+    def read_signature(self, name: str) -> Signature:
+        return read_signature(self._get_path(name))[0]
 
     def is_cursor_valid(self, name: str, cursor: Cursor | None) -> bool:
         if cursor is None or is_compressed(name):
@@ -241,6 +246,9 @@ class StreamSource:
 
     def iterate_bytes(self, name: str, inode: int) -> Iterator[bytes]:
         return iter(())
+
+    def read_signature(self, name: str) -> Signature:
+        return self._signature
 
     def is_cursor_valid(self, name: str, cursor: Cursor | None) -> bool:
         return False

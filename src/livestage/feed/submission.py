@@ -109,9 +109,17 @@ class Submitter:
 
 
 def feed_steps(
-    source: Source, batcher: Batcher, submitter: Submitter, step_count: int, train_fraction: float
+    source: Source,
+    batcher: Batcher,
+    submitter: Submitter,
+    step_count: int,
+    train_fraction: float,
+    can_rebuild_batch: bool = True,
 ) -> None:
     """Submit batches from a fixed data set until the producer has `step_count` in total."""
     builders = batcher.iterate_fixed_batches(source, train_fraction)
-    for builder in itertools.islice(builders, max(step_count, submitter.progress.resumed_sequence)):
+    resumed_sequence = submitter.progress.resumed_sequence
+    skip_count = 0 if can_rebuild_batch else resumed_sequence
+    submitter.skip_batches(skip_count)
+    for builder in itertools.islice(builders, skip_count, max(step_count, resumed_sequence)):
         submitter.submit_next(builder)

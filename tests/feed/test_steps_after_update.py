@@ -1,0 +1,37 @@
+"""`--steps` does not compare a last batch that the model of an earlier revision built."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from livestage.cli.feed import has_batch_in_revision
+from livestage.feed.sources import FileSource, SourceChangedError
+from livestage.feed.submission import Submitter, feed_steps
+from tests.feed.receivers import HEADER, FakeCluster, create_test_batcher, format_rows
+
+
+@pytest.mark.parametrize(("revision_step", "expected"), [(1, True), (5, True), (6, False), (9, False)])
+def test_only_batches_from_the_first_step_of_the_revision_count(revision_step, expected):
+    commits = [SimpleNamespace(step=step, producer="steps" if step == 5 else "other") for step in range(1, 9)]
+    client = SimpleNamespace(
+        get_status=lambda: SimpleNamespace(revision_step=revision_step),
+        get_log_info=lambda: SimpleNamespace(first_step=1),
+        get_commits=lambda step: commits[step - 1 : step + 1],
+    )
+    assert has_batch_in_revision(client, "steps") is expected
+
+
+def test_steps_continue_after_batches_that_cannot_be_rebuilt(tmp_path):
+    (path := tmp_path / "a.csv").write_text(HEADER + format_rows(0, 20))
+    cluster = FakeCluster()
+    cluster.batches = [b"built by revision 0"] * 2
+
+    def run_steps(can_rebuild_batch):
+        submitter = Submitter(cluster, "test", print)
+        feed_steps(FileSource(path), create_test_batcher(), submitter, 5, 1.0, can_rebuild_batch)
+
+    with pytest.raises(SourceChangedError, match="batch 2 is not the one"):
+        run_steps(True)
+    run_steps(False)
+    del cluster.batches[:2]
+    assert cluster.list_values() == list(range(1008, 1020))
