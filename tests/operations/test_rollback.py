@@ -67,8 +67,8 @@ def test_refused_or_interrupted_rollback_leaves_the_job_unchanged(tmp_path):
 
         with pytest.raises(KeyboardInterrupt):
             restore_images(client, 2, images, 0, [range(3, 5)], interrupt_command)
-        status = cluster.wait_for_status(lambda status: status.last_rollback_id)
-        assert status.pending_rollback_version is None
+        status = client.get_status()
+        assert status.last_rollback_id and status.pending_rollback_version is None
         assert restore_images(client, 2, images, 0) == range(9, 10)
 
         options = {"total_steps": 5, "target_type": "float64"}

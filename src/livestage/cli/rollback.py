@@ -94,7 +94,7 @@ def roll_back_job(
                         flush=True,
                     )
                 if batch_count:
-                    rollback.wait_for_retraining(client, steps.start, record_waiting_count)
+                    rollback.wait_for_retraining(client, record_waiting_count)
         except rollback.UnknownOutcomeError:
             raise
         except (LivestageError, OSError, KeyboardInterrupt):

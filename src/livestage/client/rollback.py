@@ -77,10 +77,10 @@ def restore_images(
     return range(progress.step, progress.last_skipped_step + 1)
 
 
-def wait_for_retraining(client: ApiClient, step: int, on_progress: Callable[[int], None]) -> None:
-    """Return once the rollback in `step` has queued all batches, or a job that does not train is full."""
+def wait_for_retraining(client: ApiClient, on_progress: Callable[[int], None]) -> None:
+    """Return once the leader has queued all batches, or a job that does not train is full."""
     batch_count, change_time = 0, time.monotonic()
-    while (status := client.get_status()).retrain_batch_count or status.head < step:
+    while (status := client.get_status()).retrain_batch_count:
         if status.retrain_batch_count != batch_count:
             batch_count, change_time = status.retrain_batch_count, time.monotonic()
             on_progress(batch_count)

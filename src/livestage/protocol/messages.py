@@ -423,15 +423,12 @@ class PinRelease(BulkMessage, frozen=True):
 
 
 class RecordOffer(BulkMessage, frozen=True):
-    """The `livestage rollback` of an earlier release has the step records of the pending `step`."""
+    """`livestage rollback` has the states of `step`.
+
+    That of an earlier release has the step records of `step`, which is then the pending one.
+    """
 
     step: int
-
-
-class RollbackOffer(BulkMessage, frozen=True):
-    """`livestage rollback` has the states of `version`."""
-
-    version: int
 
 
 class ObjectKind(enum.IntEnum):

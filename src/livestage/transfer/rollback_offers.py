@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Sequence
 
 from livestage.protocol.environment import Environment
-from livestage.protocol.messages import Message, ObjectKind, ReadRequest, ReadResponse, RollbackOffer
+from livestage.protocol.messages import Message, ObjectKind, ReadRequest, ReadResponse, RecordOffer
 from livestage.protocol.state import StateImage
 from livestage.protocol.status import ClusterStatus
 from livestage.transfer.pins import create_refusal, is_range_valid
@@ -28,7 +28,7 @@ class RollbackServer:
     def send_offers(self, status: ClusterStatus, names: Iterable[str]) -> None:
         self._holder_stages = {name: stage.stage for stage in status.stages for name in stage.holders}
         for name in filter(self._holder_stages.__contains__, names):
-            self._environment.send(name, RollbackOffer(self._version))
+            self._environment.send(name, RecordOffer(self._version))
 
     def handle_message(self, sender: str, request: Message) -> None:
         if not isinstance(request, ReadRequest):

@@ -22,7 +22,6 @@ PERMITTED_TYPES: dict[CertificateRole, frozenset[type[Message]]] = {
             messages.PinResponse,
             messages.PinRelease,
             messages.RecordOffer,
-            messages.RollbackOffer,
             messages.ReadRequest,
             messages.ReadResponse,
             trace.TraceRequest,

@@ -100,8 +100,7 @@ class StageSession:
                 self._update_parts()
             case messages.RecordOffer() if is_operator(sender):
                 self._inputs.record_fetcher.handle_offer(sender, message.step)
-            case messages.RollbackOffer() if is_operator(sender):
-                self._rollback.handle_offer(sender, message.version)
+                self._rollback.handle_offer(sender, message.step)
             case messages.CommitResponse():
                 self._commits.handle_response(message)
                 self._update_parts()
