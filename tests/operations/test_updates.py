@@ -163,6 +163,18 @@ def test_shards_holders_and_precision_change_under_load_and_a_bad_update_changes
     job.assert_log_replays()
 
 
+def test_update_refuses_an_installation_that_cannot_repeat_the_steps_after_the_checkpoints(job):
+    commit_batches(job.cluster.client, 3)
+    job.source_path.write_text(SOURCE + ABSOLUTE_LOSS)
+    job.restart_nodes()
+    job.wait_for_halt(HaltReason.INSTALLATION_DIFFERS)
+    assert "the installed code cannot repeat step 1" in job.update(exit_code=1)
+    assert job.cluster.client.get_status().revision == 0
+    job.source_path.write_text(SOURCE)
+    job.restart_nodes()
+    commit_batches(job.cluster.client, 1)
+
+
 def test_update_ends_halts_from_an_edited_installation_and_from_a_model_error(job):
     commit_batches(job.cluster.client, 3)
     job.source_path.write_text(SOURCE + "# A comment.\n")
