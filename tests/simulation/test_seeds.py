@@ -38,3 +38,16 @@ def test_updates_and_rollbacks_keep_every_promise(first_seed: int, event: str, o
 @pytest.mark.parametrize("profile", ["chaos", "planned"])
 def test_fleet_of_240_servers_keeps_every_promise(profile: str) -> None:
     assert run_seed(0, 240, profile).violation is None
+
+
+@pytest.mark.parametrize(
+    ("profile", "seed"),
+    [
+        ("stage_loss", FIRST_REVISED_SEED + 27),
+        ("stage_loss", FIRST_ROLLBACK_SEED + 11),
+        ("failed_migration", FIRST_REVISED_SEED + 11),
+    ],
+)
+def test_updates_during_a_stage_loss_or_a_failed_migration(profile: str, seed: int) -> None:
+    result = run_seed(seed, profile=profile)
+    assert result.violation is None and "simulator.update" in result.coverage
