@@ -30,8 +30,12 @@ class Revisions:
         self._fleet = fleet
         self._proposed_manifest = context.manifest
         self._request_time = 0.0
+        self._is_automatic = False
+        """The leader itself has proposed the revision, which gives way to an operator's."""
 
-    def handle_request(self, manifest: JobManifest, attempt_id: int, should_apply: bool) -> RevisionProgress:
+    def handle_request(
+        self, manifest: JobManifest, attempt_id: int, should_apply: bool, is_automatic: bool = False
+    ) -> RevisionProgress:
         """Raises `ConflictError`, and drops the proposal, if the revision cannot work."""
         settings = self._state.settings
         proposal = Proposal(attempt_id, create_revision(self._context.initial_manifest, manifest))
@@ -39,9 +43,9 @@ class Revisions:
             return RevisionProgress(settings.revision_step)
         if manifest.revision != (number := get_revision_number(settings.revision)) + 1:
             raise ConflictError(f"another update has stored revision {number}; repeat the command")
-        if self.proposal not in (None, proposal):
+        if self.proposal not in (None, proposal) and (self.is_due or not self._is_automatic):
             raise ConflictError("another update is in progress; repeat the command in a few seconds")
-        self.proposal, self._proposed_manifest = proposal, manifest
+        self.proposal, self._proposed_manifest, self._is_automatic = proposal, manifest, is_automatic
         self._request_time = self._context.get_time()
         if self.is_due:
             return RevisionProgress()
@@ -79,9 +83,10 @@ class Revisions:
         changes = "; ".join(describe_changes(context.manifest, self._proposed_manifest))
         self.proposal, self.is_due = None, False
         context.set_revision(settings.revision)
+        author = "The leader" if self._is_automatic else "An operator"
         context.report_incident(
             "control",
-            f"An operator applied revision {context.manifest.revision} from step {settings.revision_step}: "
+            f"{author} applied revision {context.manifest.revision} from step {settings.revision_step}: "
             + changes,
         )
 

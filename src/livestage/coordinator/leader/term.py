@@ -16,6 +16,7 @@ from livestage.coordinator.context import Context
 from livestage.coordinator.leader.assignments import Assignments
 from livestage.coordinator.leader.commands import TicketIssuer
 from livestage.coordinator.leader.committer import Committer, VoteCheck, VotePhase
+from livestage.coordinator.leader.compute_upgrade import ComputeUpgrade
 from livestage.coordinator.leader.controls import PIPELINE_DEPTH, Controls, get_last_runnable_step
 from livestage.coordinator.leader.coordinator_changes import CoordinatorChanges
 from livestage.coordinator.leader.extra_holders import ExtraHolders
@@ -81,6 +82,7 @@ class Leader:
         self.controls = Controls(context, state, self.committer.discard_votes)
         self.revisions = Revisions(context, state, self.fleet)
         self._retrainer = Retrainer(context, state, self.sequencer, log)
+        self._compute_upgrade = ComputeUpgrade(context, state, peers, self.fleet, self.revisions)
         self.rollbacks = Rollbacks(context, state, self.fleet, self._retrainer)
         self.coordinator_changes = CoordinatorChanges(context, state, peers)
         self.migrations = Migrations(context, state, self.fleet)
@@ -186,6 +188,7 @@ class Leader:
         halt = self.health.handle_tick(self._get_batch(self.state.head + 1) is not None)
         self._extra_holders.handle_tick(halt)
         self._reruns.handle_tick()
+        self._compute_upgrade.handle_tick()
         self.revisions.handle_tick()
         self.rollbacks.handle_tick()
         self._retrainer.submit_batches()

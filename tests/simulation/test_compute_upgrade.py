@@ -1,0 +1,65 @@
+"""The leader gives a job of an earlier release the current `compute_version`, once every node can read it."""
+
+import pytest
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from livestage.protocol.job import COMPUTE_VERSION
+from livestage.protocol.revisions import apply_revision, describe_changes
+from tests.simulation.settings import Settings
+from tests.simulation.simulation import create_simulation
+from tests.simulation.supervision import SimulatedInstallations
+
+
+def remove_compute_version(simulation):
+    manifest = simulation.cluster.manifest
+    config = replace(manifest.config, compute_version=UNSET, training_mode=True)
+    simulation.cluster.manifest = replace(manifest, config=config)
+
+
+def get_last_revision(simulation):
+    commits = simulation.history.commits
+    return commits[max(commits)].spec.full_plan.revision
+
+
+def run_for(simulation, duration_s):
+    end_time = simulation.scheduler.now + duration_s
+    simulation.wait_until(lambda: simulation.scheduler.now >= end_time, duration_s + 1, "setup", "the time")
+
+
+def list_notices(simulation):
+    return [
+        item.message
+        for item in simulation.cluster.get_status().incidents
+        if "compute_version" in item.message
+    ]
+
+
+@pytest.mark.parametrize("module", ["livestage.worker.machine", "livestage.coordinator.node"])
+def test_revision_waits_for_old_nodes_and_changes_nothing_else(monkeypatch, module):
+    with create_simulation(settings=Settings(step_period_s=2.0)) as simulation:
+        remove_compute_version(simulation)
+        monkeypatch.setattr(f"{module}.COMPUTE_VERSION", 0)
+        simulation.warm_up()
+        run_for(simulation, 65)
+        assert get_last_revision(simulation) is None
+        assert ["have not reported it" in message for message in list_notices(simulation)] == [True]
+        monkeypatch.undo()
+        simulation.wait_until(lambda: get_last_revision(simulation), 10, "upgrade", "the revision")
+        run_for(simulation, 10)
+        initial = simulation.cluster.manifest
+        revised = apply_revision(initial, get_last_revision(simulation))
+        assert revised.revision == 1
+        assert describe_changes(initial, revised) == [f"config.compute_version: null -> {COMPUTE_VERSION}"]
+        simulation.finish()
+
+
+def test_failed_trial_is_reported_and_training_continues(monkeypatch):
+    monkeypatch.setattr(SimulatedInstallations, "find_refusal", lambda _, revision: revision and "no memory")
+    with create_simulation() as simulation:
+        remove_compute_version(simulation)
+        simulation.warm_up()
+        run_for(simulation, 10)
+        simulation.require_progress("a_failed_trial")
+        assert get_last_revision(simulation) is None
+        assert ["no memory" in message for message in list_notices(simulation)] == [True]
