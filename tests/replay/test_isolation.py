@@ -13,8 +13,11 @@ from livestage.executor.handle import ExecutorProcess, ProcessExecutor
 from livestage.executor.template import ExecutorTemplate
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.revisions import apply_revision, create_revision
+from livestage.replay import replay_states
+from tests.compute import composed
 from tests.compute.composed import create_job
 from tests.compute.pipeline import LocalPipeline
+from tests.compute.revisions import create_configured_job
 from tests.replay.global_models import GlobalSettings, create_batch
 from tests.replay.logs import create_entry, write_log
 
@@ -61,3 +64,18 @@ def test_global_variables_reach_no_other_stage_or_revision(tmp_path):
     script = "import sys, livestage.replay; livestage.replay.replay_log(*sys.argv[1:], core_count=1)"
     subprocess.run([sys.executable, "-c", script, tmp_path / "log", tmp_path / "actual"], check=True)
     assert (tmp_path / "actual").read_bytes() == expected
+
+
+def test_replay_loads_version_0_as_workers_do(tmp_path):
+    """Without `compute_version`, a load reorders this scheduler's dict."""
+    job = create_configured_job(is_legacy=True, scheduler="piecewise")
+    pipeline, manifest = LocalPipeline(job), build_manifest(job)
+    stages = zip(manifest.stages, pipeline.digests, strict=True)
+    manifest = replace(
+        manifest, config=job, stages=tuple(replace(item, initial_digest=digest) for item, digest in stages)
+    )
+    for executor in pipeline.executors:
+        executor.load(executor.capture())
+    entries = [create_entry(pipeline, composed.create_batch(seed)) for seed in range(5)]
+    write_log(tmp_path / "log", manifest, entries)
+    assert replay_states(tmp_path / "log").step == 5

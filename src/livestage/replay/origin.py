@@ -24,6 +24,7 @@ class Origin:
         """For step 0, `executor` must have the manifest of `get_manifest`."""
         if self.step == 0 or self.snapshot is None:
             load_initial_state(executor, manifest, stage)
+            executor.load(executor.capture())  # As workers do. Without `compute_version`, it changes objects.
         else:
             with SnapshotReader(self.snapshot) as reader:
                 executor.load(reader.read_image(stage))
