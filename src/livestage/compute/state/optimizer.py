@@ -165,7 +165,7 @@ class StageOptimizer:
     def check_optimizer_class(self, values: dict[str, Any]) -> None:
         if (name := type(self.optimizer).__name__) != (stored_name := values["types"][0]):
             raise InvalidInputError(
-                f"the stored state is of optimizer {stored_name}, but the model has {name}; "
+                f"the stored state does not fit: it is of optimizer {stored_name}, but the model has {name}; "
                 "start a new job from a weights-only export"
             )
 
