@@ -8,6 +8,7 @@ import pytest
 from livestage.protocol.digests import compute_digest
 from livestage.storage.files import write_file_atomically
 from livestage.storage.log import LogReader
+from livestage.storage.snapshot_check import SnapshotSummary
 from tests.simulation.node import Node
 from tests.simulation.scenarios import stop_feed, wait_for_setup
 from tests.simulation.settings import Settings
@@ -68,3 +69,31 @@ def test_intact_snapshots_cause_no_incident_and_leave_no_partial_copy(simulation
     simulation.scheduler.run_for(65)
     assert "base.safetensors.partial" not in disk.list_directory("log")
     assert "coordinator_disk_problem" not in simulation.scheduler.coverage
+
+
+@pytest.mark.parametrize("damaged_index", range(2))
+@pytest.mark.parametrize("wrong_step", [BASE_STEP - 1, BASE_STEP + 4000])
+def test_copy_with_a_wrong_step_is_never_published(
+    simulation: Simulation, monkeypatch: pytest.MonkeyPatch, wrong_step: int, damaged_index: int
+) -> None:
+    """The tensors of the damaged file are intact, and its coordinator has not scrubbed it yet."""
+    cluster = simulation.cluster
+    *peers, replaced = cluster.coordinators
+    header = HEADER.replace(b'"%d"' % BASE_STEP, b'"%d"' % wrong_step)
+    damaged_snapshot = len(header).to_bytes(8, "little") + header + TENSORS
+    summary = SnapshotSummary(wrong_step, list(cluster.reference.state_digests[BASE_STEP]))
+    verify_snapshot = cluster._verify_snapshot
+    monkeypatch.setattr(
+        cluster,
+        "_verify_snapshot",
+        lambda disk, path: summary if disk.read(path) == damaged_snapshot else verify_snapshot(disk, path),
+    )
+    write_file_atomically(peers[damaged_index].disk, PATH, [damaged_snapshot])
+    first_step = LogReader(replaced.disk).first_step
+    cluster.replace_disk(replaced)
+    cluster.start_node(replaced)
+    simulation.scheduler.run_for(8)
+    assert compute_digest(replaced.disk.read(PATH)) == compute_digest(SNAPSHOT)
+    for node in cluster.coordinators:
+        reader = LogReader(node.disk)
+        assert (reader.first_step, reader.last_step) == (first_step, simulation.history.head)

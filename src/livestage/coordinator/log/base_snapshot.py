@@ -65,6 +65,9 @@ class BaseSnapshot:
         self._source = ""
         self._download: ObjectDownload | None = None
         self._part_index = 0
+        self._copy_summary: SnapshotSummary | None = None
+        """Set while the complete copy waits for a peer's commit record of its step."""
+        self._queried_peers: set[str] = set()
         self._is_busy = self._is_copy_optional = False
         self._retry_time = self._scrub_time = 0.0
 
@@ -111,7 +114,11 @@ class BaseSnapshot:
     def continue_copy(self, sources: list[str], is_optional: bool = False) -> None:
         """Start the copy, or resume it with the next source if the last one has failed."""
         is_downloading = self._download is not None and self._download.has_sources
-        if not (self._is_busy or is_downloading) and self._context.get_time() >= self._retry_time:
+        if self._is_busy or is_downloading or self._context.get_time() < self._retry_time:
+            return
+        if self._copy_summary is not None:
+            self._download_record(self._copy_summary, sources)
+        else:
             self._is_copy_optional = is_optional
             self._source = min(sources, key=lambda name: (name <= self._source, name))
             self._download_part()
@@ -140,7 +147,7 @@ class BaseSnapshot:
             if result is not None:
                 self._discard_copy(result)
             elif len(data) <= PART_BYTES:
-                self._run_verification(lambda: self._verify_snapshot(_PARTIAL_PATH), self._publish_copy)
+                self._run_verification(lambda: self._verify_snapshot(_PARTIAL_PATH), self._find_record)
             else:
                 self._is_busy = False
                 self._download_part()
@@ -158,9 +165,41 @@ class BaseSnapshot:
 
         self._context.environment.submit(Lane.DISK_READ, verify, callback, handle_error)
 
-    def _publish_copy(self, summary: SnapshotSummary | LivestageError) -> None:
+    def _find_record(self, summary: SnapshotSummary | LivestageError) -> None:
+        """No checksum covers a snapshot's step, so only the commit record confirms it."""
         if isinstance(summary, LivestageError):
             self._discard_copy(summary)
+            return
+
+        def handle_records(records: list[CommitRecord] | LivestageError) -> None:
+            if isinstance(records, list) and records:
+                self._publish_copy(summary, records[0])
+            else:
+                self._is_busy, self._copy_summary, self._queried_peers = False, summary, set()
+                self._download_record(summary, [self._source])
+
+        self._log.read_records(summary.step, summary.step, handle_records)
+
+    def _download_record(self, summary: SnapshotSummary, sources: list[str]) -> None:
+        """Ask the next of `sources` for the commit record. Discard the copy once all have failed."""
+
+        def handle_entries(data: memoryview) -> None:
+            if entries := log_format.decode_intact_entries(data, summary.step):
+                self._publish_copy(summary, entries[0].record)
+
+        self._cancel_download()
+        source = min(set(sources) - self._queried_peers, default=None)
+        if source is None or summary.step < 1:
+            self._discard_copy(CorruptDataError(f"no log has a commit record of its step {summary.step}"))
+            return
+        self._queried_peers.add(source)
+        self._download = ObjectDownload(self._reader, ObjectKind.LOG_ENTRIES, summary.step, handle_entries)
+        self._download.add_source(source)
+
+    def _publish_copy(self, summary: SnapshotSummary, record: CommitRecord) -> None:
+        self._is_busy = True
+        if not summary.matches_record(record):
+            self._discard_copy(CorruptDataError(f"it differs from the commit record of step {summary.step}"))
             return
         if self._is_copy_optional and not summary.step == self._stored_step > self.step:
             self._delete_copy()
@@ -200,7 +239,7 @@ class BaseSnapshot:
 
     def _end_copy(self) -> None:
         self._retry_time = self._context.get_time() + self._part_index * PART_BYTES / RETRY_BYTES_PER_S
-        self._is_busy, self._part_index = False, 0
+        self._is_busy, self._part_index, self._copy_summary = False, 0, None
 
     def _scrub_file(self, known_head: int) -> None:
         first_step = self._log.first_step
