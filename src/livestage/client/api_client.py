@@ -99,6 +99,11 @@ class ApiClient:
         """Return the jobs whose producers `livestage log resubmit` carried over, the newest first."""
         return self._call("GET", "/v1/predecessors", tuple[str, ...])
 
+    def get_predecessor_sequences(self, producer: str) -> tuple[int, ...]:
+        """Return the producer's last sequence number in the first jobs of `get_predecessor_job_ids`."""
+        query = {"producer": producer}
+        return self._call("GET", "/v1/producer", api.ProducerResponse, query).predecessor_sequences
+
     def inherit_producers(self, inheritance: Inheritance) -> None:
         """Advance producers to their sequence numbers in a predecessor job. A repeat is harmless."""
         self._post("/v1/predecessors", dict[str, Any], inheritance)

@@ -78,7 +78,15 @@ def build_manifest(config: JobConfig, on_stage: Callable[[int], None] | None = N
         microbatch_count=trial.microbatch_count,
         single_microbatch_reason=reason,
         initial_snapshot_digests=trial.snapshot_digests or msgspec.UNSET,
+        initial_snapshot_step=_read_weights_export_step(config),
     )
+
+
+def _read_weights_export_step(config: JobConfig) -> int | msgspec.UnsetType:
+    if config.initial_snapshot is None:
+        return msgspec.UNSET
+    with SnapshotReader(Path(config.initial_snapshot)) as reader:
+        return msgspec.UNSET if reader.is_full_state or reader.step is None else reader.step
 
 
 def build_revised_manifest(
@@ -104,6 +112,7 @@ def build_revised_manifest(
         config=config,
         stages=current.stages,
         initial_snapshot_digests=current.initial_snapshot_digests,
+        initial_snapshot_step=current.initial_snapshot_step,
         revision=(current.revision or 0) + 1,
     )
 

@@ -35,7 +35,7 @@ from livestage.protocol.digests import Buffer
 from livestage.protocol.environment import Environment, FileSystem, Lane
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.health import Condition
-from livestage.protocol.inheritance import Inheritance
+from livestage.protocol.inheritance import Inheritance, InheritedProducer
 from livestage.protocol.job import JobManifest
 from livestage.protocol.messages import Message
 from livestage.protocol.metadata import MetadataStore
@@ -206,10 +206,16 @@ class Coordinator:
     def get_predecessor_job_ids(self, callback: ResultCallback[tuple[str, ...]]) -> None:
         self._run_confirmed_request(lambda leader: leader.state.predecessor_job_ids, callback)
 
+    def get_predecessor_sequences(self, producer: str, callback: ResultCallback[tuple[int, ...]]) -> None:
+        def read_sequences(leader: Leader) -> tuple[int, ...]:
+            return leader.state.inherited_producers.get(producer, InheritedProducer()).predecessor_sequences
+
+        self._run_confirmed_request(read_sequences, callback)
+
     def inherit_producers(self, inheritance: Inheritance, callback: ResultCallback[None]) -> None:
         def inherit(leader: Leader, done: ResultCallback[None]) -> None:
-            for batch in inheritance.last_batches:
-                _check_name("producer", batch.producer)
+            for name in (*(b.producer for b in inheritance.last_batches), *inheritance.predecessor_sequences):
+                _check_name("producer", name)
             leader.sequencer.inherit_producers(inheritance, done)
 
         self._run_request(inherit, callback)

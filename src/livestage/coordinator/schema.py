@@ -1,7 +1,7 @@
 """The keys and values of the metadata store, and the leader's copy of them."""
 
 import functools
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import TypeVar
 
 import msgspec
@@ -13,6 +13,7 @@ from livestage.coordinator.spikes import SpikeBaseline
 from livestage.protocol.commands import CommandHistory
 from livestage.protocol.digests import compute_secure_digest
 from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.inheritance import InheritedProducer
 from livestage.protocol.records import (
     EMPTY_BATCH,
     ROLLBACK_PRODUCER,
@@ -62,6 +63,7 @@ BATCH_PREFIX = "data/batch/"
 COMMIT_PREFIX = "data/commit/"
 PRODUCER_PREFIX = "data/producer/"
 PREDECESSORS_KEY = "data/predecessors"
+INHERITED_PRODUCERS_KEY = "data/inherited_producers"
 TICKET_GAPS_KEY = "data/ticket_gaps"
 COORDINATORS_KEY = "data/coordinators"
 """A `CoordinatorSet`. Absent until the first change."""
@@ -205,7 +207,7 @@ class StoredState:
     """What the metadata store holds. The leader changes it only after a transaction has applied.
 
     Each field has one writer: `TransactionWriter` for `counters`, `add_settings` for `settings`, `Leader`
-    for `members` and `progress`, `Sequencer` for the records and `predecessor_job_ids`, and `TicketIssuer`
+    for `members` and `progress`, `Sequencer` for the records and the inherited values, and `TicketIssuer`
     for `ticket_gaps`.
     """
 
@@ -224,6 +226,7 @@ class StoredState:
     """The jobs whose producers this one continues, the newest first."""
     ticket_gaps: tuple[tuple[int, int], ...] = ()
     """In order, the ranges of tickets that this history skipped. Neither bound is part of a range."""
+    inherited_producers: dict[str, InheritedProducer] = field(default_factory=dict)
 
     @classmethod
     def decode(cls, values: dict[str, bytes]) -> "StoredState":
@@ -239,6 +242,9 @@ class StoredState:
                 batch.producer: batch for batch in _decode_prefix(values, PRODUCER_PREFIX, BatchRecord)
             },
             predecessor_job_ids=decode_value(values, PREDECESSORS_KEY, tuple[str, ...], ()),
+            inherited_producers=decode_value(
+                values, INHERITED_PRODUCERS_KEY, dict[str, InheritedProducer], {}
+            ),
             ticket_gaps=decode_value(values, TICKET_GAPS_KEY, tuple[tuple[int, int], ...], ()),
         )
 

@@ -65,9 +65,11 @@ class SubmitResponse(Struct, frozen=True):
     step: int
 
 
-class ProducerResponse(Struct, frozen=True):
+class ProducerResponse(Struct, frozen=True, omit_defaults=True):
     last_sequence: int
     """0 if the producer has no acknowledged batch."""
+    predecessor_sequences: tuple[int, ...] = ()
+    """Its last sequence number in each predecessor job, if `log resubmit` has stored them."""
 
 
 class _Request(Struct, frozen=True, forbid_unknown_fields=True):

@@ -145,6 +145,8 @@ class JobManifest(Struct, frozen=True, kw_only=True):
     single_microbatch_reason: str | UnsetType = UNSET
     initial_snapshot_digests: tuple[bytes, ...] | UnsetType = UNSET
     """The state digests of a full-state `initial_snapshot`. New hyperparameters give version 0 other ones."""
+    initial_snapshot_step: int | UnsetType = UNSET
+    """Set if `initial_snapshot` is a weights-only export of another job."""
     revision: int | UnsetType = UNSET
     """Set by `revisions.apply_revision`. The stored manifest is always the initial one."""
     legacy_revision: LegacyRevision | UnsetType = UNSET

@@ -222,7 +222,10 @@ class ClusterRoutes:
         sequence: int = await await_callback(
             lambda done: self._coordinator.get_producer_sequence(producer, done)
         )
-        return create_json_response(api.ProducerResponse(sequence))
+        predecessor_sequences: tuple[int, ...] = await await_callback(
+            partial(self._coordinator.get_predecessor_sequences, producer)
+        )
+        return create_json_response(api.ProducerResponse(sequence, predecessor_sequences))
 
     async def _get_predecessors(self, request: web.Request) -> web.Response:
         return create_json_response(await await_callback(self._coordinator.get_predecessor_job_ids))

@@ -25,7 +25,7 @@ from livestage.coordinator.schema import StoredState, encode_value, get_step_key
 from livestage.coordinator.transactions import Draft, TransactionWriter
 from livestage.protocol.digests import compute_secure_digest
 from livestage.protocol.errors import InvalidInputError, LivestageError
-from livestage.protocol.inheritance import Inheritance
+from livestage.protocol.inheritance import Inheritance, InheritedProducer, create_inherited_batch
 from livestage.protocol.records import EMPTY_BATCH, BatchRecord, CommitRecord
 from livestage.protocol.replication import BatchStored, FetchBatch, StoreBatch
 from livestage.protocol.timeouts import TIMEOUTS
@@ -148,8 +148,8 @@ class Sequencer:
 
     def inherit_producers(self, inheritance: Inheritance, callback: ResultCallback[None]) -> None:
         """Advance each producer to its batch of a predecessor job, unless it is that far already."""
-        new_names = {batch.producer for batch in inheritance.last_batches} - self._last_batches.keys()
-        if len(self._last_batches) + len(new_names) > MAX_PRODUCER_COUNT:
+        names = {batch.producer for batch in inheritance.last_batches} | {*inheritance.predecessor_sequences}
+        if len({*names, *self._last_batches, *self._state.inherited_producers}) > MAX_PRODUCER_COUNT:
             callback(InvalidInputError(f"last_batches exceeds the limit of {MAX_PRODUCER_COUNT} producers"))
         else:
             self._inheritances.append((inheritance, callback))
@@ -248,15 +248,27 @@ class Sequencer:
         batches = {
             batch.producer: replace(batch, step=0)
             for batch in inheritance.last_batches
-            if batch.sequence > (last.sequence if (last := state.producers.get(batch.producer)) else 0)
+            if batch.sequence > state.get_last_sequence(batch.producer)
         }
+        job_ids = inheritance.predecessor_job_ids or state.predecessor_job_ids
+        inherited = dict(state.inherited_producers)
+        for name, batch in batches.items():
+            first_sequence = state.get_last_sequence(name) + 1
+            inherited[name] = inherited.get(name, InheritedProducer()).add_range(
+                first_sequence, batch.sequence
+            )
+        for name, sequences in inheritance.predecessor_sequences.items():
+            inherited[name] = replace(
+                inherited.get(name, InheritedProducer()), predecessor_sequences=sequences
+            )
         draft.counters[schema.SETTINGS_VERSION_KEY] = state.counters[schema.SETTINGS_VERSION_KEY] + 1
-        draft.puts[schema.PREDECESSORS_KEY] = encode_value(inheritance.predecessor_job_ids)
+        draft.puts[schema.PREDECESSORS_KEY] = encode_value(job_ids)
+        draft.puts[schema.INHERITED_PRODUCERS_KEY] = encode_value(inherited)
         draft.puts |= {schema.get_producer_key(name): encode_value(batch) for name, batch in batches.items()}
 
         def apply_inheritance() -> None:
             del self._inheritances[0]
-            state.predecessor_job_ids = inheritance.predecessor_job_ids
+            state.predecessor_job_ids, state.inherited_producers = job_ids, inherited
             state.producers |= batches
             self._last_batches |= batches
             callback(None)
@@ -309,15 +321,15 @@ class Sequencer:
         def answer(record: BatchRecord | LivestageError) -> None:
             if isinstance(record, LivestageError):
                 callback(record)
-            elif record.batch_digest != batch_digest:
+            elif record.batch_digest not in (batch_digest, b""):
                 message = (
                     f"sequence {sequence} of producer {last.producer!r} was accepted for step {record.step} "
                     "with a different batch"
                 )
                 callback(SequenceConflictError(message, last.sequence))
             else:
-                # The producer's copy replaces one that every coordinator has lost.
-                self._pending.store_batch(record.step, batch_digest, payload)
+                if record.step:  # The producer's copy replaces one that every coordinator has lost.
+                    self._pending.store_batch(record.step, batch_digest, payload)
                 callback(record.step)
 
         def answer_accepted(record: BatchRecord, result: int | LivestageError) -> None:
@@ -326,7 +338,12 @@ class Sequencer:
         if sequence == last.sequence and last.step <= self._state.tail:
             answer(last)
             return
-        latest_step = last.step - (last.sequence - sequence)
+        inherited = self._state.inherited_producers.get(last.producer, InheritedProducer())
+        if not inherited.count_steps(sequence - 1, sequence):
+            answer(create_inherited_batch(last.producer, sequence))
+            return
+        count_later_steps = partial(inherited.count_steps, sequence)
+        latest_step = (last.step or self._last_step) - count_later_steps(last.sequence)
         for step in range(latest_step, self._state.head, -1):
             record = self._batches[step].record
             if record.producer == last.producer and record.sequence == sequence:
@@ -335,4 +352,5 @@ class Sequencer:
                 else:
                     self._batches[step].callbacks.append(partial(answer_accepted, record))
                 return
-        self._log.find_batch_record(min(latest_step, self._state.head), last.producer, sequence, answer)
+        start = min(latest_step, self._state.head)
+        self._log.find_batch_record(start, last.producer, sequence, count_later_steps, answer)

@@ -7,6 +7,7 @@ from livestage.coordinator.context import Context
 from livestage.coordinator.errors import BackpressureError, ResultCallback, UnavailableError
 from livestage.protocol.environment import Lane
 from livestage.protocol.errors import InvalidInputError, LivestageError, check_invariant
+from livestage.protocol.inheritance import create_inherited_batch
 from livestage.protocol.messages import MAX_COMMITS_PER_MESSAGE
 from livestage.protocol.records import BatchRecord, CommitRecord
 from livestage.storage.log import LogDamageError, LogEntry, LogWriter
@@ -137,14 +138,24 @@ class LogAccess:
         )
 
     def find_batch_record(
-        self, start: int, producer: str, sequence: int, callback: ResultCallback[BatchRecord]
+        self,
+        start: int,
+        producer: str,
+        sequence: int,
+        count_later_steps: Callable[[int], int],
+        callback: ResultCallback[BatchRecord],
     ) -> None:
-        """Search backward from step `start`, which is committed, for a batch that was accepted."""
+        """Search backward from step `start`, which is committed, for a batch that was accepted.
+
+        `count_later_steps` counts the producer's steps after that batch, up to a later sequence number.
+        """
         recent = dict(self.records)
 
         def search(writer: LogWriter) -> BatchRecord | LivestageError:
             step = start
             for _ in range(MAX_SEARCHED_RECORDS):
+                if step < 1:  # An earlier release did not store which sequence numbers it inherited.
+                    return create_inherited_batch(producer, sequence)
                 if step not in recent and step > writer.last_step:
                     return UnavailableError(f"step {step} is not yet in the log of {self._context.name}")
                 if step not in recent and step < writer.first_step:
@@ -152,7 +163,7 @@ class LogAccess:
                 batch = (recent.get(step) or writer.segments.read_record(step)).batch
                 if batch.producer == producer and batch.sequence == sequence:
                     return batch
-                step -= max(1, batch.sequence - sequence) if batch.producer == producer else 1
+                step -= max(1, count_later_steps(batch.sequence)) if batch.producer == producer else 1
             return InvalidInputError(
                 f"sequence {sequence} of producer {producer!r} was accepted, too long ago to find its step"
             )
