@@ -307,7 +307,8 @@ def run_halted_reclaim(simulation: Simulation) -> None:
     simulation.warm_up()
     stages = range(simulation.settings.shape.stage_count)
     *halted_stages, reclaimed_stage = generator.sample(stages, min(2, len(stages)))
-    for _ in range(2):
+    missing_count = len(stages) * cluster.manifest.config.target_holder_count - len(cluster.workers)
+    for _ in range(max(0, missing_count) + 2):  # Two remain spares.
         cluster.start_node(cluster.add_worker())
     simulation.scheduler.run_for(generator.uniform(1, 4))
     for stage in halted_stages:

@@ -4,7 +4,9 @@ from dataclasses import replace
 
 import pytest
 
+from livestage.protocol.state import MIN_CHUNK_SIZE
 from tests.simulation.executor import ModelShape
+from tests.simulation.settings import Settings
 from tests.simulation.simulation import create_simulation
 from tests.simulation.test_shard_faults import SHARDED
 
@@ -36,3 +38,25 @@ def test_saturated_links_cause_no_further_switches_and_hide_no_crash(
         assert coverage["source_switched"] == switch_count
         simulation.cluster.kill_node(simulation.cluster.get_holders(1)[0])
         simulation.require_progress("crash")
+
+
+@pytest.mark.xfail(
+    strict=True, reason="the adjacent stages' streams leave the copies too little of the links"
+)
+def test_stage_with_two_saturated_holders_regains_its_holders() -> None:
+    settings = Settings(
+        shape=ModelShape(3, 73, False, 6400, 1 / 3, 0),
+        server_count=18,
+        holders_per_stage=6,
+        microbatch_count=6,
+        step_period_s=2.0,
+        link_bytes_per_s=(1e5,),
+        retained_record_bytes=73 * MIN_CHUNK_SIZE,
+    )
+    with create_simulation(settings=settings) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        for node in cluster.get_holders(1)[2:]:
+            cluster.replace_disk(node)
+            cluster.start_node(node)
+        simulation.require_full_stages()

@@ -41,7 +41,7 @@ def are_released(simulation: Simulation, nodes: list[Node]) -> bool:
 
 def test_stage_survives_the_loss_of_a_host_after_a_drain() -> None:
     settings = Settings(server_count=8, holders_per_stage=2, host_worker_count=2)
-    with create_simulation(settings=settings) as simulation:
+    with create_simulation(1, settings) as simulation:
         cluster = simulation.cluster
         simulation.warm_up()
         leavers = cluster.get_holders(0)
