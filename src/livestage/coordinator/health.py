@@ -222,7 +222,8 @@ def _check_links(facts: ClusterFacts) -> Iterator[Condition]:
 
 
 def _check_progress(facts: ClusterFacts) -> Iterator[Condition]:
-    short_stages = [s for s in facts.stages if facts.count_copies(s, s.holders) < QUORUM_SIZE]
+    hosts = facts.get_worker_hosts()
+    short_stages = [s for s in facts.stages if s.count_copies(s.holders, hosts) < QUORUM_SIZE]
     indexes = tuple(stage.stage for stage in short_stages)
     short_names = format_stages(indexes)
     host_note = " on separate hosts" if any(len(s.holders) >= QUORUM_SIZE for s in short_stages) else ""
@@ -340,15 +341,7 @@ def _check_workers(facts: ClusterFacts) -> Iterator[Condition]:
         names = format_stages([stage.stage for stage in reduced])
         message = f"Fewer than the configured {configured_count} holders are live in {names}."
         yield Condition(Kind.LOW_REDUNDANCY, WARNING, message, _get_replacement_advice(facts, reduced))
-    if len(facts.find_hosts({worker.name for worker in facts.workers})) >= QUORUM_SIZE and (
-        indexes := [
-            stage.stage
-            for stage in facts.stages
-            if not stage.needs_two_hosts and len(stage.holders) > len(facts.find_hosts(stage.holders)) == 1
-        ]
-    ):
-        message = f"All holders of {format_stages(indexes)} are on one host."
-        yield Condition(Kind.LOW_REDUNDANCY, WARNING, message, "Start or add workers on other hosts.")
+    yield from _check_hosts(facts)
     if faulty := [worker for worker in facts.workers if worker.is_live and worker.problem]:
         others = f" {len(faulty) - 1} more have a problem." if len(faulty) > 1 else ""
         message = f"{faulty[0].name} has a problem: {faulty[0].problem}.{others}"
@@ -363,3 +356,16 @@ def _check_workers(facts: ClusterFacts) -> Iterator[Condition]:
             f"need {configured_count * len(facts.stages)}."
         )
         yield Condition(Kind.FLEET_TOO_SMALL, NOTICE, message, "Start or add workers.")
+
+
+def _check_hosts(facts: ClusterFacts) -> Iterator[Condition]:
+    """Report the stages that commit on one host, unless the fleet has no other."""
+    hosts = facts.get_worker_hosts()
+    indexes = [
+        stage.stage
+        for stage in facts.stages
+        if not stage.needs_two_hosts and len(stage.holders) > len(set(map(hosts.get, stage.holders))) == 1
+    ]
+    if indexes and len(set(hosts.values())) > 1:
+        message = f"All holders of {format_stages(indexes)} are on one host."
+        yield Condition(Kind.LOW_REDUNDANCY, WARNING, message, "Start or add workers on other hosts.")

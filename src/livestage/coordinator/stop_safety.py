@@ -60,10 +60,11 @@ def _check_successor(
 
 def _check_workers(facts: ClusterFacts, stopped: set[str]) -> Iterator[str]:
     leaving = stopped | {worker.name for worker in facts.workers if worker.is_draining or worker.problem}
+    hosts = facts.get_worker_hosts()
     lost_stages = [stage.stage for stage in facts.stages if facts.head and not stage.holders]
     for stage in facts.stages:
         names = sorted(stopped.intersection((*stage.holders, *stage.learners, *stage.offline)))
-        remaining_count = facts.count_copies(stage, set(stage.holders) - leaving)
+        remaining_count = stage.count_copies(set(stage.holders) - leaving, hosts)
         lost_neighbors = [index for index in lost_stages if abs(index - stage.stage) == 1]
         if names and remaining_count < QUORUM_SIZE:
             yield (

@@ -2,7 +2,7 @@
 
 import enum
 from collections import Counter
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 from msgspec import Struct
 
@@ -78,6 +78,10 @@ class StageStatus(Struct, frozen=True, kw_only=True):
     """By shard, the live holders that compute it in the next step. Empty in a job with one shard."""
     needs_two_hosts: bool = False
     """Holders that share a host count as one copy."""
+
+    def count_copies(self, holders: Iterable[str], hosts: Mapping[str, str]) -> int:
+        """Return the number of servers for which `holders` count. `hosts` is by worker name."""
+        return len({hosts[name] if self.needs_two_hosts else name for name in holders})
 
     def count_serial_shards(self) -> int:
         """Return the most shards that one holder computes, which multiplies the time of the passes."""
@@ -266,13 +270,8 @@ class ClusterFacts(CoordinatorFacts, frozen=True, kw_only=True):
     retrain_batch_count: int = 0
     """The batches of `rollback --retrain` that the leader has yet to queue."""
 
-    def count_copies(self, stage: StageStatus, holders: Iterable[str]) -> int:
-        """Return the number of servers for which `holders` of `stage` count."""
-        names = set(holders)
-        return len(self.find_hosts(names) if stage.needs_two_hosts else names)
-
-    def find_hosts(self, names: Collection[str]) -> set[str]:
-        return {get_host(worker.address) for worker in self.workers if worker.name in names}
+    def get_worker_hosts(self) -> dict[str, str]:
+        return {worker.name: get_host(worker.address) for worker in self.workers}
 
 
 class ClusterStatus(ClusterFacts, frozen=True, kw_only=True):
