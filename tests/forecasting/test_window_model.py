@@ -5,7 +5,9 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import safetensors.torch
 import torch
+from msgspec.structs import replace
 from torch import nn
 
 from livestage.compute.manifest import build_manifest
@@ -98,6 +100,35 @@ def test_forecast_has_the_trained_model_with_its_random_constants(tmp_path, data
     save_config(job_path := tmp_path / "other.toml", create_job(output_width=5))
     with pytest.raises(InvalidInputError, match="size mismatch"):
         load_forecaster(snapshot, job_path)
+
+
+class ListedLinear(nn.Linear):
+    def __init__(self, *sizes):
+        super().__init__(*sizes)
+        self.operands = [self.weight, self.bias]
+
+    def forward(self, inputs):
+        return nn.functional.linear(inputs, *self.operands)
+
+
+class ListingForecaster(FeatureForecaster):
+    """Reaches its parameters through a list, and its last layer through an attribute."""
+
+    def build_stage(self, stage, stage_count):
+        self.layer = ListedLinear(24, 4)
+        return self.layer
+
+    def get_forecast(self, output):
+        return output + 0 * self.layer.bias
+
+
+def test_forecast_uses_the_trained_parameters_under_every_reference(tmp_path):
+    job = replace(create_job(), model=f"{__name__}:ListingForecaster", stage_count=1)
+    save_config(job_path := tmp_path / "job.toml", job)
+    safetensors.torch.save_file({"weight": torch.zeros(4, 24), "bias": torch.zeros(4)}, tmp_path / "snapshot")
+    history = np.random.default_rng(0).normal(size=(2, 24))
+    forecast = load_forecaster(tmp_path / "snapshot", job_path).predict_values(history)
+    np.testing.assert_allclose(forecast, np.tile(compute_normalization(history)[0], 4))
 
 
 @pytest.mark.parametrize(

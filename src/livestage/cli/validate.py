@@ -14,6 +14,7 @@ from livestage.cli.repetition import run_periodically
 from livestage.feed.csv_reader.options import CsvOptions
 from livestage.feed.notices import Notices, print_notice
 from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.job import JobConfig, JobManifest
 
 app = typer.Typer()
 
@@ -52,7 +53,8 @@ def validate_model(
     is_json: JsonOption = False,
 ) -> None:
     """Measure the loss and the model's metrics on held-out data, on the fleet, while training continues."""
-    from livestage.feed.sources import open_source
+    from livestage.compute.sources import MODEL_CODE_PROBE
+    from livestage.feed.sources import Source, open_source
     from livestage.forecasting.batcher import create_batcher
 
     if not 0 <= train_fraction < 1:
@@ -60,7 +62,23 @@ def validate_model(
     csv_options = msgspec.structs.replace(csv_options, text_columns=tuple(text_column or ()))
     opened_source = open_source(source)
 
+    def build_batches(job: JobConfig, rows: Source) -> list[bytes]:
+        batcher = create_batcher(job, csv_options, rows_per_batch, seed, Notices())
+        return batcher.build_validation_batches(rows, train_fraction, batch_count)
+
+    manifest: JobManifest
+    batches: list[bytes]
+
     def validate_once() -> None:
+        nonlocal manifest, batches
+        current = client.get_current_manifest()
+        if current.fingerprint[MODEL_CODE_PROBE] != manifest.fingerprint[MODEL_CODE_PROBE]:
+            raise InvalidInputError(
+                f"revision {current.revision} has other model code, which may build other batches; "
+                "start this command again, with that code installed"
+            )
+        if (current.config.model, current.config.options) != (manifest.config.model, manifest.config.options):
+            manifest, batches = current, build_batches(current.config, open_source(source))
         result = client.validate_model(
             batches,
             get_default_name(source) if name is None else name,
@@ -77,7 +95,6 @@ def validate_model(
         print(f"Step {result.step}, {result.row_count} rows of {result.name}: {text}", flush=True)
 
     with create_client(config) as client:
-        job = client.get_current_manifest().config
-        batcher = create_batcher(job, csv_options, rows_per_batch, seed, Notices())
-        batches = batcher.build_validation_batches(opened_source, train_fraction, batch_count)
+        manifest = client.get_current_manifest()
+        batches = build_batches(manifest.config, opened_source)
         run_periodically(validate_once, every_s)

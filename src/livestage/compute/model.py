@@ -14,6 +14,7 @@ import numpy.typing as npt
 import torch
 from torch import nn
 
+from livestage.compute.columns import convert_column
 from livestage.compute.guards.generators import get_python_generator_states
 from livestage.compute.guards.global_flags import lock_profile
 from livestage.compute.guards.host_inputs import LoadingInputs
@@ -106,7 +107,7 @@ class PipelineModel(abc.ABC):
         example = self.create_example_batch()
         if missing := [name for name in example if name not in rows.columns]:
             raise InvalidInputError(f"rows lack the columns {missing}; found {list(rows.columns)}")
-        return {name: rows[name].to_numpy(dtype=array.dtype) for name, array in example.items()}
+        return {name: convert_column(rows[name], array.dtype) for name, array in example.items()}
 
 
 class ModuleModel(PipelineModel):

@@ -16,8 +16,8 @@ from msgspec.structs import replace
 from torch import nn
 
 from livestage.compute.check.trial import report_model_errors
-from livestage.compute.executor import TorchStageExecutor
-from livestage.compute.model import ModuleModel, StageSequential, load_model
+from livestage.compute.executor import TorchStageExecutor, construct_model
+from livestage.compute.model import ModuleModel, StageSequential
 from livestage.compute.numerics import activate_profile, get_core_count
 from livestage.compute.partition.building import build_partial_module
 from livestage.compute.partition.forward_run import call_module
@@ -108,7 +108,7 @@ def load_forecaster(snapshot: Path, job_path: Path | None = None) -> Forecaster:
 
 def _load_window_model(job: JobConfig, weights: dict[str, torch.Tensor], snapshot: Path) -> Forecaster:
     activate_profile(get_core_count())
-    model = load_model(job)
+    model = construct_model(job)
     if not isinstance(model, WindowModel):
         raise InvalidInputError(f"model is {job.model!r}, expected a subclass of WindowModel")
     with report_model_errors(f"loading snapshot {str(snapshot)!r} into {job.model!r}"):
@@ -116,17 +116,19 @@ def _load_window_model(job: JobConfig, weights: dict[str, torch.Tensor], snapsho
         if isinstance(model, ModuleModel):
             parts = [build_partial_module(model.build_module, job.seed, lambda name: True)]
         else:
-            parts = [_build_stage(job, stage) for stage in range(job.stage_count)]
+            parts = [_build_stage(job, stage, model) for stage in range(job.stage_count)]
         if different := weights.keys() ^ {name for part in parts for name in part.state_dict()}:
             raise InvalidInputError(f"only one of them has {format_names(sorted(different))}")
         for part in parts:
-            part.load_state_dict(weights, strict=False, assign=True)
+            for tensor in part.state_dict(keep_vars=True).values():
+                tensor.data = tensor.data.clone()  # A stage's image is read-only.
+            part.load_state_dict(weights, strict=False)
     return Forecaster(model, (parts[0] if len(parts) == 1 else StageSequential(*parts)).eval())
 
 
-def _build_stage(job: JobConfig, stage: int) -> nn.Module:
+def _build_stage(job: JobConfig, stage: int, model: WindowModel) -> nn.Module:
     config = replace(job, initial_snapshot=None, matmul_precision="float32")
-    executor = TorchStageExecutor(config, stage, expects_pins=False)
+    executor = TorchStageExecutor(config, stage, model, expects_pins=False)
     executor.initialize()
     return executor.module
 

@@ -7,6 +7,7 @@ from typing import Protocol
 from msgspec import Struct
 
 from livestage.protocol.digests import DIGEST_SIZE, Buffer, compute_digest
+from livestage.protocol.errors import CorruptDataError
 from livestage.protocol.records import Reduction, StepSpec
 
 MIN_CHUNK_SIZE = 16 << 10
@@ -69,6 +70,10 @@ class StateImage:
     def is_chunk_intact(self, index: int) -> bool:
         chunk = self.data[self.descriptor.get_chunk_range(index)]
         return compute_digest(chunk) == self.descriptor.get_chunk_digest(index)
+
+    def check_chunks(self) -> None:
+        if (index := self.find_corrupt_chunk()) is not None:
+            raise CorruptDataError(f"chunk {index} of the state in memory does not match its digest")
 
     def find_corrupt_chunk(self) -> int | None:
         indexes = range(self.descriptor.chunk_count)

@@ -54,8 +54,8 @@ class _LoadImage(StepTask):
     is_checked: bool
 
     def run(self, executor: StageExecutor) -> None:
-        if not self.is_checked and (index := self.image.find_corrupt_chunk()) is not None:
-            raise CorruptDataError(f"chunk {index} of the state in memory does not match its digest")
+        if not self.is_checked:
+            self.image.check_chunks()
         executor.load(self.image)
 
 

@@ -34,6 +34,11 @@ class _Session:
     running_request: ValidationRequest | None = None
 
 
+def _load_image(executor: SupervisedExecutor, image: StateImage) -> None:
+    image.check_chunks()
+    executor.load(image)
+
+
 class ValidationServer:
     def __init__(
         self, environment: Environment, machine: WorkerMachine, installations: Installations
@@ -96,7 +101,7 @@ class ValidationServer:
                 if (image := self._find_image(request.version)) is None:
                     send_response(ValidationOutcome.INTERRUPTED, f"step {request.version} is not in memory")
                     return
-                run_call = partial(executor.load, image)
+                run_call = partial(_load_image, executor, image)
             case ValidationCall.BEGIN_BATCH if request.spec is not None:
                 run_call = partial(executor.begin_step, request.spec, request.payload)
             case ValidationCall.FORWARD:

@@ -87,10 +87,10 @@ def _find_effect(
 
 
 def _vary_rows(example: ExampleStep) -> ExampleStep:
-    """Example batches are often all zeros, and equal rows hide a dependence between rows."""
+    """Example batches are often constant, and equal rows hide a dependence between rows."""
     arrays, generator = decode_batch(example.batch), np.random.default_rng(0)
     for name, array in sorted(arrays.items()):
-        if not array.any():
+        if (array == array[:1]).all():
             values = generator.random(array.shape)
             arrays[name] = (values if array.dtype.kind == "f" else values.round()).astype(array.dtype)
     return ExampleStep.create(arrays, example.spec.microbatch_count)

@@ -10,7 +10,7 @@ import operator
 import sys
 import types
 from collections import deque
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Collection, Container, Iterable, Iterator, Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -152,6 +152,12 @@ class BufferNode(NamespaceNode):
     def __init__(self, path: str, module: nn.Module) -> None:
         self.module, self.built_buffers = module, dict(module._buffers)
         super().__init__(path, None, module._buffers)
+
+    def track_buffers(self, stored_ids: Container[int]) -> None:
+        """Also cover the buffers that `ModuleState` lacks, such as those of a loss module."""
+        for name, value in list(self.built_buffers.items()):
+            if type(value) is torch.Tensor and id(value) not in stored_ids:
+                self.initial[name] = self.built_buffers.pop(name)
 
     def read_content(self) -> dict[str, Any]:
         return {
@@ -323,6 +329,9 @@ class ObjectGraph:
                 self._add_objects(
                     [*self._enter_object(path, value), *self._enter_further_members(path, value)]
                 )
+        for node in self.nodes.values():
+            if isinstance(node, BufferNode):
+                node.track_buffers(self._excluded)
         self._copy_views()
 
     def _add_objects(self, roots: Iterable[tuple[str, Any]]) -> None:

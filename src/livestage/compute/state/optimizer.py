@@ -63,7 +63,7 @@ class StageOptimizer:
         """The stage is tried first, because the groups in released jobs' states were created from it."""
         try:
             return model.create_optimizer(module)
-        except (AttributeError, LookupError, TypeError) as error:
+        except (AttributeError, LookupError, TypeError, ValueError) as error:
             if build_unsplit is None:
                 error.add_note(
                     "create_optimizer gets one stage; select groups from module.named_parameters()"
