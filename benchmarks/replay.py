@@ -55,8 +55,8 @@ def run_steps(pipeline, step_count):
 
 def record_log(arguments, directory):
     activate_profile(len(os.sched_getaffinity(0)))
-    job = create_job(arguments, arguments.stages)
-    write_log(directory, build_manifest(job), run_steps(LocalPipeline(job), arguments.steps))
+    manifest = build_manifest(create_job(arguments, arguments.stages))
+    write_log(directory, manifest, run_steps(LocalPipeline(manifest.config), arguments.steps))
 
 
 def serve_loop(arguments, stage_count, connection):

@@ -7,8 +7,10 @@ from msgspec.structs import replace
 from livestage.compute.executor import TorchStageExecutor
 from livestage.compute.manifest import build_manifest, build_revised_manifest
 from livestage.compute.state.schedule import Schedule
+from livestage.forecasting.jobs import create_forecaster_job, iterate_batches
+from livestage.protocol.batches import decode_batch
 from livestage.protocol.errors import InvalidInputError
-from livestage.protocol.job import LegacyRevision
+from livestage.protocol.job import COMPUTE_VERSION, LegacyRevision
 from livestage.protocol.revisions import apply_revision, create_revision, describe_changes
 from tests.compute.composed import create_batch
 from tests.compute.pipeline import LocalPipeline
@@ -116,6 +118,20 @@ def test_constant_buffer_and_initial_number_change_but_random_and_trained_buffer
     plain.module[2].temperature = 3.0
     run_steps(LATER_BATCHES, pipeline, plain)
     plain.assert_same_weights(pipeline, tmp_path)
+
+
+@pytest.mark.parametrize("kind", ["update", "weights"])
+def test_log_scale_of_the_forecaster_follows_its_option_despite_a_stale_flag(tmp_path, kind):
+    job = create_forecaster_job(2, 2, 0, microbatch_count=1, width=16, patch_count=2, batch_rows=4)
+    pipeline = LocalPipeline(job)
+    pipeline.job = job = replace(job, options=job.options | {"log_scale": True})
+    if kind == "update":
+        update_pipeline(pipeline, legacy_revision=LegacyRevision(0, {}))
+    else:
+        path = pipeline.export(tmp_path / "initial.safetensors")
+        pipeline = LocalPipeline(replace(job, initial_snapshot=str(path), compute_version=COMPUTE_VERSION))
+    pipeline.run_step(decode_batch(next(iterate_batches(job, None, 0))))
+    assert pipeline.load_weights(tmp_path)["embedding.is_log_scale"] == 1
 
 
 def test_rollback_to_an_earlier_revision_keeps_the_current_settings(tmp_path):

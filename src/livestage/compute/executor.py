@@ -109,9 +109,12 @@ class TorchStageExecutor:
         self._stage = stage
         self._expects_pins = expects_pins
         self._image_pool = image_pool
-        self._revision = RevisionContext(revision_number, legacy_revision or None, self._build_variant)
         activate_profile(get_core_count())
         self._model = model or construct_model(config)
+        has_constant_buffers = config.has_compute_fixes and is_built_in_forecaster(self._model)
+        self._revision = RevisionContext(
+            revision_number, legacy_revision or None, self._build_variant, has_constant_buffers
+        )
         self._is_of_first_release = self._uses_import_seeds = is_of_first_release
         """Version 0.1 built a stage with NumPy's and Python's generators as the model's import left them."""
         self._has_build_draws = False

@@ -55,6 +55,8 @@ class RevisionContext:
     legacy_revision: LegacyRevision | None
     build_variant: Callable[[JobConfig], NewBuild]
     """Builds the stage once more, without an effect on the first build."""
+    has_constant_buffers: bool
+    """The built-in forecaster's buffer always follows its options, whatever an image or snapshot has."""
 
 
 class Differences(NamedTuple):
@@ -164,10 +166,12 @@ class RevisionMerge:
     def _find_changed_buffers(self, image: ImageBuffer, old: Baseline, new: Baseline) -> set[str]:
         entries, names = {(entry.kind, entry.name): entry for entry in image.layout.entries}, set()
         for entry in self._module_state.buffers:
-            if (digest := old.buffers.get(entry.name)) and new.buffers.get(entry.name, digest) != digest:
-                tensor = image.get_tensor(entries[entry.kind, entry.name])
-                if tensor.numel() == 1 or compute_tensor_digest(tensor) == digest:
-                    names.add(entry.name)
+            tensor, digest = image.get_tensor(entries[entry.kind, entry.name]), old.buffers.get(entry.name)
+            if self._context.has_constant_buffers:
+                digest = compute_tensor_digest(tensor)
+            is_changed = digest is not None and new.buffers.get(entry.name, digest) != digest
+            if is_changed and (tensor.numel() == 1 or compute_tensor_digest(tensor) == digest):
+                names.add(entry.name)
         return names
 
     def _merge_attributes(

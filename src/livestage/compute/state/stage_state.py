@@ -84,6 +84,7 @@ class StageState:
     ) -> None:
         self._config = config
         self._revision_number = context.number
+        self._has_constant_buffers = context.has_constant_buffers
         with hide_received_parameters(module):
             self.module_state = ModuleState(module)
             self.optimizer = StageOptimizer(model, module, self.module_state.parameter_names, config)
@@ -210,6 +211,8 @@ class StageState:
             entries = [entry for entry in self.module_state.entries if entry.kind is TensorKind.WEIGHT]
             targets = {entry: target.get_tensor(entry) for entry in entries}
             read_weights(weights, self._module, self._snapshot_names, targets, self._config.has_compute_fixes)
+            for entry, buffer in self.module_state.buffers.items() if self._has_constant_buffers else ():
+                target.get_tensor(entry).copy_(buffer)
         self._set_version(target, target.publish({}), attributes)
 
     def load(self, image: StateImage) -> None:
