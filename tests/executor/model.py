@@ -13,7 +13,7 @@ from torch import nn
 
 from livestage.compute.model import PipelineModel, split_sequential
 from livestage.protocol.errors import check_invariant
-from livestage.protocol.job import JobConfig
+from livestage.protocol.job import COMPUTE_VERSION, JobConfig
 
 WIDTH = 512
 
@@ -99,7 +99,13 @@ class FaultyModel(PipelineModel):
 def create_job(optimizer="adamw", **fields):
     model, options = f"{__name__}:FaultyModel", {"optimizer": optimizer}
     return JobConfig(
-        name="executor", model=model, stage_count=2, holders_per_stage=2, options=options, **fields
+        name="executor",
+        model=model,
+        stage_count=2,
+        holders_per_stage=2,
+        compute_version=COMPUTE_VERSION,
+        options=options,
+        **fields,
     )
 
 
