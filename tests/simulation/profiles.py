@@ -172,11 +172,18 @@ def run_single_fault(simulation: Simulation) -> None:
     heal_and_require_progress(simulation, "faults")
 
 
+def add_replacement_hosts(simulation: Simulation, count: int) -> None:
+    """If workers share hosts, enough remaining workers can still be too few hosts after `count` have left."""
+    for _ in range(count if simulation.settings.host_worker_count > 1 else 0):
+        simulation.cluster.start_node(simulation.cluster.add_worker())
+
+
 def run_two_faults(simulation: Simulation) -> None:
     """Two holders become useless or drain, close together and permanently. P4 allows 30 s."""
     cluster, generator, history = simulation.cluster, simulation.random, simulation.history
     simulation.warm_up()
     stages = range(simulation.settings.shape.stage_count)
+    add_replacement_hosts(simulation, 2)
     while len(cluster.workers) < 2 * len(stages) + 2:
         cluster.start_node(cluster.add_worker())
     simulation.scheduler.run_for(generator.uniform(1, 4))
@@ -199,6 +206,7 @@ def run_mass_crash(simulation: Simulation) -> None:
     simulation.warm_up()
     stages = range(simulation.settings.shape.stage_count)
     count = generator.randint(1, max(1, len(cluster.workers) // 3))
+    add_replacement_hosts(simulation, count)
     while len(cluster.workers) - count < 2 * len(stages):
         cluster.start_node(cluster.add_worker())
     simulation.scheduler.run_for(generator.uniform(1, 6))
@@ -219,6 +227,7 @@ def run_planned_changes(simulation: Simulation) -> None:
     leavers = generator.sample(cluster.workers, generator.randint(1, max(2, len(cluster.workers) // 6)))
     if generator.random() < 0.3:
         leavers = cluster.get_holders(generator.randrange(simulation.settings.shape.stage_count))
+    add_replacement_hosts(simulation, len(leavers))
     for node in leavers:
         if generator.random() < 0.5 or len(cluster.workers) - len(leavers) < 2 * len(cluster.manifest.stages):
             cluster.start_node(cluster.add_worker())
