@@ -93,6 +93,7 @@ def feed_source(
     job_revision=0,
     new_files=(),
     continued_files=(),
+    end_sequences=None,
     **options,
 ):
     """Return the feed's batcher and its notices. `options` are those of `create_test_batcher`."""
@@ -109,6 +110,7 @@ def feed_source(
             job_revision,
             Declarations(new_files, continued_files),
             should_follow,
+            end_sequences,
         )
         feed.run(should_follow)
     return feed.batcher, notices

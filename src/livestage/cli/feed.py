@@ -27,6 +27,8 @@ if TYPE_CHECKING:
     from livestage.feed.submission import FeedProgress
     from livestage.protocol.job import JobManifest
 
+READ_LOG_SUFFIX = ".jsonl"
+STEPS_MARKER_SUFFIX = ".steps"
 PROGRESS_INTERVAL_S = 2.0
 GC_THRESHOLD = 200_000
 """Above the number of containers of one read, which have no cycles. See journal/feed-speed.md."""
@@ -70,26 +72,57 @@ def get_default_state_directory() -> Path:
     return Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local" / "state") / "livestage" / "feed"
 
 
-def list_read_logs(
+def check_resubmission(
     client: "Client", manifest: "JobManifest", state_directory: Path, producer: str, is_producer_stated: bool
-) -> list[Path]:
-    """Return the paths of the producer's read logs in this job and in its predecessors, newest first.
+) -> None:
+    """Until `log resubmit` has finished, a successor does not know which rows its snapshot was trained on.
 
-    Until `log resubmit` has run, a successor does not know which rows its snapshot was trained on. It then
-    accepts only a stated producer that has no read log, which declares that the input is new.
+    It then accepts only a stated producer that no other job had, which declares that the input is new. A job
+    from a weights-only export need not be a successor, so there the producer need not be stated.
     """
-    name, predecessor_ids = f"{producer}.jsonl", client.get_predecessor_job_ids()
-    own_path = state_directory / manifest.job_id / name
-    other_paths = {path.parent.name: path for path in state_directory.glob(f"*/{name}") if path != own_path}
-    awaits_resubmission = manifest.initial_snapshot_digests and not predecessor_ids
-    is_new_input = is_producer_stated and not other_paths
-    if awaits_resubmission and not is_new_input and not client.get_last_sequence(producer):
+    if not manifest.initial_snapshot_digests and manifest.initial_snapshot_step is msgspec.UNSET:
+        return
+    last_sequence = client.get_last_sequence(producer)
+    if client.get_predecessor_job_ids():
+        if last_sequence < (expected := (*client.get_predecessor_sequences(producer), 0)[0]):
+            raise InvalidInputError(
+                f"producer {producer!r} has {last_sequence} of the {expected} batches that it had in the "
+                "predecessor job: let `livestage log resubmit` finish first"
+            )
+        return
+    is_in_other_job = any(
+        path.parent.name != manifest.job_id
+        for suffix in (READ_LOG_SUFFIX, STEPS_MARKER_SUFFIX)
+        for path in state_directory.glob(f"*/{producer}{suffix}")
+    )
+    is_new_input = not is_in_other_job and (is_producer_stated or not manifest.initial_snapshot_digests)
+    if not is_new_input and not last_sequence:
         raise InvalidInputError(
-            f"this job continues another job's full state, and producer {producer!r} may have fed these rows "
+            f"this job continues another job's state, and producer {producer!r} may have fed these rows "
             "there. Run `livestage log resubmit` first. To train on this source from its start, pass a "
             "--producer that no earlier job had"
         )
-    return [own_path, *(other_paths[job_id] for job_id in predecessor_ids if job_id in other_paths)]
+
+
+def list_read_logs(
+    client: "Client", job_id: str, state_directory: Path, producer: str
+) -> dict[Path, int | None]:
+    """Return the paths of the producer's read logs in this job and in its predecessors, newest first.
+
+    Each has the producer's last sequence number in that job, if the job has ended and the number is stored.
+    """
+    name, predecessor_ids = producer + READ_LOG_SUFFIX, client.get_predecessor_job_ids()
+    paths = {path.parent.name: path for path in state_directory.glob(f"*/{name}")}
+    sequences = dict(zip(predecessor_ids, client.get_predecessor_sequences(producer), strict=False))
+    predecessor_logs = {paths[item]: sequences.get(item) for item in predecessor_ids if item in paths}
+    return {state_directory / job_id / name: None, **predecessor_logs}
+
+
+def write_steps_marker(directory: Path, producer: str) -> None:
+    """Record the producer for `check_resubmission`. `--steps` also runs without a writable directory."""
+    with contextlib.suppress(OSError):
+        directory.mkdir(parents=True, exist_ok=True)
+        (directory / (producer + STEPS_MARKER_SUFFIX)).touch()
 
 
 def has_batch_in_revision(client: "Client", producer: str) -> bool:
@@ -189,6 +222,7 @@ def feed_batches(
     with contextlib.ExitStack() as resources:
         receiver: BatchReceiver
         logs: list[ReadLog] = []
+        end_sequences: dict[Path, int | None] = {}
         revision = 0
         if dry_run is not None:
             job, client = load_config(dry_run, JobConfig), None
@@ -197,11 +231,14 @@ def feed_batches(
             receiver = client = resources.enter_context(create_client(config))
             manifest = client.get_current_manifest()
             job, revision = manifest.config, manifest.revision or 0
-            if not steps:
+            root = state_directory or get_default_state_directory()
+            check_resubmission(client, manifest, root, producer, is_producer_stated)
+            if steps:
+                write_steps_marker(root / manifest.job_id, producer)
+            else:
                 # The lock precedes the query, so that no earlier feed still advances the sequence number.
-                root = state_directory or get_default_state_directory()
-                log_paths = list_read_logs(client, manifest, root, producer, is_producer_stated)
-                logs = [resources.enter_context(ReadLog(log_path)) for log_path in log_paths]
+                end_sequences = list_read_logs(client, manifest.job_id, root, producer)
+                logs = [resources.enter_context(ReadLog(log_path)) for log_path in end_sequences]
         batcher_factory = functools.partial(create_batcher, job, csv_options, rows_per_batch, seed, Notices())
         on_progress = ProgressPrinter().print_progress if client else lambda _: None
         submitter = Submitter(receiver, producer, print_notice, period, timeout, on_progress)
@@ -224,15 +261,19 @@ def feed_batches(
                 revision,
                 declarations,
                 follow,
+                end_sequences,
             )
             feed.run(follow)
             feed.batcher.check_usable(str(path))
             if row_count := feed.batcher.waiting_row_count:
                 print_notice(f"the last {row_count} rows await a full batch of {feed.batcher.rows_per_batch}")
-        # After an upgrade or in a successor, the step of the last batch is unknown until one is submitted.
-        if wait and client is not None and (step := progress.last_step or client.get_status().tail):
-            print_notice(f"waiting for step {step} to commit")
-            client.wait_for_commit(step)
+        if wait and client is not None:
+            status = client.get_status()
+            # After an upgrade or in a successor, the last batch's step is unknown until one is submitted.
+            # A committed step is not read, since it can be trimmed.
+            if (step := progress.last_step or status.tail) > status.head:
+                print_notice(f"waiting for step {step} to commit")
+                client.wait_for_commit(step)
 
     if client is None:
         count, digest = progress.last_sequence, digests.hasher.hexdigest(16)

@@ -1,5 +1,6 @@
 """`livestage history`."""
 
+import sys
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -60,21 +61,33 @@ def carry_over_history(
             metavar="DATA_DIR...", help="The data directories of the abandoned history's coordinators."
         ),
     ],
+    is_loss_accepted: Annotated[
+        bool,
+        typer.Option("--accept-loss", help="Continue although acknowledged batches may be missing for good."),
+    ] = False,
     config: ConfigOption = None,
     is_json: JsonOption = False,
 ) -> None:
     """Submit the batches that only an abandoned history has. Repeating it submits none twice."""
-    from livestage.client.histories import carry_over_batches
-    from livestage.client.stopped_job import StoppedJob
+    from livestage.client.batch_selection import describe_steps
+    from livestage.client.carry_over import carry_over_batches
 
     with create_client(config) as client:
-        batch_count = carry_over_batches(
-            client, StoppedJob(data_directories, len(client.config.coordinators))
-        )
+        result = carry_over_batches(client, data_directories, is_loss_accepted)
     if is_json:
-        print_json({"batch_count": batch_count})
+        print_json({"batch_count": result.batch_count})
     else:
-        print(f"Submitted {batch_count} batches. The job now has every batch of those directories.")
+        summary = "" if result.losses else " The job now has every batch of those directories."
+        print(f"Submitted {result.batch_count} batches.{summary}")
+    if result.rolled_back_steps:
+        print(
+            f"The abandoned history rolled back {describe_steps(result.rolled_back_steps)}, which this job "
+            "still has. To undo them, run `livestage rollback` with --retrain for the later steps.",
+            file=sys.stderr,
+        )
+    for loss in result.losses:
+        print(f"Acknowledged data may be missing: {loss}.", file=sys.stderr)
+    raise typer.Exit(int(bool(result.losses) and not is_loss_accepted))
 
 
 def _format_summaries(summaries: list["HistorySummary"]) -> str:

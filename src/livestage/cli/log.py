@@ -165,7 +165,10 @@ def resubmit_batches(
         typer.Argument(metavar="DATA_DIR...", help="Each old coordinator's data directory."),
     ],
     snapshot: Annotated[
-        Path, typer.Option("--after-snapshot", help="The full-state file that this job started from.")
+        Path,
+        typer.Option(
+            "--after-snapshot", help="The full-state export of the step that this job started from."
+        ),
     ],
     coordinator_count: Annotated[
         int | None,
@@ -183,18 +186,20 @@ def resubmit_batches(
 ) -> None:
     """Submit a stopped job's batches after a snapshot to its successor. Repeating it submits none twice."""
     from livestage.client import resubmission
+    from livestage.client.batch_selection import report_damage
     from livestage.client.stopped_job import StoppedJob
 
     with create_client(config) as client:
         job = StoppedJob(data_directories, coordinator_count or max(3, len(client.config.coordinators)))
-        if (gap := job.find_gap()) is not None and not is_loss_accepted:
-            raise InvalidInputError(
-                f"{gap}. Pass the newest directory of every coordinator, or --accept-loss if they are gone"
-            )
-        plan = resubmission.plan_resubmission(job, snapshot)
+        losses: list[str] = []
+        if (gap := job.find_gap()) is not None:
+            report_damage(gap, is_loss_accepted, losses)
+        plan = resubmission.plan_resubmission(job, snapshot, is_loss_accepted)
         with show_progress("Submitting batches") as update_progress:
             resubmission.submit_batches(client, plan, update_progress)
     batch_count = len(plan.list_submitted_records())
+    for loss in (losses := losses + plan.losses):
+        print(f"Acknowledged data may be missing: {loss}.", file=sys.stderr)
     if not plan.are_producers_known:
         print(
             "The directories do not name the queued batches' producers, so no sequence number was carried "
@@ -204,4 +209,5 @@ def resubmit_batches(
     if is_json:
         print_json({"batch_count": batch_count})
     else:
-        print(f"This job has accepted all {batch_count} remaining batches of job {job.manifest.job_id}.")
+        quantity = f"{batch_count} intact" if losses else f"all {batch_count} remaining"
+        print(f"This job has accepted {quantity} batches of job {job.manifest.job_id}.")

@@ -1,24 +1,36 @@
 """Passes a stopped job's remaining batches, and its producers' sequence numbers, to its successor."""
 
 import itertools
+import tempfile
 from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from livestage.client.batch_selection import (
+    PlannedBatch,
+    describe_steps,
+    drop_damaged_batches,
+    fill_sequence_gaps,
+    report_damage,
+    select_batches,
+    submit_planned_batches,
+)
 from livestage.client.client import Client
+from livestage.client.log_transfer import download_initial_snapshot
 from livestage.client.stopped_job import StoppedJob
 from livestage.protocol.errors import InvalidInputError
-from livestage.protocol.inheritance import MAX_INHERITED_BATCHES, MAX_PREDECESSOR_COUNT, Inheritance
+from livestage.protocol.inheritance import (
+    MAX_INHERITED_BATCHES,
+    MAX_PREDECESSOR_COUNT,
+    Inheritance,
+    InheritedProducer,
+)
 from livestage.protocol.records import BatchRecord
 from livestage.storage.snapshot_check import SnapshotSummary, verify_snapshot
-
-
-class PlannedBatch(NamedTuple):
-    record: BatchRecord
-    is_submitted: bool
-    """Otherwise it precedes the snapshot or was skipped or rolled back, and only advances its producer."""
+from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE, SnapshotReader
+from livestage.storage.state_layout import TensorKind
 
 
 class Resubmission(NamedTuple):
@@ -26,39 +38,35 @@ class Resubmission(NamedTuple):
     snapshot: SnapshotSummary
     batches: list[PlannedBatch]
     are_producers_known: bool
+    snapshot_path: Path
+    losses: list[str]
+    """The damage that the caller has accepted."""
 
     def list_submitted_records(self) -> list[BatchRecord]:
         return [batch.record for batch in self.batches if batch.is_submitted]
 
 
-def plan_resubmission(job: StoppedJob, snapshot: Path) -> Resubmission:
-    """List the job's batches after the step of `snapshot`. Raise unless all are intact."""
-    summary = _verify_job_snapshot(job, snapshot)
-    batches, version = [], job.head
-    for commit in map(job.read_record, range(job.head, summary.step, -1)):
-        batches.append(PlannedBatch(commit.batch, commit.step == version and not commit.spec.is_skipped))
-        if commit.step == version:
-            version = version - 1 if commit.spec.rollback is None else commit.spec.rollback.version
-    if version < summary.step:
+def plan_resubmission(job: StoppedJob, snapshot: Path, is_loss_accepted: bool = False) -> Resubmission:
+    """List the job's batches after the step of `snapshot`. Raise at damage, unless `is_loss_accepted`."""
+    summary, losses = _verify_job_snapshot(job, snapshot), list[str]()
+    selection = select_batches(job, summary.step, job.find_record)
+    if selection.is_base_discarded:
         raise InvalidInputError(
             f"snapshot {str(snapshot)!r} has step {summary.step}, which a rollback discarded"
         )
-    batches.reverse()
-    batches += [PlannedBatch(record, True) for record in job.list_queued_batches()]
-    records = [batch.record for batch in batches if batch.is_submitted]
-    for record in records:
-        job.read_batch(record)
-    if not all(record.producer for record in records):
-        producer = _get_substitute_producer(job)
-        records = [replace(r, producer=producer, sequence=index) for index, r in enumerate(records, 1)]
-        return Resubmission(job, summary, [PlannedBatch(record, True) for record in records], False)
-    # Each producer starts from the batch before its first remaining one, whose digest is never compared.
-    starts = job.get_last_batches() | {
-        record.producer: replace(record, sequence=record.sequence - 1, batch_digest=b"")
-        for record, _ in reversed(batches)
-    }
-    inherited = [PlannedBatch(record, False) for record in starts.values() if record.sequence > 0]
-    return Resubmission(job, summary, inherited + batches, True)
+    if selection.missing_steps:
+        problem = f"no data directory has an intact log entry of {describe_steps(selection.missing_steps)}"
+        report_damage(problem, is_loss_accepted, losses)
+    batches = drop_damaged_batches(job, selection.batches, is_loss_accepted, losses)
+    if are_producers_known := all(record.producer for record, is_submitted in batches if is_submitted):
+        batches = fill_sequence_gaps([b for b in batches if b.record.producer], job.get_last_batches())
+    else:
+        producer, records = _get_substitute_producer(job), [b.record for b in batches if b.is_submitted]
+        batches = [
+            PlannedBatch(replace(record, producer=producer, sequence=sequence), True)
+            for sequence, record in enumerate(records, 1)
+        ]
+    return Resubmission(job, summary, batches, are_producers_known, snapshot, losses)
 
 
 def submit_batches(client: Client, plan: Resubmission, on_progress: Callable[[int, int], None]) -> None:
@@ -68,18 +76,24 @@ def submit_batches(client: Client, plan: Resubmission, on_progress: Callable[[in
     job_ids = (job.manifest.job_id, *(job.state.predecessor_job_ids if job.state else ()))
     job_ids = job_ids[:MAX_PREDECESSOR_COUNT]
     first_sequences = _find_first_sequences(client, plan, client.get_predecessor_job_ids() == job_ids)
+    # A feed starts once the job has predecessors, and then compares these numbers with its own.
+    sequences = iter(_list_predecessor_sequences(plan).items())
+    while part := dict(itertools.islice(sequences, MAX_INHERITED_BATCHES)):
+        client.inherit_producers(Inheritance((), predecessor_sequences=part))
     client.inherit_producers(Inheritance(job_ids))
     batches = [b for b in plan.batches if b.record.sequence >= first_sequences[b.record.producer]]
-    done_count = 0
-    for is_submitted, group in itertools.groupby(batches, key=lambda batch: batch.is_submitted):
-        records = (batch.record for batch in group)
-        while part := tuple(itertools.islice(records, 1 if is_submitted else MAX_INHERITED_BATCHES)):
-            if is_submitted:
-                client.submit_batch(job.read_batch(part[0]), part[0].producer, part[0].sequence)
-            else:
-                client.inherit_producers(Inheritance(job_ids, part))
-            done_count += len(part)
-            on_progress(done_count, len(batches))
+    submit_planned_batches(client, job, batches, on_progress)
+
+
+def _list_predecessor_sequences(plan: Resubmission) -> dict[str, tuple[int, ...]]:
+    inherited = plan.job.state.inherited_producers if plan.job.state else {}
+    return {
+        record.producer: (
+            record.sequence,
+            *inherited.get(record.producer, InheritedProducer()).predecessor_sequences,
+        )[:MAX_PREDECESSOR_COUNT]
+        for record, _ in plan.batches
+    }
 
 
 def _get_substitute_producer(job: StoppedJob) -> str:
@@ -111,11 +125,42 @@ def _check_successor(client: Client, plan: Resubmission) -> None:
         raise InvalidInputError(
             f"the client configuration is for job {manifest.job_id}, expected its successor"
         )
-    if not manifest.is_initial_snapshot(plan.snapshot.state_digests):
+    if manifest.is_initial_snapshot(plan.snapshot.state_digests):
+        return
+    has_only_weights = manifest.config.initial_snapshot is not None and not manifest.initial_snapshot_digests
+    if not (has_only_weights and _has_initial_weights(client, plan.snapshot_path)):
+        export_step = manifest.initial_snapshot_step
         raise InvalidInputError(
             f"job {manifest.job_id} did not start from the snapshot of step {plan.snapshot.step}: "
             f"its initial_snapshot is {manifest.config.initial_snapshot!r}"
+            + (
+                f". `livestage replay --until-step {export_step} --full-state` writes that step"
+                if export_step
+                else ""
+            )
         )
+
+
+def _has_initial_weights(client: Client, snapshot: Path) -> bool:
+    """Compare the weights of `snapshot` that have the same name, shape and dtype in `initial_snapshot`."""
+    with tempfile.TemporaryDirectory() as directory:
+        download_initial_snapshot(client, initial_path := Path(directory, INITIAL_SNAPSHOT_FILE))
+        with SnapshotReader(snapshot) as reader, SnapshotReader(initial_path) as initial_reader:
+            equal_count = 0
+            for stage in range(reader.stage_count):
+                for entry in reader.get_trailer(stage).layout.entries:
+                    if entry.kind is not TensorKind.WEIGHT:
+                        continue
+                    expected, actual = bytearray(entry.size), bytearray(entry.size)
+                    reader.read_tensor(entry, memoryview(expected), stage)
+                    try:
+                        initial_reader.read_tensor(entry, memoryview(actual))
+                    except InvalidInputError:
+                        continue  # The successor's model has another parameter shape.
+                    if actual != expected:
+                        return False
+                    equal_count += 1
+    return equal_count > 0
 
 
 def _verify_job_snapshot(job: StoppedJob, snapshot: Path) -> SnapshotSummary:

@@ -2,7 +2,7 @@
 
 import contextlib
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 from livestage.coordinator.schema import COORDINATORS_KEY, StoredState, decode_lineage, decode_value
@@ -17,6 +17,13 @@ from livestage.storage.log_pending import list_pending_batches
 from livestage.storage.store_copy_file import CopyContents, read_store_copy
 
 
+def _find_logged_record(reader: LogReader, step: int) -> CommitRecord | None:
+    if reader.first_step <= step <= reader.last_step:
+        with contextlib.suppress(LogDamageError):
+            return reader.read_record(step)
+    return None
+
+
 def find_missing_witness(values: dict[str, bytes], copies: Sequence[CopyContents]) -> str | None:
     """Describe a transaction that one of `copies` has witnessed, and that `values` lacks."""
     lineage = decode_lineage(values)
@@ -29,6 +36,28 @@ def find_missing_witness(values: dict[str, bytes], copies: Sequence[CopyContents
     return None
 
 
+def group_by_history(data_directories: Sequence[Path]) -> list[list[Path]]:
+    """Put each directory into the newest history that has all of its batches, commits and commands."""
+    directories = dict.fromkeys(directory.resolve() for directory in data_directories)
+    values = {directory: read_store_copy(LocalFileSystem(directory))[0].values for directory in directories}
+    lineages = {directory: decode_lineage(values[directory]) for directory in directories}
+    groups: dict[Path, list[Path]] = {}
+    for directory in sorted(directories, key=lambda item: lineages[item].position, reverse=True):
+        position = lineages[directory].acknowledged_position
+        later = (
+            item for item in groups if not position.term or lineages[item].contains(position, values[item])
+        )
+        groups.setdefault(next(later, directory), []).append(directory)
+    return list(groups.values())
+
+
+def _create_history_error(groups: Iterable[Sequence[Path]]) -> InvalidInputError:
+    names = " and ".join(str([str(directory) for directory in group]) for group in groups)
+    return InvalidInputError(
+        f"the data directories {names} have different histories: pass those of one history"
+    )
+
+
 class StoppedJob:
     def __init__(self, data_directories: Sequence[Path], assumed_coordinator_count: int) -> None:
         """`assumed_coordinator_count` applies to directories of version 0.1, which do not record it."""
@@ -38,6 +67,9 @@ class StoppedJob:
         if len(job_ids) != 1:
             raise InvalidInputError(f"the data directories have job_id {job_ids}, expected one job")
         self.manifest = self._readers[0].manifest
+        if len(groups := group_by_history(directories)) > 1:
+            raise _create_history_error(groups)
+        self.first_step = min(reader.first_step for reader in self._readers)
         self._last_logged_step = max(reader.last_step for reader in self._readers)
         self._pending: dict[int, dict[bytes, list[Path]]] = defaultdict(lambda: defaultdict(list))
         for directory in directories:
@@ -49,7 +81,10 @@ class StoppedJob:
         )
         self.state = StoredState.decode(self._newest.values) if self._newest.values else None
         """The newest copy of the metadata store. Version 0.1 kept none."""
-        self.head = self._last_logged_step if self.state is None else self.state.head
+        self._stored_head = 0 if self.state is None else self.state.head
+        self.head = max(self._last_logged_step, self._stored_head)
+        self.tail = max(self.head, max(self._pending, default=0) if self.state is None else self.state.tail)
+        self._check_logs(directories)
         self._voters = decode_value(
             self._newest.values, COORDINATORS_KEY, CoordinatorSet, CoordinatorSet()
         ).voters
@@ -62,35 +97,56 @@ class StoppedJob:
         """Say why the directories may lack an acknowledged batch."""
         count, source = len(self._readers), " (see --coordinator-count)"
         if self._recorded_count:
-            # A power loss can tear every file, and one damaged file hides nothing from all the others.
-            copies = [
-                item for item in self._copies if not self._voters or item[0].coordinator in self._voters
-            ]
-            has_all = len({copy.coordinator for copy, _ in copies}) >= self._recorded_count
-            names = {c.coordinator for c, problems in copies if c.values and (has_all or not problems)}
-            count, source = len(names), ""
+            count, source = self._count_usable_copies(), ""
         if count < self._majority:
             return (
                 f"the data directories are those of {count} of the job's {self._coordinator_count} "
                 f"coordinators{source}, expected at least {self._majority} intact ones"
             )
-        if self._last_logged_step > self.head:
-            return f"a log has step {self._last_logged_step}, but the copy of the store has head {self.head}"
+        if self.state is not None and self.head > self._stored_head:
+            return f"a log has step {self.head}, but the copy of the store has head {self._stored_head}"
+        if self.state is None and (problem := self.find_unknown_queue()) is not None:
+            return problem
+        if (
+            self.state is None
+            and sum(batch.sequence for batch in self.get_last_batches().values()) < self.head
+        ):
+            return (
+                f"the log starts at step {self.first_step} and no directory has a copy of the store, so some "
+                "producer's last sequence number is unknown (starting the old job once with this version "
+                "writes the copy)"
+            )
         return find_missing_witness(self._newest.values, [copy for copy, _ in self._copies])
 
-    def read_record(self, step: int) -> CommitRecord:
+    def find_unknown_queue(self) -> str | None:
+        """Say why the copy of the store may not describe the batch files after the head."""
+        problems = [problem for _, problems in self._copies for problem in problems]
+        if self.state is not None and self.head > self._stored_head:
+            problems.append(f"it has head {self._stored_head}, but a log has step {self.head}")
+        if not problems or max(self._pending, default=0) <= self.head:
+            return None
+        if self._count_usable_copies() >= self._majority and self.head == self._stored_head:
+            return None
+        return f"the copy of the store may lack queued batches: {problems[0]}"
+
+    def find_record(self, step: int) -> CommitRecord | None:
+        """Return `None` if `step` is trimmed, damaged in every directory, or not committed."""
         if self.state is not None and step in self.state.commits:
             return self.state.commits[step]
-        for reader in self._list_readers(step):
-            with contextlib.suppress(LogDamageError):
-                return reader.read_record(step)
-        raise CorruptDataError(f"no data directory has an intact log entry of step {step}")
+        records = (_find_logged_record(reader, step) for reader in self._readers)
+        return next((record for record in records if record is not None), None)
+
+    def read_record(self, step: int) -> CommitRecord:
+        if (record := self.find_record(step)) is None:
+            raise CorruptDataError(f"no data directory has an intact log entry of step {step}")
+        return record
 
     def read_batch(self, record: BatchRecord) -> Buffer:
         for reader in self._list_readers(record.step):
             with contextlib.suppress(LogDamageError):
-                return reader.read_entry(record.step).batch
-        paths = self._pending[record.step][record.batch_digest]
+                if (entry := reader.read_entry(record.step)).record.batch.batch_digest == record.batch_digest:
+                    return entry.batch
+        paths = self._pending.get(record.step, {}).get(record.batch_digest, [])
         for path in paths:
             if compute_secure_digest(payload := path.read_bytes()) == record.batch_digest:
                 return payload
@@ -100,7 +156,7 @@ class StoppedJob:
     def list_queued_batches(self) -> list[BatchRecord]:
         """Return the batches after the head. Those of version 0.1 have no producer and no row count."""
         if self.state is not None:
-            return list(self.state.batches.values())
+            return [record for record in self.state.batches.values() if record.step > self.head]
         steps = range(self.head + 1, max(self._pending, default=0) + 1)
         digests = {record.batch_digest for record in self._list_logged_batches()} if steps else set()
         records = []
@@ -113,16 +169,43 @@ class StoppedJob:
 
     def get_last_batches(self) -> dict[str, BatchRecord]:
         """Return each producer's last accepted batch. For version 0.1, that is its last in the log."""
-        if self.state is not None:
-            return self.state.producers
-        return {record.producer: record for record in self._list_logged_batches()}
+        last_batches = {} if self.state is None else dict(self.state.producers)
+        for record in self._list_logged_batches():
+            if (
+                record.producer not in last_batches
+                or record.sequence > last_batches[record.producer].sequence
+            ):
+                last_batches[record.producer] = record
+        return last_batches
+
+    def _count_usable_copies(self) -> int:
+        """A power loss can tear every copy's last record. A batch that damage hides still has its file."""
+        copies = [item for item in self._copies if not self._voters or item[0].coordinator in self._voters]
+        has_all = len({copy.coordinator for copy, _ in copies}) >= self._recorded_count
+        is_tear_harmless = has_all and max(self._pending, default=0) <= self.tail
+        return len(
+            {c.coordinator for c, problems in copies if c.values and (is_tear_harmless or not problems)}
+        )
+
+    def _check_logs(self, directories: Sequence[Path]) -> None:
+        """Two logs that overlap both have the last step of one, whose hash covers all earlier steps."""
+        for step in {self._stored_head, *(reader.last_step for reader in self._readers)}:
+            groups: dict[bytes, list[Path]] = defaultdict(list)
+            for directory, reader, (copy, _) in zip(directories, self._readers, self._copies, strict=True):
+                stored = self.state.commits.get(step) if self.state and copy is self._newest else None
+                records = filter(None, (stored, _find_logged_record(reader, step)))
+                for record_hash in {record.compute_hash() for record in records}:
+                    groups[record_hash].append(directory)
+            if len(groups) > 1:
+                raise _create_history_error(groups.values())
 
     def _list_readers(self, step: int) -> list[LogReader]:
         return [reader for reader in self._readers if reader.first_step <= step <= reader.last_step]
 
     def _list_logged_batches(self) -> list[BatchRecord]:
-        first_step = min(reader.first_step for reader in self._readers)
-        return [self.read_record(step).batch for step in range(first_step, self.head + 1)]
+        """Return the batches of the intact log entries that the copy of the store lacks."""
+        steps = range(max(self.first_step, self._stored_head + 1), self.head + 1)
+        return [record.batch for record in map(self.find_record, steps) if record is not None]
 
     def _infer_queued_batch(self, step: int, earlier_digests: set[bytes]) -> bytes | None:
         """Return the digest of `step`, or `None` if the queue ends before it.

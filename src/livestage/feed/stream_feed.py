@@ -9,7 +9,8 @@ A run has three phases:
 """
 
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
+from pathlib import Path
 from typing import NoReturn
 
 from msgspec import structs
@@ -57,13 +58,19 @@ class StreamFeed:
         self._can_rebuild_batch = True
         self._is_logging = False
 
-    def replay_log(self, log: ReadLog, should_discard_removed: bool, should_follow: bool) -> None:
-        """Replay this feed's read log, or that of a job which this one succeeds."""
+    def replay_log(
+        self, log: ReadLog, end_sequence: int | None, should_discard_removed: bool, should_follow: bool
+    ) -> None:
+        """Replay this feed's read log, or that of a job which this one succeeds.
+
+        The batches after a predecessor's `end_sequence` are not in its log, and can have another size.
+        """
+        last_sequence = self._progress.resumed_sequence if end_sequence is None else end_sequence
         if log.read_version() == 1:
-            self._replay_version_1(log)
+            self._replay_version_1(log, last_sequence)
         else:
             self._reader.identifier.should_follow = should_follow
-            self._replay_checkpoint(log, should_discard_removed)
+            self._replay_checkpoint(log, last_sequence, should_discard_removed)
 
     def run(self, should_follow: bool = False) -> None:
         """Rows that complete no batch are left for the next run."""
@@ -165,10 +172,10 @@ class StreamFeed:
             )
             self._is_logging = True
 
-    def _replay_checkpoint(self, log: ReadLog, should_discard_removed: bool) -> None:
+    def _replay_checkpoint(self, log: ReadLog, last_sequence: int, should_discard_removed: bool) -> None:
         checkpoint, updates = log.read_checkpoint()
         batcher, progress, is_own_log = self.batcher, self._progress, log is self._read_log
-        self._check_checkpoint(checkpoint, log)
+        self._check_checkpoint(checkpoint, log, last_sequence)
         for update in updates:
             self._table.set_positions(update.positions)
             self._queue += update.decode_entries()
@@ -177,7 +184,7 @@ class StreamFeed:
         if checkpoint.sequence:
             batcher.restore_state(checkpoint.batcher_state)
         sequence = checkpoint.sequence
-        while sequence < progress.resumed_sequence and self._fill_batch():
+        while sequence < last_sequence and self._fill_batch():
             sequence += 1
         batcher.rows_per_batch = rows_per_batch
         self._batch_entries.clear()
@@ -249,12 +256,12 @@ class StreamFeed:
         """An update may change the batches. Earlier releases did not record the revision."""
         return (checkpoint.job_revision or 0) == self._job_revision
 
-    def _check_checkpoint(self, checkpoint: Checkpoint, log: ReadLog) -> None:
+    def _check_checkpoint(self, checkpoint: Checkpoint, log: ReadLog, last_sequence: int) -> None:
         progress, batcher = self._progress, self.batcher
-        if checkpoint.sequence > progress.resumed_sequence:
+        if checkpoint.sequence > last_sequence:
             raise InvalidInputError(
                 f"{log.path} records that batch {checkpoint.sequence} of producer {progress.producer!r} was "
-                f"acknowledged, but the job has only {progress.resumed_sequence}. In a successor job, let "
+                f"acknowledged, but the job has only {last_sequence}. In a successor job, let "
                 "`livestage log resubmit` finish first"
             )
         if progress.resumed_sequence and checkpoint.options.merge_files != batcher.options.merge_files:
@@ -291,9 +298,9 @@ class StreamFeed:
             )
         return sum(len(entry.rows) for entry in rewound)
 
-    def _replay_version_1(self, log: ReadLog) -> None:
+    def _replay_version_1(self, log: ReadLog, last_sequence: int) -> None:
         replay = Version1Replay(self._reader, self.batcher.select_v1_layouts)
-        for parts in replay.iterate_batches(log, self._progress.resumed_sequence):
+        for parts in replay.iterate_batches(log, last_sequence):
             self.batcher.restore_batch(parts)
             self._submitter.skip_batches(1)
         self._queue += replay.list_remaining_entries()
@@ -309,13 +316,18 @@ def resume_feed(
     job_revision: int = 0,
     declarations: Declarations = _NO_DECLARATIONS,
     should_follow: bool = False,
+    end_sequences: Mapping[Path, int | None] | None = None,
 ) -> StreamFeed:
-    """`logs` are the producer's read logs in this job and in its predecessors, newest first."""
+    """`logs` are the producer's read logs in this job and in its predecessors, newest first.
+
+    `end_sequences` has the producer's last sequence number in the job of each predecessor's log.
+    """
     progress, own_log = submitter.progress, logs[0] if logs else None
     for log in logs:
         if log.read_version() is not None:
             feed = StreamFeed(source, create_batcher(), submitter, own_log, job_revision, declarations)
-            feed.replay_log(log, should_discard_removed, should_follow)
+            end_sequence = (end_sequences or {}).get(log.path)
+            feed.replay_log(log, end_sequence, should_discard_removed, should_follow)
             # A log without any acknowledged batch was started before its job inherited the producer.
             if progress.last_sequence or not progress.resumed_sequence:
                 return feed

@@ -1,0 +1,176 @@
+"""Decides which batches of a stopped job another job must train on, and submits them in order.
+
+`log resubmit` and `history carry-over` both use it. A committed batch counts if its update is part of the
+state at the head. An uncommitted one counts unless the job had stored the decision to skip it.
+"""
+
+import itertools
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from livestage.client.api_client import ApiClient
+from livestage.client.stopped_job import StoppedJob
+from livestage.protocol.digests import compute_secure_digest
+from livestage.protocol.errors import CorruptDataError
+from livestage.protocol.inheritance import MAX_INHERITED_BATCHES, Inheritance, create_inherited_batch
+from livestage.protocol.records import EMPTY_BATCH, ROLLBACK_PRODUCER, BatchRecord, CommitRecord, ControlKind
+
+_EMPTY_DIGEST = compute_secure_digest(EMPTY_BATCH)
+
+
+class PlannedBatch(NamedTuple):
+    record: BatchRecord
+    """Its `step` is where the stopped job has the batch's bytes."""
+    is_submitted: bool
+    """Otherwise it only advances its producer's sequence number."""
+
+
+@dataclass
+class Selection:
+    """How the stopped job's final state differs from its state at a base step."""
+
+    batches: list[PlannedBatch] = field(default_factory=list)
+    discarded_batches: list[BatchRecord] = field(default_factory=list)
+    """Those whose updates the base step has, and that a later rollback discarded."""
+    is_base_discarded: bool = False
+    missing_steps: list[int] = field(default_factory=list)
+    """Those without a commit record, because it is trimmed or damaged."""
+
+
+def select_batches(
+    job: StoppedJob, base_step: int, find_record: Callable[[int], CommitRecord | None]
+) -> Selection:
+    """Follow the parents of the head and of `base_step`, across rollbacks, until they meet."""
+    selection = Selection()
+    step = version = job.head
+    base_version = base_step
+    while step > base_step or version != base_version:
+        commit, parent_version = find_record(step), step - 1
+        if commit is None:
+            selection.missing_steps.append(step)
+        else:
+            has_update = commit.spec.has_update(commit.reduction)
+            if step > base_step or step == version:
+                selection.batches.append(PlannedBatch(commit.batch, step == version and has_update))
+            elif step == base_version and has_update:
+                selection.discarded_batches.append(commit.batch)
+            if commit.spec.rollback is not None:
+                parent_version = commit.spec.rollback.version
+        if step == version:
+            version = parent_version
+        elif step == base_version:
+            base_version, selection.is_base_discarded = parent_version, True
+        step -= 1
+    selection.batches.reverse()
+    skipped_steps = _list_skipped_queued_steps(job)
+    uncommitted = [*job.list_queued_batches(), *_list_retrained_batches(job, find_record, selection)]
+    selection.batches += [
+        PlannedBatch(record, record.step not in skipped_steps and record.batch_digest != _EMPTY_DIGEST)
+        for record in uncommitted
+    ]
+    return selection
+
+
+def _list_skipped_queued_steps(job: StoppedJob) -> set[int]:
+    """A rollback whose step is not committed has no effect."""
+    if job.state is None:
+        return set()
+    settings = job.state.settings
+    steps = {control.step for control in settings.controls if control.kind is ControlKind.SKIP_STEP}
+    if settings.rollback is not None and settings.rollback.step <= job.head:
+        steps.update(range(settings.rollback.step, settings.last_skipped_step + 1))
+    return {step for step in steps if step > job.head}
+
+
+def _list_retrained_batches(
+    job: StoppedJob, find_record: Callable[[int], CommitRecord | None], selection: Selection
+) -> list[BatchRecord]:
+    """Return the batches of `rollback --retrain` that the leader had yet to queue."""
+    if job.state is None or (retraining := job.state.settings.retraining) is None:
+        return []
+    last_batch = job.get_last_batches().get(retraining.producer)
+    last_sequence, records = last_batch.sequence if last_batch else 0, []
+    for sequence, step in enumerate(
+        itertools.chain(*retraining.list_ranges(last_sequence)), last_sequence + 1
+    ):
+        if (commit := find_record(step)) is None:
+            selection.missing_steps.append(step)
+        else:
+            records.append(replace(commit.batch, producer=retraining.producer, sequence=sequence))
+    return records
+
+
+def describe_steps(steps: Sequence[int]) -> str:
+    if (count := len(set(steps))) == 1:
+        return f"step {steps[0]}"
+    return f"{count} steps from {min(steps)} to {max(steps)}"
+
+
+def drop_damaged_batches(
+    job: StoppedJob, batches: Iterable[PlannedBatch], is_loss_accepted: bool, losses: list[str]
+) -> list[PlannedBatch]:
+    """Read each submitted batch. Raise at a damaged one, or with `is_loss_accepted` add it to `losses`."""
+    checked = []
+    for batch in batches:
+        try:
+            if batch.is_submitted:
+                job.read_batch(batch.record)
+            checked.append(batch)
+        except CorruptDataError as error:
+            report_damage(str(error), is_loss_accepted, losses)
+            checked.append(batch._replace(is_submitted=False))
+    return checked
+
+
+def report_damage(problem: str, is_loss_accepted: bool, losses: list[str]) -> None:
+    if not is_loss_accepted:
+        raise CorruptDataError(
+            f"{problem}. Pass the newest directory of every coordinator, or --accept-loss if they are gone"
+        )
+    losses.append(problem)
+
+
+def fill_sequence_gaps(
+    batches: Sequence[PlannedBatch], last_batches: Mapping[str, BatchRecord]
+) -> list[PlannedBatch]:
+    """Add entries so that each producer's numbers are consecutive, and end at its batch in `last_batches`.
+
+    A stopped job has no step for the numbers that it had inherited itself.
+    """
+    names = {record.producer for record, _ in batches}
+    filled = [PlannedBatch(record, False) for name, record in last_batches.items() if name not in names]
+    sequences = dict.fromkeys(names, 0)
+    for batch in batches:
+        producer, sequence = batch.record.producer, batch.record.sequence
+        if sequence > sequences[producer] + 1:
+            filled.append(PlannedBatch(create_inherited_batch(producer, sequence - 1), False))
+        filled.append(batch)
+        sequences[producer] = sequence
+    filled += [
+        PlannedBatch(record, False)
+        for name, record in last_batches.items()
+        if record.sequence > sequences.get(name, record.sequence)
+    ]
+    # Each job's leader numbers its own rollbacks' empty batches.
+    return [batch for batch in filled if batch.record.producer != ROLLBACK_PRODUCER]
+
+
+def submit_planned_batches(
+    client: ApiClient,
+    job: StoppedJob,
+    batches: Sequence[PlannedBatch],
+    on_progress: Callable[[int, int], None],
+) -> None:
+    done_count = 0
+    for is_submitted, group in itertools.groupby(batches, key=lambda batch: batch.is_submitted):
+        records = (batch.record for batch in group)
+        while part := tuple(itertools.islice(records, 1 if is_submitted else MAX_INHERITED_BATCHES)):
+            if is_submitted:
+                client.submit_batch(job.read_batch(part[0]), part[0].producer, part[0].sequence)
+            else:
+                client.inherit_producers(Inheritance((), part))
+            done_count += len(part)
+            on_progress(done_count, len(batches))

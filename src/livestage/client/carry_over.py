@@ -1,0 +1,185 @@
+"""Submits the batches of abandoned histories that the running job lacks."""
+
+import time
+from collections import Counter
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from livestage.client.api_client import ApiClient
+from livestage.client.batch_selection import (
+    PlannedBatch,
+    describe_steps,
+    drop_damaged_batches,
+    fill_sequence_gaps,
+    report_damage,
+    select_batches,
+    submit_planned_batches,
+)
+from livestage.client.errors import WaitTimeoutError
+from livestage.client.session import compute_deadline
+from livestage.client.stopped_job import StoppedJob, group_by_history
+from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.records import BatchRecord, CommitRecord
+
+CARRIED_OVER_PRODUCER = "carried-over"
+POLL_INTERVAL_S = 0.05
+
+_RecordFinder = Callable[[int], CommitRecord | None]
+
+
+@dataclass
+class CarryOverResult:
+    batch_count: int = 0
+    losses: list[str] = field(default_factory=list)
+    """Why the job may still lack acknowledged batches."""
+    rolled_back_steps: list[int] = field(default_factory=list)
+    """Steps whose updates the job has, and that an abandoned history rolled back."""
+
+
+def carry_over_batches(
+    client: ApiClient, data_directories: Sequence[Path], is_loss_accepted: bool = False
+) -> CarryOverResult:
+    """Damage is refused unless `is_loss_accepted`. Trimmed steps are only listed in the result."""
+    job_id, result = client.get_manifest().job_id, CarryOverResult()
+    others = [
+        StoppedJob(group, len(client.config.coordinators)) for group in group_by_history(data_directories)
+    ]
+    for other in others:
+        if job_id != other.manifest.job_id:
+            raise InvalidInputError(
+                f"the data directories have job_id {other.manifest.job_id}, expected {job_id}. "
+                "`livestage log resubmit` passes batches to a successor job"
+            )
+        if (problem := other.find_unknown_queue()) is not None:
+            report_damage(problem, is_loss_accepted, result.losses)
+    for other in others:
+        batches = _list_missing_batches(client, other, is_loss_accepted, result)
+        batches = drop_damaged_batches(other, batches, is_loss_accepted, result.losses)
+        submit_planned_batches(client, other, _assign_sequences(client, other, batches), lambda *_: None)
+        result.batch_count += sum(batch.is_submitted for batch in batches)
+    return result
+
+
+def _wait_for_queued_batches(client: ApiClient) -> int:
+    """Return a step up to which all accepted batches are committed, since the API lists no others."""
+    status, last_step = client.get_status(), None
+    deadline = compute_deadline(client.timeout_s)
+    while True:
+        if last_step is None and not status.retrain_batch_count:
+            last_step = status.tail
+        if last_step is not None and status.head >= last_step:
+            return status.head
+        if time.monotonic() > deadline:
+            raise WaitTimeoutError(f"the job must first train on its queued batches. {status.summary}")
+        time.sleep(POLL_INTERVAL_S)
+        previous_head, status = status.head, client.get_status()
+        if status.head > previous_head:
+            deadline = compute_deadline(client.timeout_s)
+
+
+def _find_hash(find_record: _RecordFinder, step: int) -> bytes | None:
+    if (record := find_record(step)) is not None:
+        return record.compute_hash()
+    return None if (record := find_record(step + 1)) is None else record.previous_hash
+
+
+def _find_common_step(other: StoppedJob, own_steps: range, find_own_record: _RecordFinder) -> int | None:
+    """Return the last step of both histories, or `None` if one of the logs is trimmed beyond it."""
+    first_step = max(other.first_step, own_steps.start)
+    for step in range(min(other.head, own_steps.stop - 1), max(0, first_step - 2), -1):
+        record_hash = _find_hash(other.find_record, step)
+        if record_hash is not None and record_hash == _find_hash(find_own_record, step):
+            return step
+    return 0 if first_step == 1 else None
+
+
+def _list_missing_batches(
+    client: ApiClient, other: StoppedJob, is_loss_accepted: bool, result: CarryOverResult
+) -> list[PlannedBatch]:
+    """Compare the two histories' batches by digest. One that the running job has skipped stays skipped."""
+    head = _wait_for_queued_batches(client)
+    own_steps = range(client.get_log_info().first_step, head + 1)
+
+    def find_own_record(step: int) -> CommitRecord | None:
+        return client.get_commit_record(step) if step in own_steps else None
+
+    common_step = _find_common_step(other, own_steps, find_own_record)
+    base_step = common_step or 0
+    selection = select_batches(
+        other, base_step, lambda s: other.find_record(s) or (find_own_record(s) if s <= base_step else None)
+    )
+    if steps := [step for step in selection.missing_steps if step >= other.first_step]:
+        report_damage(
+            f"no data directory has an intact log entry of {describe_steps(steps)}",
+            is_loss_accepted,
+            result.losses,
+        )
+    if any(step < other.first_step for step in selection.missing_steps):
+        result.losses.append(
+            f"the abandoned log is trimmed, and lacks the batches before step {other.first_step}"
+        )
+    result.rolled_back_steps += [record.step for record in selection.discarded_batches]
+
+    digest_counts = Counter(record.batch_digest.hex() for record in selection.discarded_batches)
+    step = max(base_step + 1, own_steps.start)
+    while step <= head:
+        commits = client.get_commits(step)
+        digest_counts.update(commit.batch_digest for commit in commits)
+        step += len(commits)
+
+    last_sequences = _get_last_sequences(client, selection.batches)
+    first_comparable_step = 0
+    if common_step is None and own_steps.start > 1:
+        # The job's trimmed steps can be common ones, or be those of an earlier carry-over.
+        own_first, other_last = find_own_record(own_steps.start), other.find_record(other.head)
+        is_complete = own_first and other_last and own_first.committed_unix_s < other_last.committed_unix_s
+        first_comparable_step = own_steps.start if is_complete else other.tail + 1
+    batches, unknown_steps = [], []
+    for record, is_counted in selection.batches:
+        is_taken = record.sequence <= last_sequences[record.producer]
+        # Without the common step, an equal digest can be that of an earlier batch with the same bytes.
+        is_new = common_step is None and not is_taken and not _is_renumbered(record)
+        is_missing = is_counted and (is_new or not digest_counts[record.batch_digest.hex()])
+        if is_counted and not is_missing:
+            digest_counts[record.batch_digest.hex()] -= 1
+        elif is_missing and is_taken and record.step < first_comparable_step:
+            is_missing = False
+            unknown_steps.append(record.step)
+        batches.append(PlannedBatch(record, is_missing))
+    if unknown_steps:
+        result.losses.append(
+            f"the job's log is trimmed to step {own_steps.start}, so it does not show whether it has the "
+            f"batches of the abandoned history's {describe_steps(unknown_steps)}"
+        )
+    return batches
+
+
+def _is_renumbered(record: BatchRecord) -> bool:
+    """Return whether the batch was first acknowledged with another producer."""
+    return record.producer == CARRIED_OVER_PRODUCER or record.producer.startswith("retrain-")
+
+
+def _get_last_sequences(client: ApiClient, batches: Sequence[PlannedBatch]) -> Counter[str]:
+    """The queued batches of version 0.1 have no producer."""
+    names = {record.producer for record, _ in fill_sequence_gaps(batches, {})} - {""}
+    return Counter({name: client.get_last_sequence(name) for name in names})
+
+
+def _assign_sequences(
+    client: ApiClient, other: StoppedJob, batches: Sequence[PlannedBatch]
+) -> list[PlannedBatch]:
+    """Keep each number that is free, and advance the producers over those that are not submitted."""
+    batches = fill_sequence_gaps(batches, other.get_last_batches())
+    last_sequences, assigned = _get_last_sequences(client, batches), []
+    carried_sequence = client.get_last_sequence(CARRIED_OVER_PRODUCER)
+    for record, is_submitted in batches:
+        if record.producer != CARRIED_OVER_PRODUCER and record.sequence > last_sequences[record.producer]:
+            assigned.append(PlannedBatch(record, is_submitted))
+        elif is_submitted:
+            carried_sequence += 1
+            renumbered = replace(record, producer=CARRIED_OVER_PRODUCER, sequence=carried_sequence)
+            assigned.append(PlannedBatch(renumbered, True))
+    return assigned
