@@ -1,0 +1,197 @@
+"""`log resubmit` and `history carry-over` on the data directories of random histories."""
+
+import contextlib
+import copy
+import random
+
+import pytest
+
+from livestage.client import resubmission
+from livestage.client.carry_over import carry_over_batches
+from livestage.client.stopped_job import StoppedJob
+from livestage.protocol.errors import CorruptDataError, InvalidInputError
+from livestage.protocol.records import ROLLBACK_PRODUCER
+from livestage.storage import log_format
+from livestage.storage.files import LocalFileSystem
+from livestage.storage.snapshot_check import SnapshotSummary
+from tests.client.job_model import STATE_DIGEST, JobModel
+
+SEED_COUNT = 150
+
+
+@pytest.fixture(autouse=True)
+def use_fast_files(monkeypatch):
+    """A snapshot is represented by its step."""
+    monkeypatch.setattr(log_format, "STEPS_PER_SEGMENT", 4)
+    monkeypatch.setattr(LocalFileSystem, "sync_file", lambda *_: None)
+    monkeypatch.setattr(LocalFileSystem, "sync_directory", lambda *_: None)
+    monkeypatch.setattr(resubmission, "verify_snapshot", lambda step: SnapshotSummary(step, [STATE_DIGEST]))
+
+
+def add_batches(job, numbers, producer="a", should_commit=True):
+    for number in numbers:
+        job.append_batch(b"%d" % number, producer)
+    if should_commit:
+        job.commit_queue()
+    return job
+
+
+def list_numbers(job):
+    job.commit_queue()
+    return [int(payload) for payload in job.states[-1]]
+
+
+def get_sequences(job):
+    return {name: record.sequence for name, record in job.producers.items() if name != ROLLBACK_PRODUCER}
+
+
+def list_ancestors(job):
+    steps = [job.head]
+    while steps[-1]:
+        rollback = job.commits[steps[-1] - 1].spec.rollback
+        steps.append(rollback.version if rollback else steps[-1] - 1)
+    return steps
+
+
+def resubmit_batches(successor, directories, step, is_loss_accepted=False):
+    plan = resubmission.plan_resubmission(StoppedJob(directories, 1), step, is_loss_accepted)
+    resubmission.submit_batches(successor, plan, lambda *_: None)
+    return plan
+
+
+def run_with_interruption(job, generator, command):
+    job.request_limit = generator.randrange(12)
+    with contextlib.suppress(InterruptedError):
+        command()
+    job.request_limit = None
+    return command()
+
+
+def flip_bit(path, pattern):
+    data = bytearray(path.read_bytes())
+    data[data.index(pattern)] ^= 1
+    path.write_bytes(data)
+
+
+def test_successor_reaches_the_state_that_its_predecessor_would_have(tmp_path):
+    for seed in range(SEED_COUNT):
+        generator, old, new = random.Random(seed), JobModel("old"), JobModel("new")
+        old.run_random_operations(generator, generator.randrange(80))
+        if generator.random() < 0.2 and old.head >= old.settings.last_skipped_step:
+            old.begin_rollback(0)
+        directories, step = [old.write_directory(tmp_path / str(seed))], generator.randint(0, old.head)
+        assert StoppedJob(directories, 1).find_gap() is None
+        if step not in list_ancestors(old):
+            with pytest.raises(InvalidInputError, match="which a rollback discarded"):
+                resubmit_batches(new, directories, step)
+            step = generator.choice(list_ancestors(old))
+        run_with_interruption(new, generator, lambda: resubmit_batches(new, directories, step))  # noqa: B023
+        old.commit_queue()
+        new.commit_queue()
+        assert old.states[step] + new.states[-1] == old.states[-1], seed
+        assert len(new.records) == len(new.states[-1]), seed
+        assert get_sequences(new) == get_sequences(old), seed
+        assert new.predecessor_sequences == {name: (last,) for name, last in get_sequences(old).items()}, seed
+
+
+def test_carry_over_adds_each_batch_that_only_abandoned_histories_trained_on(tmp_path):
+    for seed in range(SEED_COUNT):
+        generator, backup = random.Random(seed), JobModel("job")
+        backup.run_random_operations(generator, generator.randrange(50))
+        own, *others = (backup.fork_history(incarnation) for incarnation in range(2, generator.randint(4, 5)))
+        for other in others:
+            other.run_random_operations(generator, generator.randrange(50))
+        directories = [other.write_directory(tmp_path / f"{seed}-{i}") for i, other in enumerate(others)]
+        own.commit_queue()
+        for _ in range(generator.randrange(4)):
+            own.append_batch(generator.randbytes(8), generator.choice("abc"))
+            own.commit_step(generator.choice(["applied", "spike"]))
+        initial = copy.deepcopy(own)
+        result = run_with_interruption(own, generator, lambda: carry_over_batches(own, directories))  # noqa: B023
+        assert not result.losses and carry_over_batches(own, directories).batch_count == 0, seed
+        expected = set(initial.states[-1])
+        for other in others:
+            other.commit_queue()
+            # The running job's own decision to skip a batch stands.
+            expected |= set(other.states[-1]) - set(initial.payloads[backup.head :])
+            assert all(own.get_last_sequence(name) >= last for name, last in get_sequences(other).items()), (
+                seed
+            )
+        assert sorted(own.states[-1]) == sorted(expected), seed
+
+
+@pytest.mark.parametrize("is_own_log_trimmed", [False, True])
+def test_carry_over_submits_the_rest_of_a_trimmed_log_and_reports_the_loss(tmp_path, is_own_log_trimmed):
+    own = add_batches(JobModel("job"), range(1, 7))
+    other = add_batches(own.fork_history(2), [*range(7, 15), 6])
+    add_batches(other, [15], should_commit=False)
+    own.first_step, other.first_step = 5 if is_own_log_trimmed else 1, 13
+    directories = [other.write_directory(tmp_path / "other")]
+    for expected_count in (4, 0):
+        result = carry_over_batches(own, directories)
+        assert result.batch_count == expected_count
+        assert result.losses == ["the abandoned log is trimmed, and lacks the batches before step 13"]
+    assert list_numbers(own) == [*range(1, 7), 13, 14, 6, 15] and own.get_last_sequence("a") == 16
+
+
+def test_repeated_carry_over_submits_nothing_after_the_job_has_trimmed_its_batches(tmp_path):
+    own = add_batches(JobModel("job"), range(1, 4))
+    directories = [add_batches(own.fork_history(2), range(4, 8)).write_directory(tmp_path / "other")]
+    assert carry_over_batches(own, directories).batch_count == 4
+    add_batches(own, range(8, 20)).first_step = 17
+    result = carry_over_batches(own, directories)
+    assert result.batch_count == 0 and "does not show whether" in result.losses[0]
+
+
+@pytest.mark.parametrize("pattern", [b"data/commit/", b"data/batch/000000000005", b"data/batch/000000000007"])
+def test_damage_that_hides_queued_batches_is_refused(tmp_path, pattern):
+    own = add_batches(JobModel("job"), range(1, 3))
+    other = add_batches(add_batches(own.fork_history(2), range(3, 5)), range(5, 8), should_commit=False)
+    directory = other.write_directory(tmp_path / "other")
+    flip_bit(directory / "store-1.copy", pattern)
+    assert StoppedJob([directory], 1).find_gap() is not None
+    with pytest.raises(CorruptDataError, match="may lack queued batches"):
+        carry_over_batches(own, [directory])
+    assert carry_over_batches(own, [directory], is_loss_accepted=True).losses
+    assert list_numbers(own)[:4] == [1, 2, 3, 4]
+
+
+def test_carry_over_reads_the_log_of_a_directory_with_a_damaged_copy(tmp_path):
+    own = add_batches(JobModel("job"), range(1, 3))
+    directory = add_batches(own.fork_history(2), range(3, 6)).write_directory(tmp_path / "other")
+    flip_bit(directory / "store-1.copy", b"data/commit/")
+    assert not carry_over_batches(own, [directory]).losses
+    assert list_numbers(own) == [1, 2, 3, 4, 5]
+
+
+def test_accepted_loss_passes_on_the_batches_around_a_damaged_one(tmp_path):
+    old, new = add_batches(JobModel("old"), range(1, 4), should_commit=False), JobModel("new")
+    directory = old.write_directory(tmp_path / "old")
+    next(directory.glob("pending/000000000002-*")).write_bytes(b"torn")
+    with pytest.raises(CorruptDataError, match="--accept-loss"):
+        resubmit_batches(new, [directory], 0)
+    assert len(resubmit_batches(new, [directory], 0, is_loss_accepted=True).losses) == 1
+    assert list_numbers(new) == [1, 3] and new.get_last_sequence("a") == 3
+
+
+@pytest.mark.parametrize("has_copy", [True, False])
+def test_resubmission_refuses_directories_of_two_histories(tmp_path, has_copy):
+    backup = add_batches(JobModel("old"), range(1, 3))
+    first, second = (
+        add_batches(backup.fork_history(n), range(10 * n, 11 * n)).write_directory(tmp_path / str(n))
+        for n in (2, 3)
+    )
+    if not has_copy:
+        (first / "store-1.copy").unlink()
+    assert StoppedJob([backup.write_directory(tmp_path / "backup"), second], 1).head == 5
+    with pytest.raises(InvalidInputError, match="have different histories"):
+        StoppedJob([first, second], 1)
+
+
+@pytest.mark.parametrize(("early_producer", "has_gap"), [("a", False), ("early", True)])
+def test_trimmed_log_without_a_copy_must_account_for_every_step(tmp_path, early_producer, has_gap):
+    old = add_batches(add_batches(JobModel("old"), range(1, 3), early_producer), range(3, 10))
+    old.first_step = 5
+    directory = old.write_directory(tmp_path / "old")
+    (directory / "store-1.copy").unlink()
+    assert ("last sequence number is unknown" in (StoppedJob([directory], 1).find_gap() or "")) == has_gap
