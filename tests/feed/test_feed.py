@@ -678,6 +678,23 @@ def test_successor_receives_the_rows_that_its_predecessor_did_not_acknowledge(
         assert cluster.list_values() == list(range(1000, 1020))
 
 
+@pytest.mark.parametrize("rows_per_batch", [3, 6])
+def test_successor_whose_read_log_is_lost_regenerates_its_own_batches(tmp_path, fed_file, rows_per_batch):
+    path, cluster = fed_file
+    log_paths = [tmp_path / "successor" / "log.jsonl", tmp_path / "state" / "log.jsonl"]
+    options = {"rows_per_batch": rows_per_batch, "end_sequences": {log_paths[1]: 2}}
+    append_text(path, format_rows(10, 40))
+    # The predecessor has logged all rows, and submitted none of the new ones.
+    cluster.errors.append(CrashError())
+    with mock.patch.object(Submitter, "verify_last_batch"), pytest.raises(CrashError):
+        run_feed(tmp_path, FileSource(path.parent), cluster)
+    feed_source(FileSource(path.parent), cluster, log_paths, **options)
+    del cluster.batches[4:]
+    log_paths[0].unlink()
+    feed_source(FileSource(path.parent), cluster, log_paths, **options)
+    assert cluster.list_values() == list(range(1000, 1038))
+
+
 def test_successor_that_has_not_inherited_the_producer_yet_is_refused(tmp_path, fed_file):
     path, _ = fed_file
     log_paths = [tmp_path / "successor" / "log.jsonl", tmp_path / "state" / "log.jsonl"]

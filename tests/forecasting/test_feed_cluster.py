@@ -1,5 +1,6 @@
 """`livestage feed` and `livestage evaluate` against a running cluster."""
 
+import gc
 import itertools
 import os
 import re
@@ -7,16 +8,22 @@ import signal
 import subprocess
 import sys
 from pathlib import Path
+from unittest import mock
 
 import msgspec
 import numpy as np
 import pandas as pd
 import pytest
+from typer.testing import CliRunner
 
+from livestage.cli.feed import app as feed_app
+from livestage.client.client import Client
 from livestage.forecasting.jobs import create_forecaster_job
 from livestage.protocol.batches import decode_batch, encode_batch
 from livestage.protocol.config_files import load_config
 from livestage.protocol.digests import compute_secure_digest
+from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.inheritance import Inheritance
 from livestage.protocol.job import JobConfig
 from livestage.testbed.cluster import LocalCluster
 from tests.commands import ROOT, build_command, read_json, run_command
@@ -102,6 +109,40 @@ def test_successor_trains_on_exactly_the_rows_after_its_snapshot(tmp_path, job):
             load for _, batch in entries for load in decode_batch(bytes(batch))["counters"][:, 0].tolist()
         ]
     assert loads == list(range(64, 192))
+
+
+def test_successor_of_a_weights_only_export_continues_a_feed_with_steps(tmp_path, job, monkeypatch):
+    path, weights, full, later = (tmp_path / name for name in ("rows.csv", "weights", "full", "later"))
+    rows = "".join(f"{index},0,0,{index % 2}\n" for index in range(160))
+    path.write_text("load,drop_rate,temperature,alarm\n" + rows)
+    with LocalCluster(tmp_path / "old", job, 2 * job.stage_count) as cluster:
+        run_command("feed", path, "--steps", 2, "--wait", cluster=cluster)
+        cluster.client.export_snapshot(weights)
+        cluster.client.export_snapshot(full, full_state=True)
+        run_command("feed", path, "--steps", 3, "--wait", cluster=cluster)
+        cluster.client.export_snapshot(later, full_state=True)
+        directories = [cluster.get_data_directory(name) for name in cluster.coordinator_names]
+
+    successor = msgspec.structs.replace(job, initial_snapshot=str(weights))
+    with LocalCluster(tmp_path / "new", successor, 2 * job.stage_count) as cluster:
+        run_command("recover", cluster=cluster)
+        feed, resubmit = ("feed", path, "--steps", 5, "--wait"), ("log", "resubmit", *directories)
+        assert "log resubmit" in run_command(*feed, cluster=cluster, exit_code=1).stderr
+        result = run_command(*resubmit, "--after-snapshot", later, cluster=cluster, exit_code=1)
+        assert "--until-step 2 --full-state" in result.stderr
+        cluster.client.inherit_producers(Inheritance(("old",), (), {"steps-rows.csv": (3,)}))
+        assert "finish first" in run_command(*feed, cluster=cluster, exit_code=1).stderr
+        run_command(*resubmit, "--after-snapshot", full, cluster=cluster)
+        run_command(*feed, cluster=cluster)
+        entries = cluster.client.get_log_entries(1, cluster.client.get_status().tail)
+        assert [decode_batch(bytes(batch))["counters"][0, 0] for _, batch in entries] == [64, 96, 128]
+
+        # The record of a committed step can be trimmed.
+        trim_error = InvalidInputError("first_step is 3, but the log starts at step 257")
+        monkeypatch.setattr(Client, "wait_for_commit", mock.Mock(side_effect=trim_error))
+        monkeypatch.setattr(gc, "set_threshold", mock.Mock())
+        arguments = [*map(str, feed[1:]), "--config", str(cluster.client_config_path)]
+        assert CliRunner().invoke(feed_app, arguments).exit_code == 0
 
 
 def test_forecaster_trains_from_standard_input_and_its_export_is_evaluated(tmp_path):
