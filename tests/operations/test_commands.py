@@ -129,8 +129,11 @@ def test_trimmed_log_verifies_replays_and_reaches_an_empty_coordinator(tmp_path)
     (copy / "base.safetensors").rename(snapshot)
     assert "base.safetensors" in run_command("log", "verify", copy, exit_code=1).stdout
     snapshot.rename(copy / "base.safetensors")
-    (segment,) = copy.glob("*.segment")
+    assert LogReader.open_directory(copy).first_step == 257
+    segment = max(copy.glob("*.segment"))
     segment.write_bytes(segment.read_bytes()[:-1] + bytes([segment.read_bytes()[-1] ^ 1]))
+    assert f"step {head}" in run_command("log", "verify", copy, exit_code=1).stdout
+    segment.write_bytes(segment.read_bytes()[:-1])
     assert f"step {head}" in run_command("log", "verify", copy, exit_code=1).stdout
 
 

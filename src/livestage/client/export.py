@@ -14,11 +14,12 @@ from livestage.client.download_pool import DownloadPool, choose_process_count
 from livestage.client.errors import UnavailableError
 from livestage.client.peer import Peer
 from livestage.client.snapshot_sink import SnapshotSink
-from livestage.protocol.errors import InvalidInputError, LivestageError
+from livestage.protocol.errors import CorruptDataError, InvalidInputError, LivestageError
 from livestage.protocol.job import JobManifest
 from livestage.protocol.nodes import TlsConfig
 from livestage.protocol.snapshots import ExportSources
 from livestage.storage.files import LocalFileSystem, lock_directory, publish_file
+from livestage.storage.snapshot_check import verify_snapshot
 from livestage.transfer.export import DEFAULT_PROGRESS_TIMEOUT_S, Exporter, ExportPhase, rank_export_sources
 
 ProgressCallback = Callable[[int, int], None]
@@ -104,14 +105,16 @@ def export_with_retention(
     timeout_s: float = DEFAULT_PROGRESS_TIMEOUT_S,
     on_progress: ProgressCallback | None = None,
 ) -> tuple[int, Path]:
-    """Add a full-state snapshot to `output_directory`, then delete all but this job's newest `keep_count`.
+    """Add a full-state snapshot to `output_directory`, and delete those older than the newest `keep_count`.
 
-    Return the step and the file. A head that already has its file is not exported again.
+    Return the step and the file. Only files that match the log count, so neither a damaged one nor one of
+    an abandoned history displaces another. A head that already has such a file is not exported again.
     """
     if keep_count < 1:
         raise InvalidInputError(f"keep_count = {keep_count}: expected at least 1")
+    manifest = client.get_manifest()
     # The job's id is in the name, so that retention never deletes the snapshots of another job.
-    prefix = re.sub(r"[^A-Za-z0-9_-]", "_", client.get_manifest().job_id)
+    prefix = re.sub(r"[^A-Za-z0-9_-]", "_", manifest.job_id)
     file_system = LocalFileSystem(output_directory)
 
     def get_path(step: int) -> Path:
@@ -122,17 +125,38 @@ def export_with_retention(
         for abandoned in output_directory.glob(f".{partial_path.name}.*"):
             abandoned.unlink()
         step = client.get_status().head
-        if not get_path(step).exists():
+        if not _is_job_snapshot(client, manifest, get_path(step), step):
             step = export_snapshot(
                 client, partial_path, full_state=True, timeout_s=timeout_s, on_progress=on_progress
             )
+            if not _is_job_snapshot(client, manifest, partial_path, step):
+                raise CorruptDataError(f"{partial_path} differs from the commit record of step {step}")
             publish_file(file_system, partial_path.name, get_path(step).name)
-        for expired in sorted(output_directory.glob(f"{prefix}-step-{'[0-9]' * 10}.safetensors"))[
-            :-keep_count
-        ]:
-            if expired != get_path(step):
-                expired.unlink()
+        paths = output_directory.glob(f"{prefix}-step-{'[0-9]' * 10}.safetensors")
+        older_steps = sorted(item for path in paths if (item := int(path.stem[-10:])) < step)
+        missing_count = keep_count - 1
+        while 0 < missing_count < len(older_steps):
+            older_step = older_steps.pop()
+            missing_count -= _is_job_snapshot(client, manifest, get_path(older_step), older_step)
+        for expired_step in older_steps if missing_count == 0 else ():
+            get_path(expired_step).unlink()
     return step, get_path(step)
+
+
+def _is_job_snapshot(client: ApiClient, manifest: JobManifest, path: Path, step: int) -> bool:
+    """Return whether `path` is intact and, unless the log has lost `step` to a trim, has its digests."""
+    try:
+        summary = verify_snapshot(path)
+    except (OSError, LivestageError):
+        return False
+    if step == 0:
+        return summary == (0, [stage.initial_digest for stage in manifest.stages])
+    try:
+        return summary == (step, _ApiCluster(client).get_state_digests(step))
+    except InvalidInputError:
+        if step >= client.get_log_info().first_step:
+            raise
+        return summary.step == step
 
 
 class _ExportDriver:

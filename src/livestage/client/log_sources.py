@@ -1,14 +1,15 @@
 """One view of a log directory and of a coordinator's log, and their verification."""
 
+import contextlib
 import tempfile
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from msgspec import Struct
 
 from livestage.client.client import Client
-from livestage.client.log_transfer import download_base_snapshot
+from livestage.client.log_transfer import download_base_snapshot, download_coordinator_initial_snapshot
 from livestage.client.stopped_job import find_missing_witness
 from livestage.coordinator.log.replica import ARCHIVED_BATCH_SLACK
 from livestage.coordinator.schema import StoredState
@@ -16,6 +17,7 @@ from livestage.protocol.errors import CorruptDataError, LivestageError
 from livestage.protocol.job import JobManifest
 from livestage.protocol.records import CommitRecord
 from livestage.storage.files import LocalFileSystem
+from livestage.storage.initial_snapshot import check_initial_snapshot
 from livestage.storage.log import (
     BASE_SNAPSHOT_FILE,
     LOG_DIRECTORY,
@@ -24,8 +26,9 @@ from livestage.storage.log import (
     LogReader,
     compute_genesis_hash,
 )
-from livestage.storage.log_format import check_batch
+from livestage.storage.log_format import MANIFEST_FILE, check_batch
 from livestage.storage.snapshot_check import check_snapshot, read_snapshot_step
+from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE
 from livestage.storage.store_copy_file import CopyContents, read_store_copy
 
 
@@ -41,6 +44,9 @@ class LogSource(Protocol):
     def iterate_entries(self, steps: range) -> Iterator[LogEntry]: ...
 
     def get_base_snapshot(self, scratch_directory: Path) -> Path | None: ...
+
+    def check_initial_snapshot(self) -> bytes:
+        """Raise unless the log has the job's `initial_snapshot`. Return its checksum."""
 
     def find_required_step(self) -> int:
         """Return the step that the log must reach. Raise if the job's acknowledged data may be missing."""
@@ -66,6 +72,9 @@ class DirectoryLog:
 
     def get_base_snapshot(self, scratch_directory: Path) -> Path | None:
         return self._directory / BASE_SNAPSHOT_FILE if self._reader.has_base_snapshot else None
+
+    def check_initial_snapshot(self) -> bytes:
+        return check_initial_snapshot(self._directory / INITIAL_SNAPSHOT_FILE, self._reader.manifest)
 
     def find_required_step(self) -> int:
         """Only a coordinator's data directory has evidence. Its newest commits can still be pending."""
@@ -110,12 +119,36 @@ class ClusterLog:
         download_base_snapshot(self._client, scratch_directory / BASE_SNAPSHOT_FILE, self._coordinator)
         return scratch_directory / BASE_SNAPSHOT_FILE
 
+    def check_initial_snapshot(self) -> bytes:
+        with tempfile.TemporaryDirectory(prefix="livestage-verify-") as scratch_directory:
+            path = Path(scratch_directory) / INITIAL_SNAPSHOT_FILE
+            return download_coordinator_initial_snapshot(
+                self._client, self.get_manifest(), path, self._coordinator
+            )
+
     def find_required_step(self) -> int:
         """No coordinator leads while acknowledged data is missing, and the error then says so."""
         status = self._client.get_status()
         if status.store_problem is not None:
             raise CorruptDataError(status.store_problem)
         return status.head
+
+
+def iterate_cluster_logs(client: Client) -> Iterator[ClusterLog]:
+    """Yield the log of each current coordinator. Any answer of a leader can change the client's list."""
+    with contextlib.suppress(LivestageError):  # The verification of each log reports it.
+        client.get_status()
+    visited: set[str] = set()
+    while names := [item.name for item in client.config.coordinators if item.name not in visited]:
+        visited.add(names[0])
+        yield ClusterLog(client, names[0])
+
+
+class _VerifiedLog(NamedTuple):
+    source: LogSource
+    steps: range
+    manifest: JobManifest
+    initial_checksum: bytes | None
 
 
 class VerificationResult(Struct):
@@ -127,11 +160,11 @@ class VerificationResult(Struct):
 
 
 def verify_sources(
-    sources: Sequence[LogSource], on_progress: Callable[[int, int], None]
+    sources: Iterable[LogSource], on_progress: Callable[[int, int], None]
 ) -> list[VerificationResult]:
-    """Verify each log, and that it agrees with the earlier ones on their last common step."""
+    """Verify each log, and that it agrees with the earlier ones."""
     results = []
-    verified: list[tuple[LogSource, range]] = []
+    verified: list[_VerifiedLog] = []
     for source in sources:
         results.append(result := VerificationResult(source.name))
         try:
@@ -142,16 +175,29 @@ def verify_sources(
                 result.last_step = entry.record.step
                 on_progress(result.last_step - steps.start + 1, len(steps))
             _check_base_snapshot(source, steps)
-            for other, other_steps in verified:
-                step = min(steps.stop, other_steps.stop) - 1
-                if step in steps and step in other_steps:
-                    hashes = {log.read_record(step).compute_hash() for log in (source, other)}
-                    if len(hashes) > 1:
-                        raise LogDamageError(step, f"the record differs from that of {other.name}")
-            verified.append((source, steps))
+            manifest = source.get_manifest()
+            needs_initial_snapshot = steps.start == 1 and manifest.config.initial_snapshot is not None
+            checksum = source.check_initial_snapshot() if needs_initial_snapshot else None
+            log = _VerifiedLog(source, steps, manifest, checksum)
+            for other in verified:
+                _compare_logs(log, other)
+            verified.append(log)
         except LivestageError as error:
             result.problem = str(error)
     return results
+
+
+def _compare_logs(log: _VerifiedLog, other: _VerifiedLog) -> None:
+    """The hash of the last common step covers all earlier ones."""
+    step = min(log.steps.stop, other.steps.stop) - 1
+    if step in log.steps and step in other.steps:
+        hashes = {item.source.read_record(step).compute_hash() for item in (log, other)}
+        if len(hashes) > 1:
+            raise LogDamageError(step, f"the record differs from that of {other.source.name}")
+    if log.manifest != other.manifest:
+        raise CorruptDataError(f"{MANIFEST_FILE} differs from that of {other.source.name}")
+    if len({log.initial_checksum, other.initial_checksum} - {None}) > 1:
+        raise CorruptDataError(f"{INITIAL_SNAPSHOT_FILE} differs from that of {other.source.name}")
 
 
 def _iterate_checked_entries(source: LogSource, steps: range) -> Iterator[LogEntry]:

@@ -5,24 +5,32 @@ import secrets
 import shutil
 import time
 from collections.abc import Callable, Iterator
+from functools import partial
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 from urllib3 import BaseHTTPResponse
 
 from livestage.client.api_client import ApiClient
-from livestage.client.errors import UnavailableError
+from livestage.client.errors import AccessDeniedError, UnavailableError
 from livestage.client.session import compute_deadline
 from livestage.protocol.api import LogInfo
-from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.errors import CorruptDataError, InvalidInputError, LivestageError
+from livestage.protocol.job import JobManifest
+from livestage.protocol.manifest_file import encode_manifest
 from livestage.protocol.text import format_names
-from livestage.storage.files import LocalFileSystem, open_private_file
+from livestage.storage.files import LocalFileSystem, open_private_file, write_file_atomically
+from livestage.storage.initial_snapshot import check_initial_snapshot, has_initial_snapshot_digest
 from livestage.storage.log import BASE_SNAPSHOT_FILE, LogEntry, LogReader, LogWriter
-from livestage.storage.log_format import get_segment_start
+from livestage.storage.log_format import MANIFEST_FILE
 from livestage.storage.snapshot_check import check_snapshot, read_snapshot_step
 from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE
 
+T = TypeVar("T")
+
 POLL_INTERVAL_S = 0.2
+PEER_TIMEOUT_S = 2.0
 MIN_VERIFICATION_BYTES_PER_S = 20e6
 """Sets how long the client waits while a coordinator checks or copies a snapshot."""
 
@@ -30,27 +38,80 @@ MIN_VERIFICATION_BYTES_PER_S = 20e6
 def copy_log(
     client: ApiClient, output_directory: Path, on_progress: Callable[[int, int], None] | None
 ) -> int:
-    """Write the log up to the head into a new directory, which appears only when it is complete."""
+    """Write every step of the log into a new directory, which appears once it is complete and checked."""
     if output_directory.exists() and (not output_directory.is_dir() or any(output_directory.iterdir())):
         raise InvalidInputError(f"output_directory = {str(output_directory)!r}: it exists and is not empty")
     manifest, info = client.get_manifest(), client.get_log_info()
     head = max(info.head, client.get_status().head)
+    _compare_manifests(client, manifest)
     with _create_directory_atomically(output_directory.resolve()) as directory:
         file_system = LocalFileSystem(directory)
         writer = LogWriter(file_system, manifest, "")
+        writer.discard_prefix(info.first_step)
+        append_entries(client, writer, head, on_progress)  # First, since a trim deletes the oldest steps.
         if info.first_step > 1:
-            base_step = download_base_snapshot(client, directory / BASE_SNAPSHOT_FILE)
+
+            def download_base(coordinator: str) -> None:
+                base_step = download_base_snapshot(client, directory / BASE_SNAPSHOT_FILE, coordinator)
+                if client.get_commit_record(base_step) is not None:
+                    append_entries(client, writer, base_step, on_progress)
+                check_snapshot(
+                    directory / BASE_SNAPSHOT_FILE, LogReader(file_system, "").read_record(base_step)
+                )
+
+            _try_coordinators(client, download_base)
             file_system.sync_file(BASE_SNAPSHOT_FILE)
-            head = max(head, base_step)
-            writer.discard_prefix(get_segment_start(base_step))
         elif manifest.config.initial_snapshot is not None:
-            download_initial_snapshot(client, directory / INITIAL_SNAPSHOT_FILE)
+            checksum = download_initial_snapshot(client, directory / INITIAL_SNAPSHOT_FILE)
             file_system.sync_file(INITIAL_SNAPSHOT_FILE)
-        append_entries(client, writer, head, on_progress)
-        if info.first_step > 1:
-            check_snapshot(directory / BASE_SNAPSHOT_FILE, LogReader(file_system, "").read_record(base_step))
-        file_system.sync_directory("")
-    return head
+            if not has_initial_snapshot_digest(manifest):
+                _compare_initial_snapshots(
+                    client, manifest, checksum, directory / f"{INITIAL_SNAPSHOT_FILE}.peer"
+                )
+        write_file_atomically(file_system, MANIFEST_FILE, [encode_manifest(manifest, writer.last_step)])
+    return writer.last_step
+
+
+def _list_live_coordinators(client: ApiClient) -> list[str]:
+    """The leader is first."""
+    status = client.get_status()
+    names = [item.name for item in status.coordinators if item.is_live]
+    return sorted(names, key=lambda name: name != status.leader)
+
+
+def _try_coordinators(client: ApiClient, download: Callable[[str], T]) -> T:
+    """Return the first result of `download`, which checks the file of the coordinator that it receives."""
+    problems = []
+    for name in _list_live_coordinators(client):
+        try:
+            return download(name)
+        except AccessDeniedError:
+            raise
+        except LivestageError as error:
+            problems.append(f"{name}: {error}")
+    raise LivestageError(f"no live coordinator sent an intact snapshot. {'. '.join(problems)}")
+
+
+def _compare_manifests(client: ApiClient, manifest: JobManifest) -> None:
+    """The manifest of a job that an earlier release started has no checksum."""
+    for name in _list_live_coordinators(client):
+        with contextlib.suppress(UnavailableError):
+            other = client.session.send_request(
+                "GET",
+                "/v1/manifest",
+                lambda response: msgspec.json.decode(response.read(), type=JobManifest),
+                deadline=compute_deadline(PEER_TIMEOUT_S),
+                coordinator=name,
+            )
+            if other != manifest:
+                raise CorruptDataError(f"the {MANIFEST_FILE} of {name} differs from the leader's")
+
+
+def _compare_initial_snapshots(client: ApiClient, manifest: JobManifest, checksum: bytes, path: Path) -> None:
+    for name in _list_live_coordinators(client):
+        if download_coordinator_initial_snapshot(client, manifest, path, name) != checksum:
+            raise CorruptDataError(f"the {INITIAL_SNAPSHOT_FILE} of {name} differs from the leader's")
+        path.unlink()
 
 
 def append_entries(
@@ -121,9 +182,18 @@ def download_automatic_snapshot(client: ApiClient, path: Path, coordinator: str,
     _download_file(client, f"/v1/log/snapshot?step={step}", path, coordinator)
 
 
-def download_initial_snapshot(client: ApiClient, path: Path) -> None:
-    """Write the leader's copy of the job's `initial_snapshot` to `path`."""
-    _download_file(client, "/v1/log/initial", path, None)
+def download_initial_snapshot(client: ApiClient, path: Path) -> bytes:
+    """Write an intact copy of the job's `initial_snapshot` to `path`, and return its checksum."""
+    manifest = client.get_manifest()
+    return _try_coordinators(client, partial(download_coordinator_initial_snapshot, client, manifest, path))
+
+
+def download_coordinator_initial_snapshot(
+    client: ApiClient, manifest: JobManifest, path: Path, coordinator: str | None
+) -> bytes:
+    """Like `download_initial_snapshot`, but raise if the copy of `coordinator` is damaged."""
+    _download_file(client, "/v1/log/initial", path, coordinator)
+    return check_initial_snapshot(path, manifest)
 
 
 def _download_file(client: ApiClient, route: str, path: Path, coordinator: str | None) -> None:

@@ -44,7 +44,10 @@ def build_manifest(config: JobConfig, on_stage: Callable[[int], None] | None = N
     `on_stage` once for each.
     """
     activate_profile(get_core_count())
+    snapshot_checksum: bytes | msgspec.UnsetType = msgspec.UNSET
     if config.initial_snapshot is not None:
+        with SnapshotReader(Path(config.initial_snapshot)) as reader:
+            snapshot_checksum = reader.compute_checksum()
         config = msgspec.structs.replace(
             config, initial_snapshot=str(Path(config.initial_snapshot).absolute())
         )
@@ -78,6 +81,7 @@ def build_manifest(config: JobConfig, on_stage: Callable[[int], None] | None = N
         microbatch_count=trial.microbatch_count,
         single_microbatch_reason=reason,
         initial_snapshot_digests=trial.snapshot_digests or msgspec.UNSET,
+        initial_snapshot_checksum=snapshot_checksum,
         initial_snapshot_step=_read_weights_export_step(config),
     )
 
@@ -112,6 +116,7 @@ def build_revised_manifest(
         config=config,
         stages=current.stages,
         initial_snapshot_digests=current.initial_snapshot_digests,
+        initial_snapshot_checksum=current.initial_snapshot_checksum,
         initial_snapshot_step=current.initial_snapshot_step,
         revision=(current.revision or 0) + 1,
     )

@@ -2,10 +2,8 @@
 
 import asyncio
 import contextlib
-import filecmp
 import gc
 import logging
-import shutil
 import signal
 import sys
 from collections.abc import Sequence
@@ -17,6 +15,7 @@ from msgspec import Struct
 
 from livestage.coordinator.api.server import serve_api
 from livestage.coordinator.machine import Coordinator
+from livestage.coordinator.snapshots.initial import InitialSnapshot
 from livestage.coordinator.stores import open_store
 from livestage.protocol.config_files import load_manifest
 from livestage.protocol.digests import compute_marker_checksum
@@ -25,15 +24,11 @@ from livestage.protocol.errors import InvalidInputError, InvariantError
 from livestage.protocol.job import JobManifest
 from livestage.protocol.nodes import CoordinatorConfig, CoordinatorEndpoint
 from livestage.storage.files import (
-    TEMPORARY_SUFFIX,
     LocalFileSystem,
     lock_directory,
-    publish_file,
     write_file_atomically,
 )
-from livestage.storage.log import LOG_DIRECTORY
 from livestage.storage.snapshot_check import verify_snapshot
-from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE
 from livestage.transport.environment import AsyncioEnvironment, run_event_loop
 from livestage.transport.event_log import abort_process
 
@@ -75,7 +70,7 @@ def run_coordinator(config: CoordinatorConfig) -> int:
     with lock_directory(Path(config.data_directory)):
         damage = _claim_data_directory(file_system, config, manifest.job_id)
         if manifest.config.initial_snapshot is not None:
-            _add_initial_snapshot(file_system, config)
+            InitialSnapshot(config, manifest).add_to_log()
         gc.freeze()
         gc.set_threshold(_COLLECTION_THRESHOLD)
         run_event_loop(_serve(config, endpoint, manifest, file_system, damage))
@@ -104,22 +99,6 @@ def _claim_data_directory(file_system: FileSystem, config: CoordinatorConfig, jo
     owner = _Owner(OWNER_FORMAT_VERSION, job_id, compute_marker_checksum(OWNER_FORMAT_VERSION, job_id))
     write_file_atomically(file_system, OWNER_FILE, [msgspec.json.encode(owner)])
     return damage
-
-
-def _add_initial_snapshot(file_system: FileSystem, config: CoordinatorConfig) -> None:
-    """Make the log self-contained, with the file that `livestage init` put beside the manifest."""
-    source = Path(config.manifest).with_name(INITIAL_SNAPSHOT_FILE)
-    path = f"{LOG_DIRECTORY}/{INITIAL_SNAPSHOT_FILE}"
-    target = Path(config.data_directory) / path
-    if not source.is_file():
-        raise InvalidInputError(
-            f"the job has an initial_snapshot, but {source} is missing: copy the whole node directory"
-        )
-    if not (target.is_file() and filecmp.cmp(source, target)):
-        file_system.create_directory(LOG_DIRECTORY)
-        shutil.copy2(source, f"{target}{TEMPORARY_SUFFIX}")
-        Path(f"{target}{TEMPORARY_SUFFIX}").chmod(0o600)
-        publish_file(file_system, path + TEMPORARY_SUFFIX, path)
 
 
 class _EventLogHandler(logging.Handler):

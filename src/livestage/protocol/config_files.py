@@ -14,6 +14,7 @@ from msgspec import Struct
 
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import MANIFEST_FORMAT_VERSION, JobConfig, JobManifest
+from livestage.protocol.manifest_file import check_manifest_checksum, encode_manifest
 from livestage.protocol.nodes import NodeConfig, StoreConfig, TlsConfig
 
 T = TypeVar("T")
@@ -47,7 +48,7 @@ def save_config(path: Path | str, value: object) -> None:
 
 
 def load_manifest(path: Path | str) -> JobManifest:
-    """Read a manifest, and refuse one of another format version."""
+    """Read a manifest, and refuse one that is damaged or of another format version."""
     document = _parse_file(Path(path), "JSON", msgspec.json.decode)
     version = document.get("format_version") if isinstance(document, dict) else None
     if version != MANIFEST_FORMAT_VERSION:
@@ -55,11 +56,12 @@ def load_manifest(path: Path | str) -> JobManifest:
             f"{path}: format_version = {format_value(version)}: "
             f"this release reads manifests of version {MANIFEST_FORMAT_VERSION}"
         )
+    check_manifest_checksum(document, str(path))
     return convert_document(document, JobManifest, str(path))
 
 
 def save_manifest(path: Path | str, manifest: JobManifest) -> None:
-    replace_file(Path(path), msgspec.json.format(msgspec.json.encode(manifest)) + b"\n")
+    replace_file(Path(path), encode_manifest(manifest) + b"\n")
 
 
 def replace_file(path: Path, content: bytes, mode: int = 0o666) -> None:

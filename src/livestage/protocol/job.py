@@ -147,6 +147,8 @@ class JobManifest(Struct, frozen=True, kw_only=True):
     """The state digests of a full-state `initial_snapshot`. New hyperparameters give version 0 other ones."""
     initial_snapshot_step: int | UnsetType = UNSET
     """Set if `initial_snapshot` is a weights-only export of another job."""
+    initial_snapshot_checksum: bytes | UnsetType = UNSET
+    """`SnapshotReader.compute_checksum` of `initial_snapshot`. Earlier releases wrote none."""
     revision: int | UnsetType = UNSET
     """Set by `revisions.apply_revision`. The stored manifest is always the initial one."""
     legacy_revision: LegacyRevision | UnsetType = UNSET

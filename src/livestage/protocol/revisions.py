@@ -15,7 +15,13 @@ from livestage.protocol.job import JobManifest, LegacyRevision
 from livestage.protocol.records import Revision
 
 MAX_PATCH_LENGTH = 8192
-_FIXED_MANIFEST_FIELDS = ("format_version", "job_id", "stages", "initial_snapshot_digests")
+_FIXED_MANIFEST_FIELDS = (
+    "format_version",
+    "job_id",
+    "stages",
+    "initial_snapshot_digests",
+    "initial_snapshot_checksum",
+)
 FIXED_JOB_KEYS = (
     "stage_count",
     "seed",

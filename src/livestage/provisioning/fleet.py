@@ -14,7 +14,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from livestage.protocol.config_files import load_config, load_manifest, save_config, save_manifest
-from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.job import JobManifest
 from livestage.protocol.nodes import ClientConfig, CoordinatorConfig, StoreConfig, WorkerConfig
 from livestage.provisioning.credentials import (
@@ -33,6 +33,7 @@ from livestage.provisioning.fleet_config import (
     validate_fleet,
 )
 from livestage.storage.files import LocalFileSystem, lock_directory, sync_paths
+from livestage.storage.initial_snapshot import check_initial_snapshot, has_initial_snapshot_digest
 from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE, SnapshotReader
 from livestage.transport.certificates import CertificateAuthority, get_tls_paths
 
@@ -93,10 +94,10 @@ def create_fleet(directory: Path, manifest: JobManifest, fleet: FleetConfig) -> 
     authorities = {
         name: CertificateAuthority.create(directory / name) for name in list_authority_names(fleet)
     }
-    writer = _NodeWriter(directory, manifest, fleet)
+    writer, initial_snapshot = _NodeWriter(directory, manifest, fleet), manifest.config.initial_snapshot
     save_manifest(directory / MANIFEST_NAME, manifest)
     for coordinator in fleet.coordinators:
-        writer.write_coordinator(coordinator)
+        writer.write_coordinator(coordinator, None if initial_snapshot is None else Path(initial_snapshot))
     for worker in fleet.workers:
         writer.write_worker(worker)
     for name in fleet.operators:
@@ -135,11 +136,13 @@ def update_fleet(directory: Path, fleet: FleetConfig, reissued_names: Sequence[s
     credentials = list_credentials(directory, fleet)
     if unknown_names := set(reissued_names) - {credential.name for credential in credentials}:
         raise InvalidInputError(f"reissue = {sorted(unknown_names)}: not a node or operator of the fleet")
-    writer = _NodeWriter(directory, load_manifest(directory / MANIFEST_NAME), fleet)
+    manifest = load_manifest(directory / MANIFEST_NAME)
+    writer = _NodeWriter(directory, manifest, fleet)
     unchanged_workers = set(previous.workers) if fleet.worker_defaults == previous.worker_defaults else set()
     names = {worker.name for worker in fleet.workers if worker not in unchanged_workers}
     names |= set(fleet.operators) - set(previous.operators)
     added_coordinators = [item for item in fleet.coordinators if item not in previous.coordinators]
+    initial_snapshot = _find_initial_snapshot(directory, manifest) if added_coordinators else None
     reissued_names = [*reissued_names, *(item.name for item in added_coordinators)]  # They name the host.
     names.update(reissued_names)
     credentials = [credential for credential in credentials if credential.name in names]
@@ -152,7 +155,7 @@ def update_fleet(directory: Path, fleet: FleetConfig, reissued_names: Sequence[s
             else:
                 credential.update_files(authority)
         for coordinator in added_coordinators:
-            writer.write_coordinator(coordinator, is_added=True)
+            writer.write_coordinator(coordinator, initial_snapshot, is_added=True)
         for worker in fleet.workers:
             if worker.name in names:
                 writer.write_worker(worker)
@@ -163,6 +166,33 @@ def update_fleet(directory: Path, fleet: FleetConfig, reissued_names: Sequence[s
             write_worker_list(_get_paths(directory, fleet), worker_names)
         _publish_fleet(directory, fleet, [credential.directory for credential in credentials])
     return list(dict.fromkeys(credential.name for credential in credentials))
+
+
+def _find_initial_snapshot(directory: Path, manifest: JobManifest) -> Path | None:
+    """Return an intact copy of the job's `initial_snapshot`. Another file can have taken its path."""
+    if manifest.config.initial_snapshot is None:
+        return None
+    paths = sorted(directory.glob(f"nodes/*/{INITIAL_SNAPSHOT_FILE}"))
+    if has_initial_snapshot_digest(manifest):
+        paths.append(Path(manifest.config.initial_snapshot))
+    problems: list[str] = []
+    paths_by_checksum: dict[bytes, Path] = {}
+    for path in paths:
+        try:
+            paths_by_checksum[check_initial_snapshot(path, manifest)] = path
+        except LivestageError as error:
+            problems.append(f". {error}")
+        if paths_by_checksum and has_initial_snapshot_digest(manifest):
+            break
+    if len(paths_by_checksum) > 1:
+        names = list(map(str, paths_by_checksum.values()))
+        raise InvalidInputError(f"the initial snapshots {names} differ: delete the damaged one")
+    if not paths_by_checksum:
+        raise InvalidInputError(
+            f"a new coordinator needs the job's initial_snapshot: copy {INITIAL_SNAPSHOT_FILE} from a "
+            f"coordinator's node directory into {directory / 'nodes'}/NAME/{''.join(problems)}"
+        )
+    return next(iter(paths_by_checksum.values()))
 
 
 def write_worker_list(fleet: Fleet, worker_names: Sequence[str]) -> None:
@@ -266,12 +296,15 @@ class _NodeWriter:
         )
         save_config(directory / "worker.toml", config)
 
-    def write_coordinator(self, coordinator: FleetCoordinator, is_added: bool = False) -> None:
+    def write_coordinator(
+        self, coordinator: FleetCoordinator, initial_snapshot: Path | None, is_added: bool = False
+    ) -> None:
         name = coordinator.name
         directory = self._create_node_directory(name)
-        if (initial_snapshot := self._manifest.config.initial_snapshot) is not None:
-            with SnapshotReader(Path(initial_snapshot)) as reader:
+        if initial_snapshot is not None and initial_snapshot != directory / INITIAL_SNAPSHOT_FILE:
+            with SnapshotReader(initial_snapshot) as reader:
                 reader.copy_to_file(directory / INITIAL_SNAPSHOT_FILE)  # Replay needs it.
+            check_initial_snapshot(directory / INITIAL_SNAPSHOT_FILE, self._manifest)
         if self._fleet.has_own_etcd:
             members, data_directory = self._fleet.coordinators, f"{self._get_data_directory(name)}-etcd"
             store = write_etcd_config(directory, coordinator, members, self._manifest.job_id, data_directory)

@@ -82,15 +82,19 @@ def open_private_file(path: Path) -> BinaryIO:
     return open(path, "wb", opener=lambda name, flags: os.open(name, flags, 0o600))
 
 
+class DirectoryLockedError(InvalidInputError):
+    """Another process has the lock of a directory."""
+
+
 @contextlib.contextmanager
 def lock_directory(directory: Path) -> Iterator[None]:
-    """Exclude other processes from `directory`. Raises `InvalidInputError` if one has it."""
+    """Exclude other processes from `directory`. Raises `DirectoryLockedError` if one has it."""
     descriptor = os.open(directory, os.O_RDONLY)
     try:
         try:
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
-            raise InvalidInputError(f"{directory} is in use by another livestage process") from None
+            raise DirectoryLockedError(f"{directory} is in use by another livestage process") from None
         yield
     finally:
         os.close(descriptor)

@@ -8,7 +8,7 @@ import contextlib
 import posixpath
 import re
 import struct
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 from msgspec import Struct
@@ -21,6 +21,8 @@ from livestage.protocol.digests import (
     compute_secure_digest,
 )
 from livestage.protocol.errors import CorruptDataError, InvalidInputError
+from livestage.protocol.job import MANIFEST_FORMAT_VERSION, JobManifest
+from livestage.protocol.manifest_file import CHECKSUM_KEY, COPIED_STEP_KEY, check_manifest_checksum
 from livestage.protocol.records import CommitRecord
 
 LOG_FORMAT_VERSION = 1
@@ -45,6 +47,17 @@ class LogDamageError(CorruptDataError):
     def __init__(self, step: int, problem: str) -> None:
         super().__init__(f"log entry of step {step} in {get_segment_path('', step)}: {problem}")
         self.step = step
+
+
+class UnreadableEntryError(LogDamageError, OSError):
+    """A read failed with EIO. Rewriting the entry repairs a bad sector, but its bytes may still be intact."""
+
+
+class ManifestFile(NamedTuple):
+    manifest: JobManifest
+    has_checksum: bool
+    copied_step: int
+    """The step that a copy of the log must reach, or 0."""
 
 
 class LogEntry(NamedTuple):
@@ -73,6 +86,22 @@ class EntryHeader(NamedTuple):
 def compute_genesis_hash(job_id: str) -> bytes:
     """Return the `previous_hash` of step 1."""
     return compute_secure_digest(job_id.encode())
+
+
+def decode_manifest_file(data: Buffer) -> ManifestFile:
+    try:
+        document = msgspec.json.decode(data, type=dict[str, Any])
+        manifest = msgspec.convert(document, JobManifest)
+        copied_step = msgspec.convert(document.get(COPIED_STEP_KEY, 0), int)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise InvalidInputError(f"the log's {MANIFEST_FILE} is unreadable: {error}") from error
+    if manifest.format_version != MANIFEST_FORMAT_VERSION:
+        raise InvalidInputError(
+            f"the log's manifest has format_version {manifest.format_version}, "
+            f"expected {MANIFEST_FORMAT_VERSION}"
+        )
+    check_manifest_checksum(document, f"the log's {MANIFEST_FILE}")
+    return ManifestFile(manifest, CHECKSUM_KEY in document, copied_step)
 
 
 def create_trim_marker(first_step: int) -> TrimMarker:

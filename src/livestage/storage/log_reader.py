@@ -4,11 +4,8 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Self
 
-import msgspec
-
 from livestage.protocol.environment import FileSystem
 from livestage.protocol.errors import InvalidInputError
-from livestage.protocol.job import MANIFEST_FORMAT_VERSION, JobManifest
 from livestage.protocol.records import CommitRecord
 from livestage.storage import log_format
 from livestage.storage.files import LocalFileSystem
@@ -20,25 +17,21 @@ class LogReader:
     """The steps `first_step` to `last_step` that a log had when it was opened. For one thread.
 
     An entry that is cut short by the end of the last segment is an append in progress, and is not part
-    of the log. Any other fault raises `LogDamageError` when its step is read.
+    of the log, unless the log is a copy that had it. Any other fault raises `LogDamageError` when its
+    step is read.
     """
 
     def __init__(self, file_system: FileSystem, directory: str = log_format.LOG_DIRECTORY) -> None:
         prefix = f"{directory}/" if directory else ""
         try:
             data = file_system.read(prefix + log_format.MANIFEST_FILE)
-            self.manifest = msgspec.json.decode(data, type=JobManifest)
-        except (OSError, msgspec.DecodeError, UnicodeDecodeError) as error:
+        except OSError as error:
             raise InvalidInputError(f"the log's {log_format.MANIFEST_FILE} is unreadable: {error}") from error
-        if self.manifest.format_version != MANIFEST_FORMAT_VERSION:
-            raise InvalidInputError(
-                f"the log's manifest has format_version {self.manifest.format_version}, "
-                f"expected {MANIFEST_FORMAT_VERSION}"
-            )
+        self.manifest, _, copied_step = log_format.decode_manifest_file(data)
         self._segments = LogSegments(file_system, directory)
         self.has_base_snapshot = log_format.BASE_SNAPSHOT_FILE in file_system.list_directory(directory)
         self.first_step = self._segments.read_first_step()
-        self.last_step = self._find_last_step()
+        self.last_step = max(copied_step, self._find_last_step())
 
     @classmethod
     def open_directory(cls, log_directory: Path) -> Self:

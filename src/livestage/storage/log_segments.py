@@ -1,6 +1,7 @@
 """Random access to the entries of a log's segment files."""
 
 import contextlib
+import errno
 import posixpath
 
 import msgspec
@@ -91,6 +92,10 @@ class LogSegments:
             return self._file_system.read(log_format.get_segment_path(self._directory, step), offset, length)
         except FileNotFoundError as error:
             raise LogDamageError(step, "the segment file is absent") from error
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+            raise log_format.UnreadableEntryError(step, str(error)) from error
 
     def has_complete_entry(self, step: int) -> bool:
         """Return whether the segment is long enough for the entry. A damaged header counts as complete."""

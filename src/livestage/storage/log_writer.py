@@ -1,13 +1,16 @@
 """Appends to, repairs and trims a log directory."""
 
+import contextlib
+import errno
 import posixpath
 from collections.abc import Sequence
 
 import msgspec
 
 from livestage.protocol.environment import FileSystem
-from livestage.protocol.errors import CorruptDataError, InvalidInputError
+from livestage.protocol.errors import CorruptDataError, InvalidInputError, LivestageError
 from livestage.protocol.job import JobManifest
+from livestage.protocol.manifest_file import encode_manifest
 from livestage.storage import log_format
 from livestage.storage.files import write_file_atomically
 from livestage.storage.log_format import LogDamageError, LogEntry
@@ -19,20 +22,13 @@ class _SnapshotHeader(msgspec.Struct):
     metadata: dict[str, str] = msgspec.field(name="__metadata__")
 
 
-class _ManifestIdentity(msgspec.Struct):
-    job_id: str
-
-
-def _encode_manifest(manifest: JobManifest) -> bytes:
-    return msgspec.json.format(msgspec.json.encode(manifest))
-
-
-def _normalize_manifest(data: bytes) -> bytes | None:
-    """A manifest of an earlier release lacks the job keys that were added since."""
-    try:
-        return _encode_manifest(msgspec.json.decode(data, type=JobManifest))
-    except (msgspec.DecodeError, UnicodeDecodeError):
-        return None
+def _is_torn_entry(data: memoryview, step: int) -> bool:
+    """Return whether the end of a segment, from the entry of `step` on, has nothing that a repair can use."""
+    with contextlib.suppress(LogDamageError):
+        if len(data) >= log_format.decode_header(data, step).entry_size:
+            return False
+    is_correctable = log_format.correct_header(data[: log_format.HEADER_SIZE]) is not None
+    return not is_correctable and log_format.ENTRY_MAGIC not in bytes(data[1:])
 
 
 class LogWriter:
@@ -48,7 +44,7 @@ class LogWriter:
         self._file_system = file_system
         self._directory = directory
         self._job_id = manifest.job_id
-        self._manifest_data = _encode_manifest(manifest)
+        self._manifest_data = encode_manifest(manifest)
         self._genesis_hash = log_format.compute_genesis_hash(manifest.job_id)
         self.segments = LogSegments(file_system, directory)
         self.problems: list[str] = []
@@ -107,13 +103,11 @@ class LogWriter:
         """Rewrite the manifest and the trim marker where they are absent or wrong. Return the damage."""
         problems = []
         path = self._get_path(log_format.MANIFEST_FILE)
-        try:
-            data = bytes(self._file_system.read(path))
-        except FileNotFoundError:
-            data = None
-        if data is None or _normalize_manifest(data) != self._manifest_data:
-            if data is not None:
-                problems.append(f"{path} differed from the job's manifest, and was rewritten")
+        stored = self._read_manifest()
+        is_intact = stored is not None and encode_manifest(stored.manifest) == self._manifest_data
+        if not is_intact and log_format.MANIFEST_FILE in self._file_system.list_directory(self._directory):
+            problems.append(f"{path} differed from the job's manifest, and was rewritten")
+        if stored is None or not (is_intact and stored.has_checksum) or stored.copied_step:
             write_file_atomically(self._file_system, path, [self._manifest_data])
         try:
             is_marker_valid = self.segments.read_first_step() == self.first_step
@@ -170,19 +164,32 @@ class LogWriter:
         write_file_atomically(self._file_system, self._get_path(log_format.TRIM_FILE), [data])
         self.first_step = first_step
 
-    def _check_job(self) -> None:
-        """Refuse another job's log. The start of the hash chain tells that from a damaged `job_id`."""
-        path = self._get_path(log_format.MANIFEST_FILE)
+    def _read_manifest(self) -> log_format.ManifestFile | None:
+        """Return `None` if the file is absent or damaged."""
         try:
-            job_id = msgspec.json.decode(self._file_system.read(path), type=_ManifestIdentity).job_id
-        except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
-            job_id = None
+            data = self._file_system.read(self._get_path(log_format.MANIFEST_FILE))
+            return log_format.decode_manifest_file(data)
+        except (OSError, LivestageError) as error:
+            if isinstance(error, OSError) and error.errno not in (errno.ENOENT, errno.EIO):
+                raise
+            return None
+
+    def _check_job(self) -> None:
+        """Refuse another job's log, and a manifest that differs from the log's verified one."""
+        path, stored = self._get_path(log_format.MANIFEST_FILE), self._read_manifest()
+        job_id = None if stored is None else stored.manifest.job_id
         try:
             is_foreign = self.segments.read_record(1).previous_hash != self._genesis_hash
         except LogDamageError:
             is_foreign = self.first_step > 1 and job_id not in (None, self._job_id)
         if is_foreign:
             raise InvalidInputError(f"the log at {path} has job_id {job_id!r}, expected {self._job_id!r}")
+        is_verified = stored is not None and stored.has_checksum and job_id == self._job_id
+        if stored is not None and is_verified and encode_manifest(stored.manifest) != self._manifest_data:
+            raise InvalidInputError(
+                f"the node's manifest differs from {path} in its data_directory; replace the one that "
+                f"differs from another node's {log_format.MANIFEST_FILE}"
+            )
 
     def _recover_tail(self) -> None:
         """Find `last_step` from the newest segment that starts with a valid entry."""
@@ -196,11 +203,9 @@ class LogWriter:
         if remaining_size > 0:
             self.problems.append(f"log entry of step {step} is torn or damaged")
             # Valid entries after the damage stay, and are adopted once the damaged one is rewritten.
-            is_usable = self._has_entry_bytes(step) or self._find_corrected_header(step) is not None
-            if not is_usable and log_format.ENTRY_MAGIC not in bytes(
-                self.segments.read_bytes(step, offset + 1, remaining_size)
-            ):
-                self._file_system.truncate(log_format.get_segment_path(self._directory, step), offset)
+            with contextlib.suppress(log_format.UnreadableEntryError):
+                if _is_torn_entry(self.segments.read_bytes(step, offset, remaining_size), step):
+                    self._file_system.truncate(log_format.get_segment_path(self._directory, step), offset)
         # The previous process may have stopped between a write and its sync.
         self._sync_segment(self.last_step)
 

@@ -28,6 +28,7 @@ def verify_snapshot(path: Path) -> SnapshotSummary:
         summary = SnapshotSummary(_get_full_state_step(reader), reader.get_state_digests())
         for stage in range(reader.stage_count):
             reader.check_image(stage)
+        reader.check_aliases()
     return summary
 
 

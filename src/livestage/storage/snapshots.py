@@ -21,7 +21,7 @@ import msgspec
 import safetensors
 from msgspec import Meta, Struct
 
-from livestage.protocol.digests import Buffer, compute_digest
+from livestage.protocol.digests import Buffer, compute_digest, compute_stream_digest
 from livestage.protocol.errors import CorruptDataError, InvalidInputError, check_invariant
 from livestage.protocol.state import StateDescriptor, StateImage, choose_chunk_size, describe_state
 from livestage.storage.files import TEMPORARY_SUFFIX, LocalFileSystem, allocate_buffer, publish_file
@@ -42,6 +42,7 @@ MAX_HEADER_BYTES = 100_000_000
 _VERSION_KEY = "livestage_format_version"
 _STAGES_KEY = "livestage_stages"
 _LENGTH_SIZE = 8
+_CHECKSUM_BLOCK_BYTES = 1 << 20
 
 
 class _StageMetadata(Struct, frozen=True):
@@ -163,7 +164,8 @@ class SnapshotReader:
             version = metadata.get(_VERSION_KEY, str(SNAPSHOT_FORMAT_VERSION))
             if version != str(SNAPSHOT_FORMAT_VERSION):
                 raise ValueError(f"format version is {version}, expected {SNAPSHOT_FORMAT_VERSION}")
-            self._stages = msgspec.json.decode(metadata.get(_STAGES_KEY, "[]"), type=list[_StageMetadata])
+            self._stages_text = metadata.get(_STAGES_KEY, "[]")
+            self._stages = msgspec.json.decode(self._stages_text, type=list[_StageMetadata])
             self._files = [file_path.open("rb") for file_path in self.paths]
         except (OSError, safetensors.SafetensorError, KeyError, ValueError, msgspec.DecodeError) as error:
             raise InvalidInputError(f"snapshot {str(path)!r} cannot be read: {error}") from error
@@ -223,6 +225,29 @@ class SnapshotReader:
         kinds = (TensorKind.WEIGHT, TensorKind.BUFFER)
         entries = [entry for entry in self._stages[stage].tensors if entry.kind in kinds]
         return [name for entry in entries for name in (entry.name, *entry.aliases)]
+
+    def compute_checksum(self) -> bytes:
+        """Return a digest of the step, the stages and every tensor. `copy_to_file` preserves it."""
+        tensors = [
+            (name, stored["dtype"], stored["shape"], self._compute_tensor_digest(name).hex())
+            for name, stored in sorted(self._tensors.items())
+        ]
+        return compute_digest(json.dumps([self.step, self._stages_text, tensors]).encode())
+
+    def _compute_tensor_digest(self, name: str) -> bytes:
+        (file, data_offset), (start, stop) = self._sources[name], self._tensors[name]["data_offsets"]
+        file.seek(data_offset + start)
+        offsets = range(start, stop, _CHECKSUM_BLOCK_BYTES)
+        return compute_stream_digest(file.read(min(_CHECKSUM_BLOCK_BYTES, stop - item)) for item in offsets)
+
+    def check_aliases(self) -> None:
+        """Raise unless all names of each tied weight have equal tensors. An image has only the first."""
+        for entry in (entry for stage in self._stages for entry in stage.tensors):
+            if len(names := _get_tensor_names(entry)) > 1 and not (
+                all(name in self._tensors for name in names)
+                and len(set(map(self._compute_tensor_digest, names))) == 1
+            ):
+                raise CorruptDataError(f"snapshot {str(self.path)!r}: the tied tensors {names} differ")
 
     def _find_name(self, entry: TensorEntry, stage: int) -> str:
         names = _get_tensor_names(entry)

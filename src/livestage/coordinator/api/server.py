@@ -177,6 +177,7 @@ async def serve_api(
             recorder.record_events(),
             history_routes.record_curve(),
             keeper.watch_disk(),
+            keeper.scrub_initial_snapshot(),
             keeper.maintain_snapshots(),
         ):
             task = asyncio.create_task(coroutine)

@@ -57,6 +57,8 @@ class BaseSnapshot:
         self._verify_snapshot = verify_snapshot
         self.problem: str | None = None
         """Set while the file is damaged."""
+        self.initial_problem: str | None = None
+        """Set while an untrimmed log, whose base is the initial snapshot, has no intact copy of that."""
         self.step = 0
         """Of the newest file that was verified."""
         self._stored_step = 0

@@ -103,7 +103,7 @@ class LocalLog:
             last_log_step=0 if is_forked else self.access.last_step,
             is_refilling=self._context.get_time() - self._target.time > MAX_NORMAL_LAG_S,
             damaged_step_count=len(self.access.damaged_steps),
-            disk_problem=write_problem or self.base_snapshot.problem,
+            disk_problem=write_problem or self.base_snapshot.problem or self.base_snapshot.initial_problem,
             base_step=self.base_snapshot.step if self.base_snapshot.problem is None and not is_forked else 0,
             storage=self._context.storage,
             is_writable=write_problem is None,

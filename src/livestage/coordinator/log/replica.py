@@ -225,6 +225,8 @@ class LogReplica:
 
         def handle_result(entry_count: int | LivestageError) -> None:
             self._is_scrubbing = False
+            if isinstance(entry_count, int):  # A read error can be transient.
+                self._log.damaged_steps.difference_update(range(first_step, first_step + entry_count))
             self._scrub_step = first_step + (entry_count if isinstance(entry_count, int) else 1)
             self._scrub_time = self._context.get_time() + SCRUB_INTERVAL_S
 

@@ -1,5 +1,6 @@
 """The files of a coordinator's automatic snapshots. Every method blocks."""
 
+import contextlib
 import re
 import shutil
 from collections.abc import Sequence
@@ -39,6 +40,16 @@ class SnapshotDirectory:
     def delete_partial_files(self) -> None:
         for path in self._path.glob(f"*{_PARTIAL_FILE}*"):
             path.unlink(missing_ok=True)
+
+    def reserve_space(self, byte_count: int, expendable_steps: Sequence[int]) -> int:
+        """Like `free_space`, but delete nothing if deleting all of `expendable_steps` would not suffice."""
+        free_bytes, expendable_bytes = self.get_free_bytes(), 0
+        for step in expendable_steps:
+            with contextlib.suppress(FileNotFoundError):
+                expendable_bytes += self.get_path(step).stat().st_size
+        if free_bytes + expendable_bytes < byte_count:
+            return free_bytes
+        return self.free_space(byte_count, expendable_steps)
 
     def free_space(self, byte_count: int, expendable_steps: Sequence[int]) -> int:
         """Delete `expendable_steps`, the last first, until `byte_count` are free. Return the free bytes."""

@@ -5,9 +5,10 @@ import contextlib
 import math
 import secrets
 import time
+from collections.abc import Callable
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
@@ -20,6 +21,7 @@ from livestage.coordinator.machine import Coordinator
 from livestage.coordinator.snapshots import policy
 from livestage.coordinator.snapshots.directory import SnapshotDirectory
 from livestage.coordinator.snapshots.export import list_live_members, read_record, run_export
+from livestage.coordinator.snapshots.initial import InitialSnapshot
 from livestage.protocol.environment import Lane
 from livestage.protocol.errors import CorruptDataError, InvalidInputError, LivestageError
 from livestage.protocol.messages import Role
@@ -33,6 +35,8 @@ from livestage.storage.log import BASE_SNAPSHOT_FILE, LOG_DIRECTORY
 from livestage.storage.log_growth import LogGrowth, estimate_growth
 from livestage.storage.log_segments import LogSegments
 from livestage.storage.snapshot_check import check_snapshot
+
+T = TypeVar("T")
 
 POLL_INTERVAL_S = 1.0
 GROWTH_INTERVAL_S = 10.0
@@ -89,24 +93,44 @@ class SnapshotKeeper:
                 self._failure_count = 0
                 self._set_storage(snapshot_problem=None)
 
+    async def scrub_initial_snapshot(self) -> None:
+        """Return once the log is trimmed, since no replay then starts from that file."""
+        if self._manifest.config.initial_snapshot is None:
+            return
+        snapshot = InitialSnapshot(self._context.config, self._coordinator.initial_manifest)
+        while (node := self._coordinator.node) is None:
+            await asyncio.sleep(POLL_INTERVAL_S)
+        scrub_time = -math.inf
+        while node.log.first_step == 1:
+            if time.monotonic() >= scrub_time:
+                try:
+                    damage = await self._run_on_read_lane(snapshot.scrub_files)
+                    node.base_snapshot.initial_problem = None
+                except (OSError, LivestageError) as error:
+                    damage = node.base_snapshot.initial_problem = f"its initial snapshot is damaged: {error}"
+                if damage is not None:
+                    self._context.report_disk_problem(damage)
+                scrub_time = time.monotonic() + compute_scrub_interval(self._manifest)
+            await asyncio.sleep(POLL_INTERVAL_S)
+        node.base_snapshot.initial_problem = None
+
     async def free_space(self, byte_count: int) -> int:
         """Delete snapshots until `byte_count` bytes are free, if that suffices. Return the free bytes."""
-        steps, free_bytes = self._rank_steps(), await asyncio.to_thread(self.directory.get_free_bytes)
-        if byte_count > free_bytes + len(steps) * self._manifest.state_bytes:
-            return free_bytes
-        return await asyncio.to_thread(self.directory.free_space, byte_count, steps)
+        return await asyncio.to_thread(self.directory.reserve_space, byte_count, self._rank_steps())
 
     async def check_file(self, path: Path, step: int) -> None:
         """Raise unless the tensors in `path`, as this disk has them, are those that `step` committed."""
         if (record := await read_record(self._coordinator, step)) is None:
             raise UnavailableError(f"step = {step}: this coordinator's log does not have it yet")
-        # Unlike a thread of asyncio, a lane does not delay the exit of the process.
-        outcomes: asyncio.Queue[Exception | None] = asyncio.Queue()
-        self._context.environment.submit(
-            Lane.DISK_READ, partial(check_snapshot, path, record), outcomes.put_nowait, outcomes.put_nowait
-        )
-        if (error := await outcomes.get()) is not None:
-            raise error
+        await self._run_on_read_lane(partial(check_snapshot, path, record))
+
+    async def _run_on_read_lane(self, function: Callable[[], T]) -> T:
+        """Unlike a thread of asyncio, a lane does not delay the exit of the process."""
+        outcomes: asyncio.Queue[T | Exception] = asyncio.Queue()
+        self._context.environment.submit(Lane.DISK_READ, function, outcomes.put_nowait, outcomes.put_nowait)
+        if isinstance(outcome := await outcomes.get(), Exception):
+            raise outcome
+        return outcome
 
     async def trim_log(self, path: Path, step: int) -> None:
         """Move the checked snapshot `path` into the log, and trim behind it. The peers then copy it."""
@@ -195,8 +219,9 @@ class SnapshotKeeper:
         retained = self._rank_steps()
         for step in set(steps).difference(retained):
             await asyncio.to_thread(self.directory.delete_snapshot, step)
-        byte_count = MIN_FREE_BYTES + self._coordinator.get_node().base_snapshot.count_missing_bytes()
-        await asyncio.to_thread(self.directory.free_space, byte_count, retained)
+        await asyncio.to_thread(self.directory.free_space, MIN_FREE_BYTES, retained)
+        if missing_bytes := self._coordinator.get_node().base_snapshot.count_missing_bytes():
+            await self.free_space(RESERVED_DISK_BYTES + missing_bytes)
 
     async def _apply_retention(self) -> None:
         node, step = self._coordinator.get_node(), self._find_next_base()
@@ -257,7 +282,7 @@ class SnapshotKeeper:
     async def _take_snapshot(self) -> None:
         directory, start_time = self.directory, time.monotonic()
         required_bytes = self._manifest.state_bytes + 2 * MIN_FREE_BYTES
-        free_bytes = await asyncio.to_thread(directory.free_space, required_bytes, self._rank_steps()[1:])
+        free_bytes = await asyncio.to_thread(directory.reserve_space, required_bytes, self._rank_steps()[1:])
         if free_bytes < required_bytes:
             self._failure_count = max(self._failure_count, REPORTED_FAILURE_COUNT - 1)
             raise LivestageError(

@@ -1,0 +1,119 @@
+"""`log verify` passes only what replays: each file of a copy is damaged, cut short or removed in turn."""
+
+import json
+import random
+import shutil
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from livestage.client.log_sources import DirectoryLog, iterate_cluster_logs, verify_sources
+from livestage.compute.manifest import build_manifest
+from livestage.protocol.errors import LivestageError
+from livestage.protocol.manifest_file import encode_manifest
+from livestage.replay.runner import replay_states
+from livestage.storage import log_format
+from livestage.storage.log import BASE_SNAPSHOT_FILE
+from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE
+from tests.compute.models import create_batch, create_job
+from tests.compute.pipeline import LocalPipeline
+from tests.replay.logs import create_entry, write_log
+
+STEP_COUNT = 10
+FLIP_COUNT = 60
+
+
+def write_copy(directory: Path, origin: str) -> bytes:
+    """Write what `log copy` writes into `directory`, and return the final state."""
+    job, initial = create_job(stage_count=1, microbatch_count=1), directory.with_name("initial")
+    if origin != "base":
+        predecessor = LocalPipeline(job)
+        predecessor.run_step(create_batch(99))
+        job = replace(job, initial_snapshot=str(predecessor.export(initial, full_state=origin == "full")))
+    manifest, pipeline = build_manifest(job), LocalPipeline(job)
+    entries = [create_entry(pipeline, create_batch(step)) for step in range(STEP_COUNT - 1)]
+    base = pipeline.export(directory.with_name("base"), full_state=True)
+    entries.append(create_entry(pipeline, create_batch(STEP_COUNT)))
+    writer = write_log(directory, manifest, entries)
+    if origin == "base":
+        base.rename(directory / BASE_SNAPSHOT_FILE)
+        assert writer.trim_segments(margin_steps=4) == 5
+    else:
+        initial.rename(directory / INITIAL_SNAPSHOT_FILE)
+    (directory / log_format.MANIFEST_FILE).write_bytes(encode_manifest(manifest, STEP_COUNT))
+    return bytes(pipeline.executors[0].capture().data)
+
+
+def find_problem(directory: Path) -> str | None:
+    try:
+        return verify_sources([DirectoryLog(directory)], lambda *_: None)[0].problem
+    except LivestageError as error:
+        return str(error)
+
+
+def list_damaged_contents(data: bytes, generator: random.Random) -> list[bytes | None]:
+    """`None` removes the file. Half of the flipped bits are in its first 2,000 bytes, where headers are."""
+    sizes = [0, len(data) - 1, max(0, data.rfind(log_format.ENTRY_MAGIC)), generator.randrange(len(data))]
+    contents: list[bytes | None] = [None, *(data[:size] for size in sizes)]
+    for index in range(FLIP_COUNT):
+        damaged = bytearray(data)
+        offset = generator.randrange(min(len(data), 2000) if index % 2 else len(data))
+        damaged[offset] ^= 1 << generator.randrange(8)
+        contents.append(bytes(damaged))
+    return contents
+
+
+@pytest.mark.parametrize("origin", ["weights", "full", "base"])
+def test_verify_fails_unless_replay_succeeds(tmp_path, monkeypatch, origin):
+    monkeypatch.setattr(log_format, "STEPS_PER_SEGMENT", 4)
+    directory, generator = tmp_path / "copy", random.Random(origin)
+    expected_state = write_copy(directory, origin)
+
+    def assert_replay_succeeds():
+        result = replay_states(directory, core_count=1)
+        assert (result.step, bytes(result.images[0].data)) == (STEP_COUNT, expected_state)
+
+    assert find_problem(directory) is None
+    assert_replay_succeeds()
+    for path in sorted(directory.iterdir()):
+        data = path.read_bytes()
+        for contents in list_damaged_contents(data, generator):
+            path.unlink() if contents is None else path.write_bytes(contents)
+            if find_problem(directory) is None:
+                assert_replay_succeeds()
+            path.write_bytes(data)
+
+
+def test_logs_of_an_earlier_release_are_compared_with_each_other(tmp_path):
+    """Their manifests have no checksums."""
+    first, second = tmp_path / "first", tmp_path / "second"
+    write_copy(first, "weights")
+    document = json.loads((first / "manifest.json").read_text())
+    del document["checksum"], document["initial_snapshot_checksum"], document["copied_step"]
+    (first / "manifest.json").write_text(json.dumps(document))
+    shutil.copytree(first, second)
+
+    def find_problems():
+        results = verify_sources([DirectoryLog(first), DirectoryLog(second)], lambda *_: None)
+        return [result.problem for result in results]
+
+    assert find_problems() == [None, None]
+    data = (second / INITIAL_SNAPSHOT_FILE).read_bytes()
+    (second / INITIAL_SNAPSHOT_FILE).write_bytes(data[:-1] + bytes([data[-1] ^ 1]))
+    assert find_problems() == [None, f"{INITIAL_SNAPSHOT_FILE} differs from that of {first}"]
+    document["config"]["seed"] += 4
+    (second / "manifest.json").write_text(json.dumps(document))
+    assert find_problems() == [None, f"manifest.json differs from that of {first}"]
+
+
+def test_logs_are_those_of_the_current_coordinators():
+    """The client learns the current list from the leader."""
+
+    def set_coordinators(*names):
+        client.config = SimpleNamespace(coordinators=[SimpleNamespace(name=name) for name in names])
+
+    client = SimpleNamespace(get_status=lambda: set_coordinators("kept", "added"))
+    set_coordinators("removed", "kept")
+    assert [log.name for log in iterate_cluster_logs(client)] == ["kept", "added"]
