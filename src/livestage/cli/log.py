@@ -3,7 +3,7 @@
 import contextlib
 import datetime
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -32,15 +32,14 @@ DEFAULT_TIMEOUT_S = 5.0
 @contextlib.contextmanager
 def _open_sources(
     log_directory: Path | None, config: Path | None, timeout_s: float, is_every_replica: bool
-) -> Iterator[list["LogSource"]]:
-    from livestage.client.log_sources import ClusterLog, DirectoryLog
+) -> Iterator[Iterable["LogSource"]]:
+    from livestage.client.log_sources import ClusterLog, DirectoryLog, iterate_cluster_logs
 
     if log_directory is not None:
         yield [DirectoryLog(log_directory)]
         return
     with create_client(config, timeout_s) as client:
-        names = [endpoint.name for endpoint in client.config.coordinators]
-        yield [ClusterLog(client, name) for name in names] if is_every_replica else [ClusterLog(client)]
+        yield iterate_cluster_logs(client) if is_every_replica else [ClusterLog(client)]
 
 
 @app.command("show")
@@ -104,7 +103,7 @@ def verify_log(
     timeout_s: _TimeoutOption = DEFAULT_TIMEOUT_S,
     is_json: JsonOption = False,
 ) -> None:
-    """Check checksums, batches, the hash chain and the base snapshot, on every coordinator or in LOG_DIR.
+    """Check the manifest, batches, hash chain and snapshots of every coordinator's log, or of LOG_DIR.
 
     A log that lacks committed steps fails, and so does a job that has lost acknowledged data.
     It recomputes no step: `livestage replay` does that.
