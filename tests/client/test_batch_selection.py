@@ -195,3 +195,9 @@ def test_trimmed_log_without_a_copy_must_account_for_every_step(tmp_path, early_
     directory = old.write_directory(tmp_path / "old")
     (directory / "store-1.copy").unlink()
     assert ("last sequence number is unknown" in (StoppedJob([directory], 1).find_gap() or "")) == has_gap
+
+
+def test_carry_over_refuses_a_missing_directory_and_does_not_create_it(tmp_path):
+    with pytest.raises(InvalidInputError, match="has no manifest"):
+        carry_over_batches(JobModel("job"), [tmp_path / "missing"])
+    assert not (tmp_path / "missing").exists()

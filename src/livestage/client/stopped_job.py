@@ -39,6 +39,8 @@ def find_missing_witness(values: dict[str, bytes], copies: Sequence[CopyContents
 def group_by_history(data_directories: Sequence[Path]) -> list[list[Path]]:
     """Put each directory into the newest history that has all of its batches, commits and commands."""
     directories = dict.fromkeys(directory.resolve() for directory in data_directories)
+    for directory in directories:  # `LocalFileSystem` would create a missing one.
+        LogReader.open_directory(directory / LOG_DIRECTORY)
     values = {directory: read_store_copy(LocalFileSystem(directory))[0].values for directory in directories}
     lineages = {directory: decode_lineage(values[directory]) for directory in directories}
     groups: dict[Path, list[Path]] = {}
