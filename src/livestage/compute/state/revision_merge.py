@@ -56,7 +56,7 @@ class RevisionContext:
     build_variant: Callable[[JobConfig], NewBuild]
     """Builds the stage once more, without an effect on the first build."""
     has_constant_buffers: bool
-    """The built-in forecaster's buffer always follows its options, whatever an image or snapshot has."""
+    """The built-in forecaster's buffer records the option with which the last update was trained."""
 
 
 class Differences(NamedTuple):
@@ -167,8 +167,6 @@ class RevisionMerge:
         entries, names = {(entry.kind, entry.name): entry for entry in image.layout.entries}, set()
         for entry in self._module_state.buffers:
             tensor, digest = image.get_tensor(entries[entry.kind, entry.name]), old.buffers.get(entry.name)
-            if self._context.has_constant_buffers:
-                digest = compute_tensor_digest(tensor)
             is_changed = digest is not None and new.buffers.get(entry.name, digest) != digest
             if is_changed and (tensor.numel() == 1 or compute_tensor_digest(tensor) == digest):
                 names.add(entry.name)

@@ -84,11 +84,12 @@ class StageState:
     ) -> None:
         self._config = config
         self._revision_number = context.number
-        self._has_constant_buffers = context.has_constant_buffers
         with hide_received_parameters(module):
             self.module_state = ModuleState(module)
             self.optimizer = StageOptimizer(model, module, self.module_state.parameter_names, config)
         self._entries = {parameter: entry for entry, parameter in self.module_state.parameters.items()}
+        constants = self.module_state.buffers if context.has_constant_buffers else {}
+        self._constant_buffers = {entry: buffer.clone() for entry, buffer in constants.items()}
         self._pool = image_pool or ImagePool()
         self.quantized_weights = QuantizedWeights()
         self._module, self._snapshot_names = module, model.snapshot_names
@@ -211,8 +212,6 @@ class StageState:
             entries = [entry for entry in self.module_state.entries if entry.kind is TensorKind.WEIGHT]
             targets = {entry: target.get_tensor(entry) for entry in entries}
             read_weights(weights, self._module, self._snapshot_names, targets, self._config.has_compute_fixes)
-            for entry, buffer in self.module_state.buffers.items() if self._has_constant_buffers else ():
-                target.get_tensor(entry).copy_(buffer)
         self._set_version(target, target.publish({}), attributes)
 
     def load(self, image: StateImage) -> None:
@@ -384,6 +383,8 @@ class StageState:
 
     def update(self, spec: StepSpec, loss: float, gradient_divisor: float, gradients: Gradients) -> None:
         """Apply each `grad` and `gradients`, and advance the scheduler. After a failure, `load`."""
+        if self._constant_buffers:
+            self.module_state.set_buffers(self._constant_buffers)
         if self._adam is not None:
             self._update_blockwise(self._adam, spec, loss, gradient_divisor, gradients)
         else:
