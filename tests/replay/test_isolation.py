@@ -4,6 +4,7 @@ import contextlib
 import subprocess
 import sys
 from functools import partial
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -13,7 +14,7 @@ from livestage.executor.handle import ExecutorProcess, ProcessExecutor
 from livestage.executor.template import ExecutorTemplate
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.revisions import apply_revision, create_revision
-from livestage.replay import replay_states
+from livestage.replay import executors, replay_states
 from tests.compute import composed
 from tests.compute.composed import create_job
 from tests.compute.pipeline import LocalPipeline
@@ -64,6 +65,15 @@ def test_global_variables_reach_no_other_stage_or_revision(tmp_path):
     script = "import sys, livestage.replay; livestage.replay.replay_log(*sys.argv[1:], core_count=1)"
     subprocess.run([sys.executable, "-c", script, tmp_path / "log", tmp_path / "actual"], check=True)
     assert (tmp_path / "actual").read_bytes() == expected
+
+
+def test_stages_that_end_one_after_another_share_a_template(monkeypatch):
+    monkeypatch.setattr(executors, "ExecutorTemplate", create_template := Mock())
+    manifest, pool = build_manifest(create_configured_job()), executors.ReplayExecutors()
+    for stage in range(2):
+        pool.open_executor(manifest, stage)
+        pool.close_executor(stage)
+    assert create_template.call_count == 1
 
 
 def test_replay_loads_version_0_as_workers_do(tmp_path):

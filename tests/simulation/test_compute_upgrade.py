@@ -4,7 +4,7 @@ import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from livestage.protocol.job import COMPUTE_VERSION
+from livestage.protocol.job import COMPUTE_VERSION, LegacyRevision
 from livestage.protocol.revisions import apply_revision, describe_changes
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import create_simulation
@@ -49,7 +49,7 @@ def test_revision_waits_for_old_nodes_and_changes_nothing_else(monkeypatch, modu
         run_for(simulation, 10)
         initial = simulation.cluster.manifest
         revised = apply_revision(initial, get_last_revision(simulation))
-        assert revised.revision == 1
+        assert (revised.revision, revised.legacy_revision) == (1, LegacyRevision(0, {}))
         assert describe_changes(initial, revised) == [f"config.compute_version: null -> {COMPUTE_VERSION}"]
         simulation.finish()
 

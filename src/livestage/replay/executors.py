@@ -22,7 +22,7 @@ def uses_own_interpreter(manifest: JobManifest) -> bool:
 
 
 class ReplayExecutors:
-    """The stages of a revision share one template."""
+    """The stages of a revision share one template. The last one ends with this process."""
 
     def __init__(self) -> None:
         self._templates: dict[int, ExecutorTemplate] = {}
@@ -45,10 +45,10 @@ class ReplayExecutors:
             partial(ExecutorProcess, self._templates[number], stage, is_replaying=True)
         )
         self._executors[stage] = number, executor
+        for unused_number in self._templates.keys() - {item for item, _ in self._executors.values()}:
+            self._templates.pop(unused_number).close()
         return executor
 
     def close_executor(self, stage: int) -> None:
         if stage in self._executors:
             self._executors.pop(stage)[1].close()
-        for number in self._templates.keys() - {number for number, _ in self._executors.values()}:
-            self._templates.pop(number).close()

@@ -16,6 +16,7 @@ from livestage.coordinator.schema import StoredState
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import COMPUTE_VERSION
 from livestage.protocol.quorum import QUORUM_SIZE
+from livestage.protocol.revisions import describe_legacy_revision
 from livestage.protocol.text import format_names
 
 RETRY_INTERVAL_S = 3600.0
@@ -73,7 +74,12 @@ class ComputeUpgrade:
         if is_new or self._attempt_id is None:
             self._attempt_id = context.environment.random.getrandbits(62)
         config = replace(manifest.config, compute_version=COMPUTE_VERSION)
-        revised = replace(manifest, config=config, revision=(manifest.revision or 0) + 1)
+        revised = replace(
+            manifest,
+            config=config,
+            revision=(manifest.revision or 0) + 1,
+            legacy_revision=describe_legacy_revision(manifest, config.options),
+        )
         try:
             self._revisions.handle_request(revised, self._attempt_id, should_apply=True, is_automatic=True)
         except (ConflictError, InvalidInputError) as error:
