@@ -22,13 +22,14 @@ from livestage.transport.frames import (
 
 SETTINGS = settings(deadline=None, derandomize=True, database=None, max_examples=200)
 INTEGERS = st.integers(-(1 << 63), (1 << 63) - 1)
+BOUNDED_INTEGERS = st.integers(-1, 1 << 53)
 PAYLOADS = st.builds(
     lambda pattern, count: memoryview(pattern * count), st.binary(max_size=40), st.sampled_from([1, 2, 1000])
 )
 MESSAGES = st.one_of(
-    st.builds(CommitRequest, INTEGERS, INTEGERS, INTEGERS),
+    st.builds(CommitRequest, BOUNDED_INTEGERS, BOUNDED_INTEGERS, BOUNDED_INTEGERS),
     st.builds(BatchResponse, INTEGERS, PAYLOADS),
-    st.builds(ReadResponse, INTEGERS, st.none() | INTEGERS, PAYLOADS),
+    st.builds(ReadResponse, INTEGERS, st.none() | BOUNDED_INTEGERS, PAYLOADS),
 )
 VALUES = st.recursive(
     st.none() | st.booleans() | INTEGERS | st.floats() | st.text(max_size=5) | st.binary(max_size=5),

@@ -3,8 +3,9 @@
 import enum
 
 from msgspec import Struct
+from msgspec.structs import force_setattr
 
-from livestage.protocol.messages import NO_VERSION, Role
+from livestage.protocol.messages import MAX_MEASUREMENT, MIN_LINK_MBPS, NO_VERSION, Role
 
 
 class DrainKind(enum.Enum):
@@ -42,6 +43,15 @@ class Member(Struct, frozen=True, kw_only=True, array_like=True):
     """The Unix time at which the worker last became a learner, or was called safe to take."""
     exit_head: int = NO_VERSION
     """The head when the worker stopped being a holder, until another member has confirmed that it has it."""
+
+    def __post_init__(self) -> None:
+        """Discard a value that an earlier release stored as a worker reported it, outside the bounds."""
+        if self.drain_deadline is not None and not self.drain_deadline > -MAX_MEASUREMENT:
+            force_setattr(self, "drain_deadline", 0.0)
+        if self.drain_deadline is not None and self.drain_deadline > 2 * MAX_MEASUREMENT:
+            force_setattr(self, "drain_deadline", None)
+        if self.link_mbps is not None and not MIN_LINK_MBPS <= self.link_mbps <= MAX_MEASUREMENT:
+            force_setattr(self, "link_mbps", None)
 
     @property
     def is_retiring(self) -> bool:

@@ -1,10 +1,14 @@
 """The bodies of the API's routes about the past: events, and the training curve."""
 
 from msgspec import Struct
+from msgspec.structs import force_setattr
 
 from livestage.protocol.health import Severity
+from livestage.protocol.text import shorten_text
 
 MAX_EVENTS_PER_RESPONSE = 1000
+MAX_EVENT_MESSAGE_BYTES = 2000
+"""Keeps the pages and the observation of one append within the size limit of a transaction."""
 
 
 class Event(Struct, frozen=True):
@@ -17,6 +21,10 @@ class Event(Struct, frozen=True):
     stage: int | None = None
     number: int = 0
     """The position in the history, from 1."""
+
+    def __post_init__(self) -> None:
+        """Decoding also runs this, so a longer message that an earlier release stored is shortened too."""
+        force_setattr(self, "message", shorten_text(self.message, MAX_EVENT_MESSAGE_BYTES))
 
 
 class CurvePoint(Struct, frozen=True, kw_only=True):

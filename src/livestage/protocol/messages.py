@@ -1,7 +1,7 @@
 """Messages between nodes. The sender's name comes from its certificate and never from a field.
 
 Any message can be lost, delayed or duplicated, so each describes current state and is repeated until
-its effect is visible.
+its effect is visible. `transport/message_bounds.py` bounds each field that a worker or an operator sends.
 """
 
 import enum
@@ -22,6 +22,9 @@ VERIFIED_GENERATION = -1
 """The generation of a tensor that matches a commit record, and so is valid in every generation."""
 MAX_COMMITS_PER_MESSAGE = 256
 MAX_TRACEBACK_LENGTH = 8000
+MAX_MEASUREMENT = 1e12
+"""Bounds the durations, times and rates that a worker reports."""
+MIN_LINK_MBPS = 1e-6
 
 
 class Message(Struct, frozen=True, array_like=True, tag=True):

@@ -5,6 +5,15 @@ from collections.abc import Sequence
 MAX_LISTED_NAMES = 8
 
 
+def shorten_text(text: str, max_bytes: int) -> str:
+    """Return `text` in at most `max_bytes` of UTF-8. The end stays, since a traceback has its cause there."""
+    data, separator = text.encode(errors="replace"), b" ... "
+    if len(data) <= max_bytes:
+        return text
+    size = (max_bytes - len(separator)) // 2
+    return (data[:size] + separator + data[-size:]).decode(errors="ignore")
+
+
 def format_names(names: Sequence[object]) -> str:
     extra_count = len(names) - MAX_LISTED_NAMES
     listed = ", ".join(map(str, names[:MAX_LISTED_NAMES]))

@@ -6,9 +6,7 @@ frame in each direction is a `Hello`.
 """
 
 import enum
-import functools
 import mmap
-import operator
 import struct
 from collections.abc import Iterator
 from typing import Annotated, Any, NamedTuple
@@ -21,6 +19,7 @@ from livestage.protocol.config_files import format_value, split_validation_error
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.messages import BulkMessage, Message
+from livestage.transport.message_bounds import BoundedDecoder
 
 MAX_ENVELOPE_BYTES = 32 << 20
 MAX_PAYLOAD_BYTES = 1 << 30
@@ -96,9 +95,14 @@ _PAYLOAD_TYPES = frozenset(
     if field.name == "payload" and field.type is memoryview
 )
 _ENCODER = msgspec.msgpack.Encoder()
-_DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
-    functools.reduce(operator.or_, _MESSAGE_TYPES.values())
-)
+COORDINATOR_ONLY_TYPES = frozenset(
+    message_type
+    for message_type in list_message_types()
+    if message_type in (messages.View, messages.CommitResponse, messages.BatchResponse)
+    or message_type.__module__ == replication.__name__
+) - {replication.TermConfirmed}
+"""Their fields have no bounds: they carry what the metadata store has, which a coordinator can write."""
+_DECODER = BoundedDecoder(_MESSAGE_TYPES.values(), COORDINATOR_ONLY_TYPES)
 
 
 def encode_frame(message: Message | Hello) -> EncodedFrame:

@@ -2,20 +2,13 @@
 
 from livestage.protocol import messages, replication, trace, validation
 from livestage.protocol.messages import Message
-from livestage.transport.frames import list_message_types
+from livestage.transport.frames import COORDINATOR_ONLY_TYPES, list_message_types
 from livestage.transport.identity import CertificateRole
 
-_COORDINATOR_ONLY_TYPES = frozenset(
-    message_type
-    for message_type in list_message_types()
-    if message_type in (messages.View, messages.CommitResponse, messages.BatchResponse)
-    or message_type.__module__ == replication.__name__
-)
-
 PERMITTED_TYPES: dict[CertificateRole, frozenset[type[Message]]] = {
-    CertificateRole.COORDINATOR: _COORDINATOR_ONLY_TYPES | {messages.ReadRequest, messages.ReadResponse},
-    CertificateRole.WORKER: (frozenset(list_message_types()) - _COORDINATOR_ONLY_TYPES)
-    | {replication.TermConfirmed},
+    CertificateRole.COORDINATOR: COORDINATOR_ONLY_TYPES
+    | {messages.ReadRequest, messages.ReadResponse, replication.TermConfirmed},
+    CertificateRole.WORKER: frozenset(list_message_types()) - COORDINATOR_ONLY_TYPES,
     CertificateRole.OPERATOR: frozenset(
         {
             messages.PinRequest,
