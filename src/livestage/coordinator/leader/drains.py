@@ -89,7 +89,7 @@ class DrainForecast:
         if is_member and member.stage is not None and roster.has_state_to_keep(roster.stages[member.stage]):
             if not roster.stages[member.stage].get_live_holders():
                 risk = f"stage {member.stage} has no live holder, and this server may have its only copy"
-            elif member.role is Role.HOLDER:
+            elif member.role is Role.HOLDER or roster.stages[member.stage].is_short_of_holders():
                 time_left_s = roster.get_time_left(roster.servers[member.name])
                 expected_s, risk = self._forecast_stage(member.stage, time_left_s)
         is_released = member.role is Role.RELEASED

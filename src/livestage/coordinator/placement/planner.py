@@ -43,7 +43,7 @@ class _StagePlan:
             limit = self.source_count or _count_stranded_copies(roster, stage)
             if index in roster.recovering_stages:
                 limit = QUORUM_SIZE
-            live_learner_count = sum(server.is_live for server in stage.learners)
+            live_learner_count = sum(server.is_live and not server.member.drain for server in stage.learners)
             self.copy_capacity = limit - len(self.learners)
             if index not in roster.recovering_stages:
                 self.copy_capacity = min(

@@ -28,7 +28,7 @@ def retire_leavers(roster: Roster, is_step_running: bool = False) -> None:
         if server.member.role is Role.LEARNER:
             if not roster.has_state_to_keep(stage) or not stage.is_short_of_holders():
                 roster.retire_member(server, "member_retiring")
-            elif stage.get_live_holders() and not _may_have_state(server):
+            elif stage.get_live_holders() and not (_may_have_state(server) or _can_finish_copy(server)):
                 roster.make_spare(server, None)
         elif not roster.has_state_to_keep(stage) or (
             roster.can_retire(server) and not _should_stay(server, roster, is_step_running)
@@ -84,6 +84,10 @@ def trim_surplus(roster: Roster, is_step_running: bool = False) -> None:
 def _may_have_state(learner: Server) -> bool:
     has_reported = learner.membership_version > 0
     return not has_reported or max(learner.version, learner.member.last_version) != NO_VERSION
+
+
+def _can_finish_copy(learner: Server) -> bool:
+    return learner.is_live and learner.member.drain is not DrainKind.QUARANTINE
 
 
 def _should_stay(leaver: Server, roster: Roster, is_step_running: bool) -> bool:
