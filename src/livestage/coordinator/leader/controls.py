@@ -13,10 +13,12 @@ from livestage.coordinator import schema
 from livestage.coordinator.context import Context
 from livestage.coordinator.errors import BackpressureError, ConflictError, ResultCallback
 from livestage.coordinator.leader.commands import CommandRequest, add_command_once, add_settings
+from livestage.coordinator.leader.fleet import Fleet
 from livestage.coordinator.schema import StoredState
 from livestage.coordinator.transactions import Draft
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.job import JobManifest
+from livestage.protocol.messages import NO_VERSION
 from livestage.protocol.records import ControlKind, ControlRecord, StepSpec
 from livestage.protocol.schedule import plan_step
 from livestage.protocol.snapshots import find_discarding_rollback
@@ -96,10 +98,29 @@ def find_trim_refusal(state: StoredState, step: int) -> str | None:
     return None
 
 
+def _find_checkpoint_refusal(fleet: Fleet, step: int) -> str | None:
+    """Return why a worker needs commit records that a trim behind `step` would delete."""
+    first_step = log_format.get_segment_start(max(1, step - log_format.TRIM_MARGIN_STEPS))
+    if (worker := fleet.find_worker_needing_commits(first_step)) is None:
+        return None
+    version = NO_VERSION if worker.report is None else worker.report.base_version
+    checkpoint = (
+        "has reported no checkpoint" if version == NO_VERSION else f"has its checkpoint at step {version}"
+    )
+    return (
+        f"{worker.member.name} {checkpoint}, and could not restart with stage {worker.member.stage} "
+        f"if the log began at step {first_step}; repeat the command when it is online and has space for "
+        "a new checkpoint, or has been drained"
+    )
+
+
 class Controls:
-    def __init__(self, context: Context, state: StoredState, on_step_changed: Callable[[], None]) -> None:
+    def __init__(
+        self, context: Context, state: StoredState, fleet: Fleet, on_step_changed: Callable[[], None]
+    ) -> None:
         self._context = context
         self._state = state
+        self._fleet = fleet
         self._on_step_changed = on_step_changed
         self._commands: list[Callable[[Draft], None]] = []
 
@@ -142,7 +163,9 @@ class Controls:
         def add_base_step(draft: Draft) -> None:
             state, refusal = self._state, find_trim_refusal(self._state, step)
             if refusal is None and step > state.settings.base_step:
-                add_settings(draft, state, base_step=step)
+                refusal = _find_checkpoint_refusal(self._fleet, step)
+                if refusal is None:
+                    add_settings(draft, state, base_step=step)
             draft.on_applied.append(lambda: callback(refusal))
 
         self._commands.append(add_base_step)

@@ -168,6 +168,21 @@ class Fleet:
                 if self._state.progress.retention_floor < version <= self._state.head:
                     yield version
 
+    def find_worker_needing_commits(self, first_step: int) -> WorkerState | None:
+        """Return a copy of a stage whose restart may need a commit record before `first_step`.
+
+        A checkpoint can be of any age, since a holder keeps voting while it fails to write the next one.
+        """
+        for stage in self.stages:
+            for worker in stage.holders + stage.learners + stage.former_members:
+                member, report = worker.member, worker.report
+                is_copy = member.role is Role.HOLDER or member.has_unconfirmed_exit
+                base_version = NO_VERSION if report is None else report.base_version
+                can_replay = worker.is_member and worker.version >= first_step
+                if (is_copy or can_replay) and max(1, base_version) < first_step:
+                    return worker
+        return None
+
     def get_durable_version(self, worker: WorkerState) -> int:
         """Return a lower bound of a holder's durable version, also before it has reported."""
         if worker.version != NO_VERSION:

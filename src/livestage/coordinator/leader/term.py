@@ -79,7 +79,7 @@ class Leader:
         self.sequencer = Sequencer(context, state, self.writer, peers, pending, log)
         self.committer = Committer(context, state, self.fleet, log)
         self.tickets = TicketIssuer(context, state)
-        self.controls = Controls(context, state, self.committer.discard_votes)
+        self.controls = Controls(context, state, self.fleet, self.committer.discard_votes)
         self.revisions = Revisions(context, state, self.fleet)
         self._retrainer = Retrainer(context, state, self.sequencer, log)
         self._compute_upgrade = ComputeUpgrade(context, state, peers, self.fleet, self.revisions)

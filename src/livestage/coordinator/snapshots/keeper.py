@@ -58,7 +58,7 @@ class SnapshotKeeper:
         self._revision: Revision | None = None
         self._trim_lock = asyncio.Lock()
         self._growth = LogGrowth()
-        self._growth_time = self._retry_time = -math.inf
+        self._growth_time = self._retry_time = self._retention_time = -math.inf
         self._failure_count = 0
         self._scrub_time = time.monotonic()
         self._scrubbed_step = 0
@@ -224,6 +224,17 @@ class SnapshotKeeper:
             await self.free_space(RESERVED_DISK_BYTES + missing_bytes)
 
     async def _apply_retention(self) -> None:
+        """A refusal delays no snapshot. The next attempt waits, since each reads the whole snapshot."""
+        if time.monotonic() < self._retention_time:
+            return
+        try:
+            await self._advance_base_step()
+        except InvalidInputError as error:
+            self._context.environment.log_event("log_trim_refused", error=str(error))
+            delay_s = self._manifest.state_bytes / policy.WRITE_BYTES_PER_S
+            self._retention_time = time.monotonic() + max(FIRST_RETRY_DELAY_S, delay_s)
+
+    async def _advance_base_step(self) -> None:
         node, step = self._coordinator.get_node(), self._find_next_base()
         state = node.copy.get_state()
         if state.get_active_rollback() is not None:
