@@ -20,6 +20,17 @@ from livestage.protocol.revisions import Proposal, create_revision, describe_cha
 from livestage.protocol.text import format_names, format_stages
 from livestage.protocol.timeouts import TIMEOUTS
 
+_OPERATIONAL_CHANGES = tuple(
+    f"config.{key}:"
+    for key in (
+        "name",
+        "holders_per_stage",
+        "max_lag_steps",
+        "snapshot_interval_steps",
+        "log_retention_steps",
+    )
+)
+
 
 class Revisions:
     def __init__(self, context: Context, state: StoredState, fleet: Fleet) -> None:
@@ -77,6 +88,11 @@ class Revisions:
         add_settings(draft, state, revision=proposal.revision, revision_step=state.head + 1)
         draft.on_applied.append(self._handle_applied)
         return True
+
+    def can_change_results(self) -> bool:
+        """Return whether the proposal can give a step another loss or gradient."""
+        changes = describe_changes(self._context.manifest, self._proposed_manifest)
+        return not all(line.startswith(_OPERATIONAL_CHANGES) for line in changes)
 
     def _handle_applied(self) -> None:
         context, settings = self._context, self._state.settings

@@ -264,7 +264,10 @@ class Leader:
     def _add_new_plans(self, draft: Draft) -> bool:
         if not self._add_revision(draft):
             return False
-        self._add_progress(draft, replace(self.state.progress, spike_baselines=Progress().spike_baselines))
+        if self.revisions.can_change_results():
+            self._add_progress(
+                draft, replace(self.state.progress, spike_baselines=Progress().spike_baselines)
+            )
         self._add_generation(draft)
         return True
 
