@@ -7,19 +7,25 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
+from msgspec import UNSET
 from msgspec.structs import replace
 
-from livestage.client.log_sources import DirectoryLog, iterate_cluster_logs, verify_sources
+from livestage.cli.log import check_initial_state
+from livestage.client.log_sources import ClusterLog, DirectoryLog, iterate_cluster_logs, verify_sources
 from livestage.compute.manifest import build_manifest
+from livestage.protocol.config_files import save_manifest
 from livestage.protocol.errors import LivestageError
-from livestage.protocol.manifest_file import encode_manifest
+from livestage.protocol.manifest_file import CopyRecord, encode_manifest
 from livestage.replay.runner import replay_states
 from livestage.storage import log_format
 from livestage.storage.log import BASE_SNAPSHOT_FILE
 from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE
+from livestage.testbed.cluster import LocalCluster
+from tests.commands import run_command
 from tests.compute.models import create_batch, create_job
 from tests.compute.pipeline import LocalPipeline
 from tests.replay.logs import create_entry, write_log
+from tests.storage.test_log import flip_byte
 
 STEP_COUNT = 10
 FLIP_COUNT = 60
@@ -42,13 +48,17 @@ def write_copy(directory: Path, origin: str) -> bytes:
         assert writer.trim_segments(margin_steps=4) == 5
     else:
         initial.rename(directory / INITIAL_SNAPSHOT_FILE)
-    (directory / log_format.MANIFEST_FILE).write_bytes(encode_manifest(manifest, STEP_COUNT))
+    checksum = manifest.initial_snapshot_checksum if origin == "legacy_copy" else None
+    if origin.startswith("legacy"):
+        manifest = replace(manifest, initial_snapshot_checksum=UNSET)
+    copy = CopyRecord(STEP_COUNT, checksum)
+    (directory / log_format.MANIFEST_FILE).write_bytes(encode_manifest(manifest, copy))
     return bytes(pipeline.executors[0].capture().data)
 
 
 def find_problem(directory: Path) -> str | None:
     try:
-        return verify_sources([DirectoryLog(directory)], lambda *_: None)[0].problem
+        return verify_sources([DirectoryLog(directory, check_initial_state)], lambda *_: None)[0].problem
     except LivestageError as error:
         return str(error)
 
@@ -65,7 +75,7 @@ def list_damaged_contents(data: bytes, generator: random.Random) -> list[bytes |
     return contents
 
 
-@pytest.mark.parametrize("origin", ["weights", "full", "base"])
+@pytest.mark.parametrize("origin", ["weights", "full", "base", "legacy_copy", "legacy_weights"])
 def test_verify_fails_unless_replay_succeeds(tmp_path, monkeypatch, origin):
     monkeypatch.setattr(log_format, "STEPS_PER_SEGMENT", 4)
     directory, generator = tmp_path / "copy", random.Random(origin)
@@ -87,16 +97,17 @@ def test_verify_fails_unless_replay_succeeds(tmp_path, monkeypatch, origin):
 
 
 def test_logs_of_an_earlier_release_are_compared_with_each_other(tmp_path):
-    """Their manifests have no checksums."""
+    """Their manifests have no checksums, and the coordinators' logs are checked without the model."""
     first, second = tmp_path / "first", tmp_path / "second"
     write_copy(first, "weights")
     document = json.loads((first / "manifest.json").read_text())
-    del document["checksum"], document["initial_snapshot_checksum"], document["copied_step"]
+    del document["checksum"], document["initial_snapshot_checksum"], document["copy"]
     (first / "manifest.json").write_text(json.dumps(document))
     shutil.copytree(first, second)
 
     def find_problems():
-        results = verify_sources([DirectoryLog(first), DirectoryLog(second)], lambda *_: None)
+        logs = [DirectoryLog(path, lambda *_: None) for path in (first, second)]
+        results = verify_sources(logs, lambda *_: None)
         return [result.problem for result in results]
 
     assert find_problems() == [None, None]
@@ -117,3 +128,32 @@ def test_logs_are_those_of_the_current_coordinators():
     client = SimpleNamespace(get_status=lambda: set_coordinators("kept", "added"))
     set_coordinators("removed", "kept")
     assert [log.name for log in iterate_cluster_logs(client)] == ["kept", "added"]
+
+
+@pytest.mark.cluster
+@pytest.mark.parametrize(
+    "has_checksum",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, reason="an earlier release's manifest has no checksum of a weights-only file"
+            ),
+        ),
+    ],
+)
+def test_verify_fails_if_every_initial_snapshot_has_the_same_damage(tmp_path, has_checksum):
+    job = create_job(stage_count=1, microbatch_count=1)
+    job = replace(job, initial_snapshot=str(LocalPipeline(job).export(tmp_path / "weights")))
+    with LocalCluster(tmp_path / "cluster", job, 2, stopped_nodes=["coordinator-0"]) as cluster:
+        directory = cluster.get_config_path("coordinator-0").parent
+        flip_byte(directory / INITIAL_SNAPSHOT_FILE, -1)
+        if not has_checksum:
+            manifest = replace(cluster.manifest, initial_snapshot_checksum=UNSET)
+            save_manifest(directory / "manifest.json", manifest)
+        cluster.start_node("coordinator-0")
+        (result,) = verify_sources([ClusterLog(cluster.client)], lambda *_: None)
+        assert "differs from the initial_snapshot" in str(result.problem)
+        cluster.wait_for_status(lambda status: "initial snapshot" in str(status.coordinators[0].disk_problem))
+        run_command("log", "copy", tmp_path / "copy", cluster=cluster, exit_code=1)

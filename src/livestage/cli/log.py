@@ -15,6 +15,7 @@ from livestage.protocol.errors import InvalidInputError
 
 if TYPE_CHECKING:
     from livestage.client.log_sources import LogSource
+    from livestage.protocol.job import JobManifest
     from livestage.protocol.records import CommitRecord
 
 app = typer.Typer(
@@ -29,6 +30,14 @@ _TimeoutOption = Annotated[float, typer.Option("--timeout", min=0, help="Seconds
 DEFAULT_TIMEOUT_S = 5.0
 
 
+def check_initial_state(manifest: "JobManifest", snapshot: Path) -> None:
+    """Raise unless `snapshot` gives the job's version 0. This imports PyTorch and the model."""
+    from livestage.compute.manifest import create_initial_image
+
+    for stage in range(len(manifest.stages)):
+        create_initial_image(manifest, stage, snapshot)
+
+
 @contextlib.contextmanager
 def _open_sources(
     log_directory: Path | None, config: Path | None, timeout_s: float, is_every_replica: bool
@@ -36,7 +45,7 @@ def _open_sources(
     from livestage.client.log_sources import ClusterLog, DirectoryLog, iterate_cluster_logs
 
     if log_directory is not None:
-        yield [DirectoryLog(log_directory)]
+        yield [DirectoryLog(log_directory, check_initial_state)]
         return
     with create_client(config, timeout_s) as client:
         yield iterate_cluster_logs(client) if is_every_replica else [ClusterLog(client)]

@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import NamedTuple, Protocol
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from livestage.client.client import Client
 from livestage.client.log_transfer import download_base_snapshot, download_coordinator_initial_snapshot
@@ -17,7 +18,7 @@ from livestage.protocol.errors import CorruptDataError, LivestageError
 from livestage.protocol.job import JobManifest
 from livestage.protocol.records import CommitRecord
 from livestage.storage.files import LocalFileSystem
-from livestage.storage.initial_snapshot import check_initial_snapshot
+from livestage.storage.initial_snapshot import check_initial_snapshot, has_initial_snapshot_digest
 from livestage.storage.log import (
     BASE_SNAPSHOT_FILE,
     LOG_DIRECTORY,
@@ -53,7 +54,9 @@ class LogSource(Protocol):
 
 
 class DirectoryLog:
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, check_initial_state: Callable[[JobManifest, Path], None]) -> None:
+        """`check_initial_state` builds version 0 from an initial snapshot without a checksum."""
+        self._check_initial_state = check_initial_state
         self.name = str(directory)
         self._directory = directory
         self._reader = LogReader.open_directory(directory)
@@ -74,7 +77,17 @@ class DirectoryLog:
         return self._directory / BASE_SNAPSHOT_FILE if self._reader.has_base_snapshot else None
 
     def check_initial_snapshot(self) -> bytes:
-        return check_initial_snapshot(self._directory / INITIAL_SNAPSHOT_FILE, self._reader.manifest)
+        path, manifest, copy = (
+            self._directory / INITIAL_SNAPSHOT_FILE,
+            self._reader.manifest,
+            self._reader.copy,
+        )
+        if copy is not None and copy.initial_snapshot_checksum is not None:
+            manifest = replace(manifest, initial_snapshot_checksum=copy.initial_snapshot_checksum)
+        checksum = check_initial_snapshot(path, manifest)
+        if not has_initial_snapshot_digest(manifest):
+            self._check_initial_state(manifest, path)
+        return checksum
 
     def find_required_step(self) -> int:
         """Only a coordinator's data directory has evidence. Its newest commits can still be pending."""

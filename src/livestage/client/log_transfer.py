@@ -18,7 +18,7 @@ from livestage.client.session import compute_deadline
 from livestage.protocol.api import LogInfo
 from livestage.protocol.errors import CorruptDataError, InvalidInputError, LivestageError
 from livestage.protocol.job import JobManifest
-from livestage.protocol.manifest_file import encode_manifest
+from livestage.protocol.manifest_file import CopyRecord, encode_manifest
 from livestage.protocol.text import format_names
 from livestage.storage.files import LocalFileSystem, open_private_file, write_file_atomically
 from livestage.storage.initial_snapshot import check_initial_snapshot, has_initial_snapshot_digest
@@ -47,6 +47,7 @@ def copy_log(
     with _create_directory_atomically(output_directory.resolve()) as directory:
         file_system = LocalFileSystem(directory)
         writer = LogWriter(file_system, manifest, "")
+        checksum: bytes | None = None
         writer.discard_prefix(info.first_step)
         append_entries(client, writer, head, on_progress)  # First, since a trim deletes the oldest steps.
         if info.first_step > 1:
@@ -68,7 +69,9 @@ def copy_log(
                 _compare_initial_snapshots(
                     client, manifest, checksum, directory / f"{INITIAL_SNAPSHOT_FILE}.peer"
                 )
-        write_file_atomically(file_system, MANIFEST_FILE, [encode_manifest(manifest, writer.last_step)])
+        write_file_atomically(
+            file_system, MANIFEST_FILE, [encode_manifest(manifest, CopyRecord(writer.last_step, checksum))]
+        )
     return writer.last_step
 
 

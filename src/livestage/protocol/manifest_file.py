@@ -10,14 +10,20 @@ from livestage.protocol.errors import CorruptDataError
 from livestage.protocol.job import JobManifest
 
 CHECKSUM_KEY = "checksum"
-COPIED_STEP_KEY = "copied_step"
-"""In a log that `livestage log copy` wrote, its last step."""
+COPY_KEY = "copy"
 
 
-def encode_manifest(manifest: JobManifest, copied_step: int | None = None) -> bytes:
+class CopyRecord(msgspec.Struct, frozen=True, omit_defaults=True):
+    """What `livestage log copy` wrote into a directory."""
+
+    last_step: int
+    initial_snapshot_checksum: bytes | None = None
+
+
+def encode_manifest(manifest: JobManifest, copy: CopyRecord | None = None) -> bytes:
     document = msgspec.json.decode(msgspec.json.encode(manifest))
-    if copied_step is not None:
-        document[COPIED_STEP_KEY] = copied_step
+    if copy is not None:
+        document[COPY_KEY] = msgspec.to_builtins(copy)
     return msgspec.json.format(msgspec.json.encode(document | {CHECKSUM_KEY: _compute_checksum(document)}))
 
 

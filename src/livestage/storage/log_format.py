@@ -22,7 +22,7 @@ from livestage.protocol.digests import (
 )
 from livestage.protocol.errors import CorruptDataError, InvalidInputError
 from livestage.protocol.job import MANIFEST_FORMAT_VERSION, JobManifest
-from livestage.protocol.manifest_file import CHECKSUM_KEY, COPIED_STEP_KEY, check_manifest_checksum
+from livestage.protocol.manifest_file import CHECKSUM_KEY, COPY_KEY, CopyRecord, check_manifest_checksum
 from livestage.protocol.records import CommitRecord
 
 LOG_FORMAT_VERSION = 1
@@ -56,8 +56,7 @@ class UnreadableEntryError(LogDamageError, OSError):
 class ManifestFile(NamedTuple):
     manifest: JobManifest
     has_checksum: bool
-    copied_step: int
-    """The step that a copy of the log must reach, or 0."""
+    copy: CopyRecord | None
 
 
 class LogEntry(NamedTuple):
@@ -92,7 +91,7 @@ def decode_manifest_file(data: Buffer) -> ManifestFile:
     try:
         document = msgspec.json.decode(data, type=dict[str, Any])
         manifest = msgspec.convert(document, JobManifest)
-        copied_step = msgspec.convert(document.get(COPIED_STEP_KEY, 0), int)
+        copy = msgspec.convert(document[COPY_KEY], CopyRecord) if COPY_KEY in document else None
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise InvalidInputError(f"the log's {MANIFEST_FILE} is unreadable: {error}") from error
     if manifest.format_version != MANIFEST_FORMAT_VERSION:
@@ -101,7 +100,7 @@ def decode_manifest_file(data: Buffer) -> ManifestFile:
             f"expected {MANIFEST_FORMAT_VERSION}"
         )
     check_manifest_checksum(document, f"the log's {MANIFEST_FILE}")
-    return ManifestFile(manifest, CHECKSUM_KEY in document, copied_step)
+    return ManifestFile(manifest, CHECKSUM_KEY in document, copy)
 
 
 def create_trim_marker(first_step: int) -> TrimMarker:

@@ -27,11 +27,11 @@ class LogReader:
             data = file_system.read(prefix + log_format.MANIFEST_FILE)
         except OSError as error:
             raise InvalidInputError(f"the log's {log_format.MANIFEST_FILE} is unreadable: {error}") from error
-        self.manifest, _, copied_step = log_format.decode_manifest_file(data)
+        self.manifest, _, self.copy = log_format.decode_manifest_file(data)
         self._segments = LogSegments(file_system, directory)
         self.has_base_snapshot = log_format.BASE_SNAPSHOT_FILE in file_system.list_directory(directory)
         self.first_step = self._segments.read_first_step()
-        self.last_step = max(copied_step, self._find_last_step())
+        self.last_step = max(self.copy.last_step if self.copy else 0, self._find_last_step())
 
     @classmethod
     def open_directory(cls, log_directory: Path) -> Self:

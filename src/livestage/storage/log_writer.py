@@ -107,7 +107,7 @@ class LogWriter:
         is_intact = stored is not None and encode_manifest(stored.manifest) == self._manifest_data
         if not is_intact and log_format.MANIFEST_FILE in self._file_system.list_directory(self._directory):
             problems.append(f"{path} differed from the job's manifest, and was rewritten")
-        if stored is None or not (is_intact and stored.has_checksum) or stored.copied_step:
+        if stored is None or not (is_intact and stored.has_checksum) or stored.copy is not None:
             write_file_atomically(self._file_system, path, [self._manifest_data])
         try:
             is_marker_valid = self.segments.read_first_step() == self.first_step
