@@ -4,9 +4,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from livestage.cli.feed import has_batch_in_revision
+from livestage.cli.feed import has_batch_in_revision, update_steps_marker
 from livestage.feed.sources import FileSource, SourceChangedError
-from livestage.feed.submission import Submitter, feed_steps
+from livestage.feed.submission import FeedProgress, Submitter, feed_steps
 from tests.feed.receivers import HEADER, FakeCluster, create_test_batcher, format_rows
 
 
@@ -35,3 +35,27 @@ def test_steps_continue_after_batches_that_cannot_be_rebuilt(tmp_path):
     run_steps(False)
     del cluster.batches[:2]
     assert cluster.list_values() == list(range(1008, 1020))
+
+
+def test_last_batch_of_a_run_that_outlasted_an_update_is_not_compared(tmp_path):
+    client = SimpleNamespace(
+        get_status=lambda: SimpleNamespace(revision_step=5),
+        get_log_info=lambda: SimpleNamespace(first_step=1),
+        get_commits=lambda step: [SimpleNamespace(step=step, producer="steps")],
+    )
+    runs = [(0, 0), (0, 3), (1, 9), (1, 9), (1, 12)]
+    results = [
+        update_steps_marker(client, tmp_path / "job/steps.steps", revision, FeedProgress("steps", sequence))
+        for revision, sequence in runs
+    ]
+    assert results == [True, True, False, False, True]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the number of batches is known")
+def test_steps_continue_at_the_next_row_with_another_batch_size(tmp_path):
+    (path := tmp_path / "a.csv").write_text(HEADER + format_rows(0, 40))
+    cluster = FakeCluster()
+    for rows_per_batch, step_count in ((4, 2), (8, 3)):
+        batcher, submitter = create_test_batcher(None, rows_per_batch), Submitter(cluster, "test", print)
+        feed_steps(FileSource(path), batcher, submitter, step_count, 1.0, can_rebuild_batch=False)
+    assert cluster.list_values() == list(range(1000, 1016))

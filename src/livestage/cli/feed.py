@@ -118,11 +118,26 @@ def list_read_logs(
     return {state_directory / job_id / name: None, **predecessor_logs}
 
 
-def write_steps_marker(directory: Path, producer: str) -> None:
-    """Record the producer for `check_resubmission`. `--steps` also runs without a writable directory."""
+def update_steps_marker(client: "Client", path: Path, revision: int, progress: "FeedProgress") -> bool:
+    """Return whether the model of `revision` built the producer's last batch.
+
+    The marker has a revision and the last sequence number before its batches, since a running feed keeps its
+    model across an update. It also records the producer for `check_resubmission`. `--steps` also runs without
+    a writable directory.
+    """
+    sequence = progress.resumed_sequence
+    try:
+        marked_revision, marked_sequence = msgspec.json.decode(path.read_bytes(), type=tuple[int, int])
+    except (OSError, msgspec.DecodeError):
+        can_rebuild = not (revision and sequence) or has_batch_in_revision(client, progress.producer)
+    else:
+        if marked_revision == revision:
+            return sequence > marked_sequence
+        can_rebuild = False
     with contextlib.suppress(OSError):
-        directory.mkdir(parents=True, exist_ok=True)
-        (directory / (producer + STEPS_MARKER_SUFFIX)).touch()
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(msgspec.json.encode((revision, 0 if can_rebuild else sequence)))
+    return can_rebuild
 
 
 def has_batch_in_revision(client: "Client", producer: str) -> bool:
@@ -233,9 +248,8 @@ def feed_batches(
             job, revision = manifest.config, manifest.revision or 0
             root = state_directory or get_default_state_directory()
             check_resubmission(client, manifest, root, producer, is_producer_stated)
-            if steps:
-                write_steps_marker(root / manifest.job_id, producer)
-            else:
+            marker_path = root / manifest.job_id / (producer + STEPS_MARKER_SUFFIX)
+            if not steps:
                 # The lock precedes the query, so that no earlier feed still advances the sequence number.
                 end_sequences = list_read_logs(client, manifest.job_id, root, producer)
                 logs = [resources.enter_context(ReadLog(log_path)) for log_path in end_sequences]
@@ -247,8 +261,7 @@ def feed_batches(
             print_notice(f"producer {producer!r} resumes after batch {progress.resumed_sequence}")
 
         if steps:
-            is_updated = revision and progress.resumed_sequence
-            can_rebuild = not (client and is_updated) or has_batch_in_revision(client, producer)
+            can_rebuild = client is None or update_steps_marker(client, marker_path, revision, progress)
             feed_steps(opened_source, batcher_factory(), submitter, steps, train_fraction, can_rebuild)
         else:
             declarations = Declarations(new_file or (), continue_file or ())

@@ -38,6 +38,17 @@ class FileContent(Struct, frozen=True, array_like=True):
         sample = set(self.sample)
         return 0 < len(sample) == len(self.sample) <= 2 * len(sample.intersection(lines))
 
+    def has_sample_in_order(self, lines: Sequence[int]) -> bool:
+        """Whether consecutive `lines` are a full sample, except for at most one line."""
+        return any(
+            sum(a == b for a, b in zip(lines[offset:], self.sample, strict=False)) >= SAMPLE_LINE_COUNT - 1
+            for offset in range(len(lines))
+        )
+
+    def is_repetitive(self) -> bool:
+        """Whether the sample has one distinct line, as each file of an idle port without timestamps does."""
+        return len(set(self.sample)) == 1
+
 
 class ContentRecorder:
     """Extends `content` by the bytes that a reader reads from `offset` on."""

@@ -20,10 +20,13 @@ from livestage.feed.csv_reader.rows import RowPrefix
 from livestage.feed.file_content import compare_streams, compute_line_checksums, limit_chunks, read_head
 from livestage.feed.file_names import (
     get_rotation_index,
+    get_uncompressed_base,
     get_unrotated_stem,
     is_compressed,
+    is_later_part,
     is_rotated,
     may_be_derived,
+    may_have_other_writer,
 )
 from livestage.feed.file_reader import HEAD_ROW_COUNT, FileReader, Position
 from livestage.feed.file_status import Signature
@@ -36,6 +39,8 @@ INCOMPLETE_COPY_TIMEOUT_S = 60.0
 """With --follow, an incomplete copy of a removed file may be unchanged for this long."""
 MAX_VERIFICATION_SHARE = 0.05
 """Of the time, for rereading a growing file. In between, the digest of its cursor is compared."""
+MIN_INCOMPLETE_COPY_ROW_COUNT = 4
+"""Without timestamps, fewer rows are often the start of some removed file."""
 SCAN_ATTEMPT_COUNT = 3
 """A listing is not atomic, so a file that is being rotated can look deleted or overwritten."""
 
@@ -51,6 +56,10 @@ class Declarations(NamedTuple):
 
     def is_new(self, name: str) -> bool:
         return _matches_any(name, self.new_files)
+
+    def is_new_by_name(self, name: str) -> bool:
+        """Unlike a wildcard, the name shows that the user has inspected this file."""
+        return glob.escape(name) in self.new_files
 
     def is_continued(self, name: str) -> bool:
         return _matches_any(name, self.continued_files)
@@ -157,17 +166,25 @@ class FileIdentifier:
         relations = {file_id: self._get_relation(name, positions[file_id]) for file_id in file_ids}
         ordered_ids = sorted(file_ids, key=lambda i: (-relations[i], -positions[i].prefix.row_count))
         removed_ids = [i for i in ordered_ids if positions[i].is_removed]
-        original_ids = [i for i in ordered_ids if not positions[i].is_removed and relations[i]]
+        present_ids = [i for i in ordered_ids if not positions[i].is_removed]
+        original_ids = [
+            i
+            for i in present_ids
+            if relations[i] and not all(may_have_other_writer(name, n) for n in positions[i].list_names())
+        ]
         if any(self._continue_file(name, i) for i in removed_ids if relations[i]):
             return False
-        if any(self._is_copy(name, file_id) for file_id in original_ids):
+        if not self.declarations.is_new_by_name(name) and (
+            any(self._is_copy(start, file_id) for file_id in original_ids)
+            or any(self._may_be_moving(name, positions[i]) for i in present_ids if i not in original_ids)
+        ):
             return False
         if not self.declarations.is_new(name) and any(
-            self._resolve_doubt(name, i, relations[i]) for i in (*removed_ids, *original_ids)
+            self._resolve_doubt(start, i, relations[i]) for i in (*removed_ids, *original_ids)
         ):
             return False
         # A listing is not atomic. A file is a copy beside another only if both exist at once.
-        present_names = [positions[i].name for i in file_ids if not positions[i].is_removed]
+        present_names = [positions[i].name for i in present_ids]
         if not (
             all(self._source.read_signature(n).has_inode_of(self.signatures[n]) for n in present_names)
             and start.content.is_start_of(self.iterate_bytes(name))
@@ -233,7 +250,8 @@ class FileIdentifier:
         is_due = start_time >= self._verification_times.get(file_id, 0.0)
         if signature == position.signature and not (is_due and file_id in self._unverified_ids):
             return True
-        if position.content is None:
+        # The next part of a repetitive file has its name and its bytes, so an equal inode takes precedence.
+        if position.content is None or (position.is_repetitive() and not self._has_inode(position)):
             return False
         moved = position.move_to(position.name, signature)
         has_grown = signature.has_inode_of(position.signature) and signature.size > position.signature.size
@@ -265,12 +283,24 @@ class FileIdentifier:
                 if (file_id in displaced_ids or position.is_removed) and (
                     relation := self._get_relation(name, position, file_id in displaced_ids)
                 ):
-                    pairs.append((-relation, -position.prefix.row_count, name, file_id))
+                    # Compression keeps the modification time, while a rotation passes the name on.
+                    is_unmodified = relation == Relation.INODE or not self._is_modified(name, position)
+                    pairs.append((not is_unmodified, -relation, -position.prefix.row_count, name, file_id))
         return [(name, file_id) for *_, name, file_id in sorted(pairs)]
 
     def _get_relation(self, name: str, position: Position, is_displaced: bool = False) -> Relation:
-        if self.signatures[name].has_inode_of(position.signature):
+        signature, earlier = self.signatures[name], position.signature
+        is_modified = self._is_modified(name, position)
+        may_reuse_inode = not (signature.birth_time_ns and earlier.birth_time_ns) and (
+            is_modified and (position.is_removed or signature.size == earlier.size)
+        )
+        if signature.has_inode_of(earlier) and not may_reuse_inode:
             return Relation.INODE
+        is_next_file = (position.is_removed and name == position.name) or (
+            (position.is_removed or is_displaced) and is_later_part(name, position.name)
+        )
+        if is_next_file and is_modified and position.is_repetitive():
+            return Relation.NONE
         if name == position.name:
             return Relation.NAME
         # A copy may have been read before its original.
@@ -284,6 +314,9 @@ class FileIdentifier:
         ):
             return Relation.CONVERSION
         return Relation.NONE
+
+    def _is_modified(self, name: str, position: Position) -> bool:
+        return self.signatures[name].modification_time_ns != position.signature.modification_time_ns
 
     def _has_inode(self, position: Position) -> bool:
         """Whether the position's name still has its inode."""
@@ -365,10 +398,12 @@ class FileIdentifier:
             return True
         return bool(self._table.find_candidates(self._read_line_checksums(name), None))
 
-    def _is_copy(self, name: str, file_id: int) -> bool:
+    def _is_copy(self, start: Position, file_id: int) -> bool:
         """Compression and rotation write the copy before they remove the original. The longer one is read."""
-        position = self._table.positions[file_id]
+        name, position = start.name, self._table.positions[file_id]
         difference = compare_streams(self.iterate_bytes(name), self.iterate_bytes(position.name))
+        if difference is not None and self._may_be_equal_part(start, position):
+            return self._resolve_equal_part(name, position, is_shorter=difference < 0)
         if difference is None or difference > 0:
             if difference and self._continue_file(name, file_id):
                 return True
@@ -379,17 +414,65 @@ class FileIdentifier:
         self._notices.report_once(f"{name} is not read while {position.name} exists, of which it is a copy")
         return True
 
-    def _resolve_doubt(self, name: str, file_id: int, relation: Relation) -> bool:
-        """Return whether `name` may have rows of the position. Raises unless it can wait or is declared."""
-        position, signature = self._table.positions[file_id], self.signatures[name]
-        row_count = position.prefix.row_count
-        is_same_time = signature.modification_time_ns == position.signature.modification_time_ns
-        if not (relation or row_count > 1 or is_same_time):
-            return False  # Files with one poll each are often equal.
-        is_incomplete = position.is_removed and self._is_incomplete_copy(name, position)
+    def _may_be_equal_part(self, start: Position, position: Position) -> bool:
+        """Whether a file may have the bytes of the position's file without being its copy."""
+        if not self._is_modified(start.name, position):
+            return False
+        if is_later_part(start.name, position.name):
+            return position.is_repetitive() or start.is_repetitive()
+        return is_later_part(position.name, start.name) and position.is_repetitive()
+
+    def _resolve_equal_part(self, name: str, position: Position, is_shorter: bool) -> bool:
+        """Return `False` if `name` is declared new. Raises unless it can wait or is declared."""
+        signature = self.signatures[name]
+        may_await_truncation = (
+            not (is_rotated(position.name) or is_compressed(name))
+            and signature.birth_time_ns >= position.signature.birth_time_ns
+            and signature.get_lifetime_s() < INCOMPLETE_COPY_TIMEOUT_S
+        )
+        if self.declarations.is_new(name) and not may_await_truncation:
+            return False
+        change = f"{name} is either a copy of {position.name} or another part with equal rows"
+        if self.declarations.is_continued(name) and not may_await_truncation:
+            self._move_file(self._table.next_file_id, self._open_declared_file(name, position).position)
+        elif may_await_truncation or (is_shorter and not is_rotated(name)):
+            self._notices.report_once(f"{change}; it is not read yet")
+        else:
+            raise _create_doubt_error(change, name, position)
+        return True
+
+    def _may_be_moving(self, name: str, position: Position) -> bool:
+        """With --follow, a recent copy in a name of the position's file waits for the original's removal."""
+        is_archived = is_compressed(name) and not is_compressed(position.name)
+        is_moving = (
+            self.should_follow
+            and self.signatures[name].get_lifetime_s() < INCOMPLETE_COPY_TIMEOUT_S
+            and (
+                self._get_relation(name, position) > Relation.NONE
+                or (is_archived and get_uncompressed_base(name) == get_uncompressed_base(position.name))
+            )
+            and compare_streams(self.iterate_bytes(name), self.iterate_bytes(position.name)) is not None
+        )
+        if is_moving:
+            self._notices.report_once(f"{name} is not read yet, since it may replace {position.name}")
+        return is_moving
+
+    def _resolve_doubt(self, start: Position, file_id: int, relation: Relation) -> bool:
+        """Return whether a file may have rows of the position. Raises unless it can wait or is declared."""
+        name, position = start.name, self._table.positions[file_id]
+        signature, row_count = self.signatures[name], position.prefix.row_count
+        is_same_time = not self._is_modified(name, position)
+        is_coincidence = position.is_repetitive() and not (relation or is_same_time or name == position.name)
+        if is_coincidence and row_count < HEAD_ROW_COUNT:
+            return False  # Files with one poll each, or with a few idle ones, are often equal.
+        if not (relation or row_count > 1 or is_same_time or name == position.name):
+            return False  # The same for a position from before format version 4, which has no sample.
+        is_incomplete = (
+            position.is_removed and not is_coincidence and self._is_incomplete_copy(name, position)
+        )
         if is_incomplete:
             change = f"{name} starts like {position.name}, but lacks some of its {row_count} rows"
-        elif relation and self._is_similar(name, position, should_compare_first_row=False):
+        elif relation and self._may_be_edited_copy(name, position):
             change = (
                 f"{name} has some of the {row_count} rows that were fed from {position.name}, but not all"
             )
@@ -405,9 +488,25 @@ class FileIdentifier:
             self._move_file(file_id if is_replacement else self._table.next_file_id, continued)
         elif is_incomplete and self.should_follow and signature.get_age_s() < INCOMPLETE_COPY_TIMEOUT_S:
             self._notices.report_once(f"{change}; waiting for the rest")
+        elif (
+            is_incomplete
+            and start.prefix.row_count < MIN_INCOMPLETE_COPY_ROW_COUNT
+            and (not relation or is_later_part(name, position.name))
+        ):
+            return False
         else:
             raise _create_doubt_error(change, name, position)
         return True
+
+    def _may_be_edited_copy(self, name: str, position: Position) -> bool:
+        """Without timestamps, the parts of a rotated file share lines, but in another order."""
+        is_other_part = is_later_part(name, position.name) or (
+            not position.is_removed and is_later_part(position.name, name)
+        )
+        if is_other_part and position.content:
+            lines = self._read_line_checksums(name)
+            return position.content.is_similar_to(lines) and position.content.has_sample_in_order(lines)
+        return self._is_similar(name, position, should_compare_first_row=False)
 
     def _has_content(self, name: str, position: Position) -> bool:
         try:

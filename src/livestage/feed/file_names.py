@@ -79,6 +79,28 @@ def may_be_derived(name: str, original_name: str, listed_names: Container[str]) 
     )
 
 
+def may_have_other_writer(name: str, other_name: str) -> bool:
+    """Whether related names also fit separate files, as `a.csv` with `port1/a.csv` or `a.100.csv` does."""
+    (directory, base), (other_directory, other_base) = map(posixpath.split, (name, other_name))
+    if get_stem(base) != get_stem(other_base):  # The copy of a rotation has a date, or the number 0 or 1.
+        return any((get_rotation_index(f"{get_stem(item)}.csv") or 0) > 1 for item in (base, other_base))
+    return directory != other_directory and is_rotated(base) == is_rotated(other_base)
+
+
+def is_later_part(name: str, other_name: str) -> bool:
+    """Whether a rotation gives `name` to a part that was written after the part `other_name`."""
+    if not (is_rotated(name) and is_rotated(other_name)):
+        return is_rotated(other_name)
+    index, other_index = get_rotation_index(name), get_rotation_index(other_name)
+    if index is None or other_index is None:
+        return get_uncompressed_base(name) > get_uncompressed_base(other_name)
+    return index < other_index
+
+
+def get_uncompressed_base(name: str) -> str:
+    return COMPRESSION_SUFFIX.sub("", posixpath.basename(name))
+
+
 @functools.lru_cache(maxsize=1 << 16)
 def get_unrotated_stem(name: str) -> str:
     """Return what the names of a file and of all its rotated parts have in common."""

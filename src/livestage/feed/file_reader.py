@@ -74,6 +74,9 @@ class Position(Struct, frozen=True, array_like=True):
         cursor = self.anchor.cursor if self.anchor else None
         return cursor if cursor and self.content and cursor.offset == self.content.size else None
 
+    def is_repetitive(self) -> bool:
+        return self.content is not None and self.content.is_repetitive()
+
     def get_header(self) -> Header | None:
         records = self.anchor.reader_state.records if self.anchor else None
         return records.header if records else None

@@ -33,7 +33,14 @@ class Signature(NamedTuple):
 
     def get_age_s(self) -> float:
         """Return the time since the last change. The modification time may be from a clock that is ahead."""
-        age_s = time.time() - self.modification_time_ns / 1e9
+        return self._get_elapsed_time_s(self.modification_time_ns)
+
+    def get_lifetime_s(self) -> float:
+        """Return the time since the creation, or since the last change if the birth time is unknown."""
+        return self._get_elapsed_time_s(self.birth_time_ns or self.modification_time_ns)
+
+    def _get_elapsed_time_s(self, time_ns: int) -> float:
+        age_s = time.time() - time_ns / 1e9
         return age_s if age_s >= 0 else time.monotonic() - _get_first_query_time(self)
 
 

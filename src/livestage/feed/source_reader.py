@@ -173,7 +173,7 @@ class SourceReader:
     def _describe_visit(self, name: str) -> tuple[Signature, bool, bool, int]:
         """The identity of a file without a position also depends on the other files."""
         signature = self.identifier.signatures[name]
-        is_overdue = signature.get_age_s() >= INCOMPLETE_COPY_TIMEOUT_S
+        is_overdue = min(signature.get_age_s(), signature.get_lifetime_s()) >= INCOMPLETE_COPY_TIMEOUT_S
         move_count = -1 if name in self.table.file_ids else self.identifier.move_count
         return signature, not get_settle_delay_s(signature), is_overdue, move_count
 
@@ -218,7 +218,7 @@ class SourceReader:
         ):
             raise _UnsettledPartError
         earlier = self._parts.find_earlier_position(name)
-        if earlier and earlier.has_partial_line and not identifier.declarations.is_new(name):
+        if earlier and earlier.has_partial_line and not identifier.declarations.is_new_by_name(name):
             raise InvalidInputError(
                 f"{earlier.name} ends within a row, and {name} continues it. Move the first line of {name} "
                 f"to the end of {earlier.name}, or delete it and pass --new-file {format_pattern(name)}. "
