@@ -101,7 +101,7 @@ def test_snapshots_follow_rollbacks_and_revisions_and_become_the_base(tmp_path):
         cluster.wait_for_status(lambda status: all(item.base_step == 10 for item in status.coordinators))
         cluster.wait_until(lambda: not any(path.exists() for path in damaged_paths))
         with pytest.raises(InvalidInputError, match="trimmed up to step 10"):
-            client.request_rollback(RollbackRequest(9, 1, client.get_status().last_rollback_id))
+            client.request_rollback(RollbackRequest(9, 1, client.get_status().last_rollback_id, revision=1))
         assert download_steps(client, tmp_path / "base", 10) == [10]
         run_command("log", "verify", cluster=cluster)
 

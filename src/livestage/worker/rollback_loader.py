@@ -95,10 +95,11 @@ class RollbackLoader:
             self._start_bytes = self._reader.received_bytes
             self._context.report.record_corruption("the downloaded state of a rollback has a wrong digest")
 
+    def is_target(self, digest: bytes) -> bool:
+        return self._target is not None and digest == self._target.state_digests[self._context.stage]
+
     def read_range(self, request: ReadRequest) -> ReadResponse:
-        stage, target = self._context.stage, self._target
-        is_target = target is not None and request.digest == target.state_digests[stage]
-        return read_image_range(request, stage, self._image if is_target else None)
+        return read_image_range(request, self._context.stage, self._image)
 
     def create_record(self, spec: StepSpec) -> StepRecord | None:
         """Return the step record of `spec`, if that step restores the downloaded image."""

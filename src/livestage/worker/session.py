@@ -231,7 +231,7 @@ class StageSession:
             records.serve_range(peer, request, self.stepper.version + has_rollback)
         elif kind is not messages.ObjectKind.STATE:
             self._context.outbox.send(peer, create_refusal(request))
-        elif request.digest:
+        elif self._rollback.is_target(request.digest):
             self._context.outbox.send(peer, self._rollback.read_range(request))
         elif self._keeper.pins.handle_message(peer, request, self.view) == self.stepper.version:
             self.stepper.discard_state()
