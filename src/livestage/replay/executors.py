@@ -4,6 +4,7 @@ So no global variable or flag that the model sets reaches another stage or a lat
 """
 
 import os
+import sys
 from functools import partial
 
 from msgspec import UNSET
@@ -13,6 +14,7 @@ from livestage.compute.numerics import get_core_count
 from livestage.executor.handle import ExecutorProcess, ProcessExecutor
 from livestage.executor.template import ExecutorTemplate, find_other_interpreter
 from livestage.protocol.job import JobManifest
+from livestage.protocol.releases import is_of_first_release
 
 
 def uses_own_interpreter(manifest: JobManifest) -> bool:
@@ -36,9 +38,16 @@ class ReplayExecutors:
         if uses_own_interpreter(manifest):
             manifest = replace(manifest, config=replace(manifest.config, python=UNSET))
         if (number := manifest.revision or 0) not in self._templates:
+            # Version 0.1 built a stage with the random generators as the model's import left them.
+            is_imported = (
+                is_of_first_release(manifest) and manifest.config.model.partition(":")[0] in sys.modules
+            )
             # A later fork would keep the images of the other stages in memory.
             self._templates[number] = ExecutorTemplate(
-                manifest, get_core_count(), should_fork=not self._has_started_template, should_restart=False
+                manifest,
+                get_core_count(),
+                should_fork=not (self._has_started_template or is_imported),
+                should_restart=False,
             )
             self._has_started_template = True
         executor = ProcessExecutor(
