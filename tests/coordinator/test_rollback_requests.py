@@ -8,21 +8,26 @@ from msgspec.structs import replace
 
 from livestage.coordinator.errors import ConflictError
 from livestage.coordinator.leader.rollbacks import MAX_PENDING_S
+from livestage.coordinator.schema import Progress
 from livestage.protocol.api import RevisionRequest, RollbackRequest
 from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.job import TensorSchema
 from livestage.protocol.messages import ObjectKind, ReadRequest, ReadResponse, Vote
 from livestage.protocol.nodes import WorkerConfig
 from livestage.protocol.records import ControlKind, Rollback
-from livestage.protocol.replication import CoordinatorHeartbeat
+from livestage.protocol.replication import BatchStored, CoordinatorHeartbeat
+from livestage.worker import record_store
 from tests.coordinator.calls import call_method, get_followers, wait_until
 from tests.coordinator.test_trim_requests import request_trim
 from tests.simulation import cluster as cluster_module
 from tests.simulation.network import LinkFault
+from tests.simulation.node import DISK_BYTES_PER_S
 from tests.simulation.restores import RollbackCommand
 from tests.simulation.scenarios import resume_feed, stop_feed
 from tests.simulation.settings import Settings
-from tests.simulation.simulation import Simulation, create_simulation
+from tests.simulation.simulation import RESUME_LIMIT_S, Simulation, create_simulation
 from tests.simulation.test_commands import send_request
+from tests.simulation.test_faulty_servers import TWO_HOLDERS
 
 
 @pytest.fixture
@@ -270,3 +275,134 @@ def test_consecutive_rollbacks_stay_within_max_disk_mb(
         resume_feed(simulation)
         simulation.require_progress("rollbacks")
         assert settings.shape.state_bytes < peak_bytes <= max_bytes
+
+
+def start_loading_rollback(simulation: Simulation) -> tuple[RollbackCommand, LinkFault]:
+    """Return once the rollback is stored. No holder gets its state."""
+    command = RollbackCommand(simulation.cluster, 1)
+    fault = cut_links(simulation, [command.node.name], [node.name for node in simulation.cluster.workers])
+    wait_until(simulation, lambda: get_state(simulation).get_active_rollback())
+    return command, fault
+
+
+def test_update_during_the_download_cancels_the_rollback(simulation: Simulation) -> None:
+    cluster = simulation.cluster
+    command, fault = start_loading_rollback(simulation)
+    manifest = replace(cluster.manifest, config=replace(cluster.manifest.config, max_lag_steps=2), revision=1)
+    while not cluster.get_status().revision:
+        call_method(simulation, "propose_revision", RevisionRequest(manifest, 1, True))
+        simulation.scheduler.run_for(0.1)
+    cluster.network.remove_fault(fault)
+    wait_until(simulation, lambda: command.result)
+    assert not command.result.step and "an update stored revision 1" in command.result.failure
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_remaining_retrained_batches_wait_for_the_result_of_a_further_rollback(
+    simulation: Simulation, is_cancelled: bool
+) -> None:
+    cluster, history = simulation.cluster, simulation.history
+    wait_until(simulation, lambda: history.head > 22)
+    stop_feed(simulation)
+    send_request(simulation, "pause")
+    RollbackCommand(cluster, 2, ((3, 22),))
+    wait_until(simulation, lambda: cluster.get_status().retrain_batch_count == 4)
+    assert get_state(simulation).progress.spike_baselines == Progress().spike_baselines
+    command, fault = start_loading_rollback(simulation)
+    send_request(simulation, "resume")
+    wait_until(simulation, lambda: history.head == len(history.batches))
+    assert cluster.get_status().retrain_batch_count == 4
+    manifest = replace(cluster.manifest, batch_schema={"inputs": TensorSchema("F32", ())}, revision=1)
+    error = call_method(simulation, "propose_revision", RevisionRequest(manifest, 1, True))
+    assert "may reject the 4 queued" in str(error)
+    command.interrupt_command() if is_cancelled else cluster.network.remove_fault(fault)
+    wait_until(simulation, lambda: command.result)
+    simulation.scheduler.run_for(3)
+    assert len(list_retrained_digests(simulation)) == (20 if is_cancelled else 16)
+
+
+def test_empty_step_commits_only_after_a_majority_has_stored_its_batch(simulation: Simulation) -> None:
+    stop_feed(simulation)
+    fault = LinkFault(None, None, lambda message: isinstance(message, BatchStored), loss_probability=1.0)
+    simulation.cluster.network.add_fault(fault)
+    command = RollbackCommand(simulation.cluster, 2)
+    wait_until(simulation, lambda: get_state(simulation).get_pending_rollback())
+    simulation.scheduler.run_for(3)
+    assert command.result is None
+    simulation.cluster.network.remove_fault(fault)
+    wait_until(simulation, lambda: command.result)
+    assert command.result.step
+
+
+def test_command_of_an_earlier_release_gets_an_error_for_a_cancellation(simulation: Simulation) -> None:
+    """That command does not read `RollbackProgress.failure`."""
+    command, _ = start_blocked_rollback(simulation)
+    command.node.kill()
+    wait_until(simulation, lambda: get_state(simulation).settings.rollback.is_cancelled)
+    target = get_state(simulation).settings.rollback.target
+    result = call_method(simulation, "request_rollback", replace(command.request, revision=None), target)
+    assert isinstance(result, ConflictError) and "cancelled" in str(result)
+
+
+def test_rollback_does_not_wait_for_the_running_call_of_a_slow_model() -> None:
+    with create_simulation(settings=TWO_HOLDERS) as simulation:
+        cluster, history = simulation.cluster, simulation.history
+        simulation.warm_up()
+        stop_feed(simulation)
+        step = history.head + 1
+        for node in cluster.get_holders(1):
+            cluster.executors[node.name].forward_delay_s = 60
+            node.process.machine.machine.session.stepper.last_compute_s = 60
+        resume_feed(simulation)
+        simulation.scheduler.run_for(2)
+        command = RollbackCommand(cluster, 2)
+        wait_until(simulation, lambda: command.result)
+        assert command.result.step == step
+
+
+def delay_rollback_records(simulation: Simulation, monkeypatch: pytest.MonkeyPatch, delay_s: float) -> None:
+    """Make the write of a rollback's step record, which is a whole state, take `delay_s`."""
+    write_record = record_store._WriteRecord.run
+
+    def write_slow_record(task, file_system) -> int:
+        if task.record.spec.rollback is not None:
+            file_system.transferred_bytes += int(delay_s * DISK_BYTES_PER_S)
+        return write_record(task, file_system)
+
+    monkeypatch.setattr(record_store._WriteRecord, "run", write_slow_record)
+    for node in simulation.cluster.workers:
+        node.disk_slowdown = 1.01  # The simulator shortens the long waits of a node without a slowdown.
+
+
+def test_paused_job_waits_for_disks_that_sync_the_state_slowly(
+    simulation: Simulation, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    delay_rollback_records(simulation, monkeypatch, MAX_PENDING_S + 15)
+    send_request(simulation, "pause")
+    simulation.scheduler.run_for(4)
+    command = RollbackCommand(simulation.cluster, 2)
+    assert wait_until(simulation, lambda: command.result, timeout_s=60) > MAX_PENDING_S
+    assert command.result.step
+
+
+@pytest.mark.xfail(strict=True, reason="later step records wait for the write of the cancelled rollback's")
+def test_cancelled_rollback_on_slow_disks_resumes_training_in_time(
+    simulation: Simulation, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    delay_rollback_records(simulation, monkeypatch, MAX_PENDING_S + 15)
+    RollbackCommand(simulation.cluster, 2)
+    wait_until(simulation, lambda: get_state(simulation).get_pending_rollback())
+    head = simulation.history.head
+    assert wait_until(simulation, lambda: simulation.history.head > head, timeout_s=60) < RESUME_LIMIT_S
+
+
+@pytest.mark.xfail(strict=True, reason="the step record of a rollback is a third state on disk")
+def test_rollback_works_with_each_max_disk_mb_that_a_worker_accepts(monkeypatch: pytest.MonkeyPatch) -> None:
+    settings = Settings()
+    max_disk_mb = 2.5 * settings.shape.state_bytes / 1e6
+    monkeypatch.setattr(cluster_module, "WorkerConfig", partial(WorkerConfig, max_disk_mb=max_disk_mb))
+    with create_simulation(settings=settings) as simulation:
+        simulation.warm_up()
+        command = RollbackCommand(simulation.cluster, 1)
+        wait_until(simulation, lambda: command.result)
+        assert command.result.step

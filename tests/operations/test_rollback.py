@@ -6,7 +6,7 @@ import safetensors.torch
 import torch
 from msgspec.structs import replace
 
-from livestage.client.rollback import restore_images
+from livestage.client.rollback import RetrainingSkippedError, restore_images, wait_for_retraining
 from livestage.protocol.config_files import save_config
 from livestage.protocol.status import JobState
 from livestage.replay.recovery import rebuild_states
@@ -82,6 +82,18 @@ def test_refused_or_interrupted_rollback_leaves_the_job_unchanged(tmp_path):
             assert cause in errors and "the job is unchanged" in errors
         status = client.get_status()
         assert (status.tail, status.rollbacks, status.halt) == (9, ((2, 9),), None)
+
+
+def test_wait_for_retraining_reports_a_later_rollback(tmp_path):
+    with LocalCluster(tmp_path / "cluster", create_job(), 3) as cluster:
+        client = cluster.client
+        commit_batches(client, 4)
+        images = rebuild_states(client, 2, None, None, lambda *progress: None).images
+        step = restore_images(client, 2, images, 0, [range(3, 5)]).start
+        wait_for_retraining(client, step, lambda batch_count: None)
+        later_step = restore_images(client, 2, images, 0).start
+        with pytest.raises(RetrainingSkippedError, match=f"rollback in step {later_step}"):
+            wait_for_retraining(client, step, lambda batch_count: None)
 
 
 @pytest.mark.parametrize("spike_factor", [None, 10.0])

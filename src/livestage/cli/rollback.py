@@ -94,8 +94,8 @@ def roll_back_job(
                         flush=True,
                     )
                 if batch_count:
-                    rollback.wait_for_retraining(client, record_waiting_count)
-        except rollback.UnknownOutcomeError:
+                    rollback.wait_for_retraining(client, steps.start, record_waiting_count)
+        except (rollback.UnknownOutcomeError, rollback.RetrainingSkippedError):
             raise
         except (LivestageError, OSError, KeyboardInterrupt):
             if not steps:  # Otherwise the leader queues the remaining batches without this command.

@@ -29,6 +29,10 @@ class UnknownOutcomeError(LivestageError):
     """The rollback has happened completely or not at all, and the leader could not be asked which."""
 
 
+class RetrainingSkippedError(LivestageError):
+    """The rollback has happened, and a later one has skipped its batches that were not trained on yet."""
+
+
 def check_retrained_steps(client: ApiClient, manifest: JobManifest, ranges: Iterable[range]) -> list[range]:
     """Return the steps of `ranges` whose batches have rows, in order. Raise unless `manifest` accepts all."""
     checked: list[range] = []
@@ -77,10 +81,18 @@ def restore_images(
     return range(progress.step, progress.last_skipped_step + 1)
 
 
-def wait_for_retraining(client: ApiClient, on_progress: Callable[[int], None]) -> None:
-    """Return once the leader has queued all batches, or a job that does not train is full."""
+def wait_for_retraining(client: ApiClient, step: int, on_progress: Callable[[int], None]) -> None:
+    """Return once all batches of the rollback in `step` are queued, or a job that does not train is full."""
     batch_count, change_time = 0, time.monotonic()
-    while (status := client.get_status()).retrain_batch_count:
+    while True:
+        status = client.get_status()
+        if later_step := next((other for _, other in status.rollbacks if other > step), None):
+            raise RetrainingSkippedError(
+                f"the rollback in step {step} was applied, but the rollback in step {later_step} has "
+                "skipped those of its --retrain batches that were not trained on yet"
+            )
+        if not status.retrain_batch_count:
+            break
         if status.retrain_batch_count != batch_count:
             batch_count, change_time = status.retrain_batch_count, time.monotonic()
             on_progress(batch_count)

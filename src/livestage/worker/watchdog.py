@@ -46,7 +46,10 @@ class Watchdog:
         if task is None:
             return
         if task.is_cancelled:
-            if self._running_s > max(TIMEOUTS.silence_s, last_compute_s):
+            wait_s = max(TIMEOUTS.silence_s, last_compute_s)
+            if view.pending and view.pending[0].rollback is not None:
+                wait_s = min(wait_s, TIMEOUTS.trend_s)  # The leader cancels a rollback that stops training.
+            if self._running_s > wait_s:
                 self._interrupt_executor()
             return
         if self._running_s > TIMEOUTS.demotion_s:

@@ -32,6 +32,8 @@ from livestage.protocol.timeouts import TIMEOUTS
 
 MAX_PENDING_S = TIMEOUTS.restart_s
 """Commits resume within P4's 30 s."""
+MAX_PAUSED_PENDING_S = TIMEOUTS.max_backoff_s
+"""No training waits in a paused job, so slow disks have time to sync a large state."""
 MAX_RETRAINED_RANGES = 1024
 MAX_FAILURE_LENGTH = 1000
 _CANCELLED_BY_CLIENT = "its command was interrupted"
@@ -78,7 +80,10 @@ class Rollbacks:
             self._requested = (request, target)
             return RollbackProgress()
         if stored.is_cancelled:
-            return RollbackProgress(failure=stored.failure or "the leader did not hear its command")
+            failure = stored.failure or "the leader did not hear its command"
+            if request.revision is None:  # The command of an earlier release ends only after an error.
+                raise ConflictError(f"the rollback was cancelled: {failure}")
+            return RollbackProgress(failure=failure)
         if self._state.get_active_rollback() is None:
             return RollbackProgress(stored.step, stored.last_skipped_step)
         attempt = self._get_attempt(stored)
@@ -219,8 +224,10 @@ class Rollbacks:
             return f"the leader did not hear its command for {TIMEOUTS.trend_s:g} s"
         if stored.revision not in (None, number := get_revision_number(state.settings.revision)):
             return f"an update stored revision {number} meanwhile; repeat the command"
-        if now - attempt.pending_time > MAX_PENDING_S:
-            return f"not every holder restored the state within {MAX_PENDING_S:g} s"
+        is_paused = state.settings.pause_step is not None
+        if now - attempt.pending_time > (timeout_s := MAX_PAUSED_PENDING_S if is_paused else MAX_PENDING_S):
+            advice = "" if is_paused else f"; after `livestage pause` they have {MAX_PAUSED_PENDING_S:g} s"
+            return f"not every holder restored the state within {timeout_s:g} s{advice}"
         for index, stage in enumerate(self._fleet.stages):
             for worker in stage.get_live_holders():
                 if (report := _get_report(worker, stored)) is not None and report.refusal is not None:
