@@ -1,0 +1,249 @@
+"""P4: a healthy majority of coordinators keeps the job running, and its queues are bounded."""
+
+import errno
+import gc
+import weakref
+from collections.abc import Callable, Sequence
+from dataclasses import replace
+from typing import Any
+
+import pytest
+
+from livestage.coordinator.leader import sequencer
+from livestage.protocol.digests import Buffer
+from livestage.protocol.records import ControlKind
+from livestage.protocol.status import HaltReason
+from tests.known_bugs.stalls import assert_commits_resume
+from tests.simulation import clients
+from tests.simulation.disk import VirtualDisk
+from tests.simulation.executor import NORMAL_BATCH, ModelShape
+from tests.simulation.network import LinkFault
+from tests.simulation.node import Node
+from tests.simulation.scenarios import resume_feed, stop_feed, wait_for_setup
+from tests.simulation.settings import Settings
+from tests.simulation.simulation import RESUME_LIMIT_S, Simulation, create_simulation
+from tests.simulation.test_backfilling_leader import is_log_read
+from tests.simulation.test_last_copies import get_halt_reason
+
+FAST_STEPS = Settings(
+    shape=ModelShape(1, 2, False, 32, 0.001, 0),
+    server_count=2,
+    holders_per_stage=2,
+    step_period_s=0.03,
+    link_bytes_per_s=(1e8,),
+    checkpoint_interval_steps=1000,
+    steps_per_segment=256,
+)
+REPEATS_FAILED_READ = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a coordinator's start repeats a read that fails with EIO"
+)
+
+
+class RequestBody(bytearray):
+    """Unlike its base class, it supports weak references."""
+
+
+def list_followers(simulation: Simulation) -> list[Node]:
+    return [node for node in simulation.cluster.coordinators if node is not simulation.cluster.get_leader()]
+
+
+def commit_steps(simulation: Simulation, step_count: int) -> None:
+    last_step = simulation.history.head + step_count
+    wait_for_setup(simulation, lambda: simulation.history.head >= last_step, f"step {last_step}")
+
+
+def submit_once(simulation: Simulation, node: Node, producer: str, payload: bytes | bytearray) -> None:
+    """Submit the first batch of `producer` to `node`, and ignore the answer."""
+    simulation.batches.record_submission(producer, 1, bytes(payload))
+    arguments = (producer, 1, memoryview(payload), 1, lambda result: None)
+    node.process.run(node.process.machine.submit_batch, arguments)
+
+
+def add_bad_sector(disk: VirtualDisk, path: str, offset: int) -> None:
+    """Fail each read of the byte at `offset`, until it is overwritten or the file is replaced."""
+    read, write, inode = disk.read, disk.write, dict(disk.iterate_files())[path]
+
+    def has_sector(name: str, start: int, length: int | None) -> bool:
+        is_in_range = start <= offset and (length is None or offset < start + length)
+        return is_in_range and dict(disk.iterate_files()).get(name) is inode and offset < len(inode.data)
+
+    def read_or_fail(name: str, start: int = 0, length: int | None = None) -> memoryview:
+        if has_sector(name, start, length):
+            raise OSError(errno.EIO, "Input/output error")
+        return read(name, start, length)
+
+    def write_and_repair(name: str, start: int, parts: Sequence[Buffer]) -> None:
+        write(name, start, parts)
+        if has_sector(name, start, sum(map(len, parts))):
+            disk.read = read
+
+    disk.read, disk.write = read_or_fail, write_and_repair
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a leader that waits for a witness keeps its lease forever"
+)
+def test_new_leader_without_worker_links() -> None:
+    with create_simulation() as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        isolated, other = list_followers(simulation)
+        names, workers = frozenset([isolated.name]), frozenset(node.name for node in cluster.workers)
+        for senders, receivers in ((names, workers), (workers, names)):
+            cluster.network.add_fault(LinkFault(senders, receivers, loss_probability=1.0))
+        fault_time = simulation.scheduler.now
+        cluster.kill_node(cluster.get_leader())
+        cluster.store.unreachable_from.append(other.name)  # Decides the election.
+        simulation.scheduler.run_until(lambda: simulation.history.leader == isolated.name, 10)
+        cluster.store.unreachable_from.clear()
+        assert_commits_resume(simulation, fault_time)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a slow follower's queue keeps every obsolete batch"
+)
+@pytest.mark.parametrize("device", ["disk", "link"])
+def test_slow_follower_becomes_necessary(monkeypatch: pytest.MonkeyPatch, device: str) -> None:
+    """The follower needs under 1 s for a batch."""
+    batch_bytes = 50_000
+    monkeypatch.setattr(clients, "NORMAL_BATCH", NORMAL_BATCH + bytes(batch_bytes))
+    with create_simulation(settings=FAST_STEPS) as simulation:
+        simulation.warm_up()
+        slow_follower, other = list_followers(simulation)
+        if device == "disk":
+            slow_follower.sync_s = 0.25
+        else:
+            slow_follower.ingress.bytes_per_s = 3 * batch_bytes
+        commit_steps(simulation, 200)
+        stop_feed(simulation)
+        simulation.cluster.kill_node(other)
+        resume_feed(simulation)
+        assert_commits_resume(simulation)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="batches that were never accepted count as pending forever"
+)
+def test_queue_after_unaccepted_batches(monkeypatch: pytest.MonkeyPatch) -> None:
+    batch_bytes, batch_count = 1000, 8
+    monkeypatch.setattr(sequencer, "MAX_PENDING_BYTES", batch_count * batch_bytes)
+    with create_simulation() as simulation:
+        cluster, scheduler = simulation.cluster, simulation.scheduler
+        simulation.warm_up()
+        stop_feed(simulation)
+        leader, followers = cluster.get_leader(), list_followers(simulation)
+        for node in followers:
+            cluster.kill_node(node)
+        for index in range(batch_count):
+            submit_once(simulation, leader, f"other{index}", NORMAL_BATCH.ljust(batch_bytes, b"x"))
+        scheduler.run_for(4)
+        cluster.kill_node(leader)
+        cluster.start_node(leader)
+        scheduler.run_for(4)
+        cluster.start_stopped_nodes()
+        wait_for_setup(simulation, lambda: cluster.get_leader() is leader, "the same leader")
+        resume_feed(simulation)
+        assert_commits_resume(simulation)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="without a majority, the leader keeps the body of each retry"
+)
+def test_memory_of_repeated_submissions() -> None:
+    with create_simulation() as simulation:
+        simulation.warm_up()
+        stop_feed(simulation)
+        leader, references = simulation.cluster.get_leader(), []
+        for node in list_followers(simulation):
+            simulation.cluster.kill_node(node)
+        for _ in range(16):
+            body = RequestBody(NORMAL_BATCH + bytes(1000))
+            references.append(weakref.ref(body))
+            submit_once(simulation, leader, "other", body)
+            simulation.scheduler.run_for(5)
+        gc.collect()
+        assert sum(reference() is not None for reference in references) <= 4
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the leader stays, and followers forward no batch"
+)
+def test_leader_that_producers_cannot_reach(monkeypatch: pytest.MonkeyPatch) -> None:
+    with create_simulation() as simulation:
+        simulation.warm_up()
+        stop_feed(simulation)
+        api, unreachable = simulation.producers[0].api, simulation.cluster.get_leader().process.machine
+        call = api.call
+
+        def call_reachable_coordinator(request: clients.Request, on_result: Callable[[Any], None]) -> None:
+            call(lambda machine, respond: machine is unreachable or request(machine, respond), on_result)
+
+        monkeypatch.setattr(api, "call", call_reachable_coordinator)
+        resume_feed(simulation)
+        assert_commits_resume(simulation)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="after a leader's crash, no coordinator leads without a worker"
+)
+def test_halt_is_reported_after_all_workers_and_the_leader_crash() -> None:
+    with create_simulation() as simulation:
+        cluster, scheduler = simulation.cluster, simulation.scheduler
+        simulation.warm_up()
+        leader = cluster.get_leader()
+        for node in cluster.workers:
+            cluster.kill_node(node)
+        cluster.kill_node(leader)
+        scheduler.run_for(12)
+        cluster.start_node(leader)
+        scheduler.run_until(lambda: get_halt_reason(simulation), RESUME_LIMIT_S)
+        assert get_halt_reason(simulation) is HaltReason.STAGE_LOST
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="commits stop after 256 steps that no majority has in its logs"
+)
+def test_long_log_copy_while_a_coordinator_is_down() -> None:
+    with create_simulation(settings=replace(FAST_STEPS, max_pending_batches=4)) as simulation:
+        cluster, history = simulation.cluster, simulation.history
+        simulation.warm_up()
+        commit_steps(simulation, 20)
+        emptied, stopped = list_followers(simulation)
+        cluster.kill_node(stopped)
+        cluster.replace_disk(emptied)
+        # Stands for a log whose copy outlasts the test.
+        cluster.network.add_fault(LinkFault(frozenset([emptied.name]), None, is_log_read, 1.0))
+        cluster.start_node(emptied)
+        commit_steps(simulation, 200)
+        last_step = history.head + 100
+        simulation.scheduler.run_until(lambda: history.head >= last_step, 2 * RESUME_LIMIT_S)
+        assert history.head >= last_step
+
+
+@pytest.mark.parametrize(
+    "prefix",
+    [
+        pytest.param("log/0", id="log"),
+        pytest.param("pending/", id="batch", marks=REPEATS_FAILED_READ),
+        pytest.param("store-0", id="store_copy", marks=REPEATS_FAILED_READ),
+    ],
+)
+def test_coordinator_starts_with_an_unreadable_file(prefix: str) -> None:
+    with create_simulation() as simulation:
+        cluster, history = simulation.cluster, simulation.history
+        simulation.warm_up()
+        simulation.apply_control(ControlKind.PAUSE)
+        wait_for_setup(simulation, lambda: len(history.batches) >= history.head + 5, "queued batches")
+        simulation.producers[0].is_stopped = True
+        follower = list_followers(simulation)[0]
+        cluster.kill_node(follower)
+
+        def has_complete_log() -> bool:
+            statuses = status.coordinators if (status := cluster.get_status()) else ()
+            return any(item.name == follower.name and item.has_complete_log for item in statuses)
+
+        wait_for_setup(simulation, lambda: not has_complete_log(), "the detection of the crash")
+        path = max(path for path, _ in follower.disk.iterate_files() if path.startswith(prefix))
+        add_bad_sector(follower.disk, path, offset=10)
+        cluster.start_node(follower)
+        assert simulation.scheduler.run_until(has_complete_log, RESUME_LIMIT_S), f"{path} is not repaired"
