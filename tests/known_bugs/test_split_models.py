@@ -1,0 +1,338 @@
+"""A split model must be the user's model, or be refused before a wrong step commits."""
+
+import contextlib
+import math
+
+import numpy as np
+import pytest
+import torch
+from msgspec.structs import replace
+from torch import nn
+
+from livestage.cli.main import main
+from livestage.compute.executor import TorchStageExecutor
+from livestage.compute.manifest import build_manifest, build_revised_manifest
+from livestage.compute.model import ModuleModel
+from livestage.forecasting.evaluation import load_forecaster
+from livestage.forecasting.window_model import WindowModel
+from livestage.forecasting.windows import build_window_batch, compute_normalization
+from livestage.protocol.config_files import save_config
+from livestage.protocol.errors import InvalidInputError
+from tests.compute import composed
+from tests.compute.composed import assert_equals_unsplit, create_batch, start_pipeline
+from tests.compute.test_validation import assert_loss_equals_unsplit, train_and_validate
+from tests.known_bugs import split_models as models
+
+BATCHES = [create_batch(seed, 12) for seed in range(6)]
+BATCHES[1]["features"][:, 0, 0] = 6
+UNEVEN_BATCHES = [create_batch(seed, row_count) for seed, row_count in enumerate([12, 7, 20])]
+
+
+def create_job(model=models.Split, microbatch_count=1, shard_count=1, split_point="second", **options):
+    job = replace(composed.create_job(model, 2, microbatch_count, **options), data_parallel_size=shard_count)
+    return replace(job, split_points=(split_point,)) if issubclass(model, ModuleModel) else job
+
+
+def mark_bug(reason, raises=AssertionError):
+    return pytest.mark.xfail(strict=True, raises=raises, reason=reason)
+
+
+def create_case(name, reason, *values, raises=AssertionError):
+    return pytest.param(*values, id=name, marks=mark_bug(reason, raises))
+
+
+@pytest.mark.parametrize(
+    "job",
+    [
+        pytest.param(create_job(), id="control"),
+        create_case(
+            "frozen_stage",
+            "a stage that starts frozen has no optimizer",
+            create_job(module_class="FrozenStart"),
+        ),
+        create_case(
+            "stage_layers",
+            "stage_layers skips the comparison with the unsplit module",
+            replace(
+                composed.create_job(models.Split, 2, module_class="HookedFeatures"),
+                stage_layers=(("first",), ("second",)),
+            ),
+        ),
+        create_case(
+            "later_branch",
+            "a hook's value is lost in a branch that the example batch misses",
+            create_job(module_class="HookedFeatures", threshold=5.0),
+        ),
+        create_case(
+            "drawn_constant", "each stage draws its own constant", create_job(module_class="DrawnScale")
+        ),
+        create_case(
+            "late_hook",
+            "a later stage's hook gets a part of the gradient",
+            create_job(module_class="LateHook"),
+        ),
+        create_case(
+            "checkpointed_noise",
+            "the backward pass draws other noise",
+            create_job(module_class="CheckpointedNoise"),
+        ),
+        create_case(
+            "memory", "state that a later stage writes never arrives", create_job(module_class="Memory")
+        ),
+        create_case(
+            "own_generator",
+            "the stages advance a generator differently",
+            create_job(module_class="OwnGenerator"),
+        ),
+        create_case(
+            "shared_object", "each stage has a copy of a shared object", create_job(models.SharedStatistics)
+        ),
+        create_case(
+            "loss_parameter", "compute_loss reads an untrained parameter", create_job(models.TargetEncoder)
+        ),
+        create_case("loss_buffer", "compute_loss reads a stale buffer", create_job(models.TargetScale)),
+        create_case("global_norm", "an optimizer's norm covers one stage", create_job(models.GlobalNorm)),
+        create_case(
+            "sharded_counter",
+            "a buffer keeps shard 0's value",
+            create_job(models.WeightedSplit, 2, 2, module_class="WithFirst", layer="OutlierCounter"),
+        ),
+    ],
+)
+def test_model_trains_as_unsplit_or_is_refused(tmp_path, job):
+    with contextlib.suppress(InvalidInputError):
+        assert_equals_unsplit(start_pipeline(job), BATCHES, tmp_path)
+
+
+@pytest.mark.parametrize(
+    "job",
+    [
+        pytest.param(create_job(), id="control"),
+        pytest.param(create_job(models.Pruning, optimizer="adamw"), id="pruning_scheduler"),
+        create_case(
+            "seeded_constant",
+            "randn ignores the constructor's seed",
+            create_job(module_class="SeededConstant"),
+        ),
+        create_case(
+            "module_method",
+            "create_optimizer sees a plain Module",
+            create_job(models.UndecayedGroup, module_class="DeclaredExclusions"),
+        ),
+        create_case(
+            "hook_edits_copy",
+            "an optimizer hook edits a copy of the module",
+            create_job(models.AnnealingHook, module_class="WithFirst", layer="Gate"),
+        ),
+        create_case("hook_twice", "create_optimizer runs twice", create_job(models.GradientHooks)),
+        create_case(
+            "tied_name",
+            "a tied parameter has another name",
+            create_job(models.RateByName, module_class="ReversedTie"),
+        ),
+        create_case(
+            "reassigned_buffer",
+            "an assignment overwrites the old tensor",
+            create_job(module_class="WithFirst", layer="ReassignedFrequency"),
+        ),
+        create_case("aliased_list", "two references to a list get copies", create_job(models.AliasedHistory)),
+        create_case(
+            "train_override", "train() is not called", create_job(module_class="FrozenNormalization")
+        ),
+        create_case(
+            "sharded_attribute",
+            "shards discard an attribute that the update assigns",
+            create_job(models.LateAnnealingHook, 2, 2, module_class="WithFirst", layer="Gate"),
+            raises=InvalidInputError,
+        ),
+    ],
+)
+def test_model_trains_as_unsplit(tmp_path, job):
+    assert_equals_unsplit(start_pipeline(job), BATCHES, tmp_path)
+
+
+@pytest.mark.parametrize(
+    "job",
+    [
+        pytest.param(create_job(microbatch_count=4), id="control"),
+        create_case(
+            "squeeze",
+            "a microbatch of one row loses its dimension",
+            create_job(models.RowLoss, 4, module_class="Squeezed"),
+            raises=ValueError,
+        ),
+        create_case(
+            "batch_normalization",
+            "a microbatch has one row",
+            create_job(microbatch_count=4, module_class="WithFirst", layer="RowNormalization"),
+            raises=ValueError,
+        ),
+        create_case(
+            "indexed_sum",
+            "views of one row overlap",
+            create_job(microbatch_count=4, module_class="IndexedSum"),
+            raises=RuntimeError,
+        ),
+        create_case(
+            "cached_mask",
+            "a hit and a miss record other calls",
+            create_job(module_class="CachedMask"),
+            raises=InvalidInputError,
+        ),
+        create_case(
+            "growing_mask",
+            "a global cache cannot grow",
+            composed.create_job(models.Split, 1, 1, module_class="WithFirst", layer="GrowingMask"),
+            raises=InvalidInputError,
+        ),
+    ],
+)
+def test_accepted_model_commits_every_batch(job):
+    pipeline = start_pipeline(job)
+    models.get_mask.cache_clear()  # As in a worker's process.
+    models.GROWING_MASK = None
+    assert all(pipeline.run_step(batch).is_finite for batch in UNEVEN_BATCHES)
+
+
+@mark_bug("update skips the comparison with the unsplit module", pytest.fail.Exception)
+def test_update_refuses_what_check_refuses():
+    with pytest.raises(InvalidInputError):
+        build_revised_manifest(build_manifest(create_job()), create_job(module_class="HookedFeatures"))
+
+
+@pytest.mark.parametrize(
+    ("module_class", "are_equal"),
+    [
+        pytest.param("Pair", False, id="control"),
+        create_case("manual_seed", "other stages' layers draw nothing", "Seeded", False),
+        create_case("deepcopy", "each stage builds with its own seed", "Copied", True),
+    ],
+)
+def test_initial_weights_relate_as_unsplit(tmp_path, module_class, are_equal):
+    weights = start_pipeline(create_job(module_class=module_class)).load_weights(tmp_path)
+    assert torch.equal(weights["first.linear.weight"], weights["second.linear.weight"]) == are_equal
+
+
+@pytest.mark.parametrize(
+    ("job", "name"),
+    [
+        create_case(
+            "assigned_buffer",
+            "a buffer that was None is an attribute",
+            create_job(module_class="WithFirst", layer="LazyMean"),
+            "first.mean",
+        ),
+        create_case(
+            "extra_state",
+            "the root's state_dict is ignored",
+            create_job(module_class="ExtraState"),
+            "_extra_state",
+        ),
+    ],
+)
+def test_export_has_every_key_or_the_model_is_refused(tmp_path, job, name):
+    with contextlib.suppress(InvalidInputError):
+        (pipeline := start_pipeline(job)).run_step(BATCHES[0])
+        assert name in pipeline.load_weights(tmp_path)
+
+
+@mark_bug("a buffer that was None is not checked for NaN")
+def test_non_finite_assigned_buffer_skips_its_step():
+    pipeline, batch = start_pipeline(create_job(module_class="WithFirst", layer="LazyMean")), create_batch(0)
+    batch["features"][0, 0, 0] = math.nan
+    pipeline.run_step(batch)
+    assert pipeline.run_step(BATCHES[0]).is_finite
+
+
+@pytest.mark.parametrize(
+    "job",
+    [
+        pytest.param(create_job(), id="control"),
+        create_case(
+            "padded_encoder",
+            "a split encoder takes another path",
+            create_job(module_class="PaddedEncoder", split_point="encoder.layers.1"),
+        ),
+        create_case(
+            "evaluation_attribute",
+            "the split is compared only in training mode",
+            create_job(module_class="EvaluationScale"),
+        ),
+        create_case(
+            "annealed_attribute",
+            "an export lacks the attributes",
+            create_job(module_class="WithFirst", layer="AnnealedGate"),
+        ),
+        create_case(
+            "merged_adapter",
+            "eval() reaches other stages' layers",
+            create_job(module_class="WithFirst", layer="MergingLinear"),
+            raises=InvalidInputError,
+        ),
+        create_case(
+            "time_major_output",
+            "the microbatch count is that of training",
+            create_job(models.FirstOutput, 2, module_class="EvaluationMemory"),
+            raises=InvalidInputError,
+        ),
+    ],
+)
+def test_validation_equals_pytorch_on_the_export(tmp_path, job):
+    assert_loss_equals_unsplit(job, BATCHES[:2], tmp_path)
+
+
+@mark_bug("compute_metrics reads an untrained copy of another stage's layer")
+def test_metric_reads_trained_weights_or_is_refused(tmp_path):
+    with contextlib.suppress(InvalidInputError):
+        values, _, unsplit = train_and_validate(create_job(models.WeightMetric), BATCHES[:1], tmp_path)
+        assert values["norm"] == pytest.approx(unsplit[0].linear.weight.norm().item(), rel=1e-5)
+
+
+@mark_bug("check uses a stage's outputs as their gradients")
+def test_check_accepts_a_finite_sgd_model(tmp_path):
+    save_config(path := tmp_path / "job.toml", create_job(models.WideSgd))
+    with pytest.raises(SystemExit) as exit_info:
+        main(["check", str(path)])
+    assert exit_info.value.code == 0
+
+
+@mark_bug("the new setting needs a tensor that the state lacks", KeyError)
+def test_update_that_turns_on_amsgrad_trains_or_is_refused():
+    job = create_job(optimizer_settings={})
+    manifest, pipeline = build_manifest(job), start_pipeline(job)
+    pipeline.run_step(BATCHES[0])
+    with contextlib.suppress(InvalidInputError):
+        config = build_revised_manifest(manifest, create_job(optimizer_settings={"amsgrad": True})).config
+        executors = [TorchStageExecutor(config, stage, revision_number=1) for stage in range(2)]
+        for executor, previous in zip(executors, pipeline.executors, strict=True):
+            executor.load(previous.capture())
+        pipeline.executors = executors
+    assert pipeline.run_step(BATCHES[2]).is_finite
+
+
+class DrawnProjection(nn.Linear):
+    def __init__(self):
+        super().__init__(24, 24)
+        self.register_buffer("matrix", torch.empty(24, 24).normal_(), persistent=False)
+
+    def forward(self, history):
+        return super().forward(history @ self.matrix)
+
+
+class ProjectingForecaster(WindowModel, ModuleModel):
+    source_modules = (__name__,)
+    context_length, horizon = 24, 4
+
+    def build_module(self):
+        return nn.Sequential(DrawnProjection(), nn.Linear(24, 4))
+
+
+@mark_bug("forecast draws another constant than the stage did")
+def test_forecast_has_the_drawn_constant_of_a_module_model(tmp_path):
+    save_config(job_path := tmp_path / "job.toml", job := create_job(ProjectingForecaster, split_point="1"))
+    pipeline, windows = start_pipeline(job), np.random.default_rng(0).normal(size=(32, 28))
+    forecaster = load_forecaster(pipeline.export(tmp_path / "snapshot"), job_path)
+    history, targets = np.hsplit(windows, [24])
+    errors = np.abs(forecaster.predict_values(history) - targets) / compute_normalization(history)[1]
+    batch = build_window_batch(windows, np.ones(windows.shape, bool), forecaster.options)
+    assert errors.mean() == pytest.approx(pipeline.run_step(batch).loss, rel=1e-4)
