@@ -5,4 +5,4 @@
 - **Cause:** no stored value had a checksum, and a lagging follower replaced its intact copy with the store's contents.
 - **Fix:** each transaction stores a checksum of all the job's keys in the lineage. Contents that fail it are reported as `store_damaged` and never adopted, and the next takeover rewrites them.
 - **Test:** `tests/coordinator/test_store_integrity.py`, and the simulator's `store_damage` profile.
-- **Cost:** the leader hashes the store's contents for each transaction. A write by an earlier release has no checksum. Events and validation results have none either: one that does not decode now counts as lost, and no longer ends every coordinator.
+- **Cost:** the leader hashes the store's contents for each transaction. A write by an earlier release has no checksum. Events and validation results have [their own digests](validation-result-bit-flip.md).

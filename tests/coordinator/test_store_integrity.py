@@ -79,7 +79,7 @@ def test_events_continue_after_a_damaged_value(tmp_path: Path, key: str) -> None
         await store.close()
         return events
 
-    expected = ["first", "second"] if key in ("head/observation", "curve") else ["second"]
+    expected = ["second"] if key.startswith("page/") else ["first", "second"]
     assert [event.message for event in asyncio.run(append_and_read())] == expected
 
 

@@ -1,36 +1,43 @@
 """The histories of events and of validation results."""
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from livestage.coordinator.events import Observation
 from livestage.coordinator.schema import encode_value
 from livestage.coordinator.stores.base import AsyncioStore
 from livestage.coordinator.stores.paged_history import PagedHistory, decode_intact_value
+from livestage.protocol.digests import compute_digest
 from livestage.protocol.history import CurvePoint, Event
 from livestage.protocol.metadata import Transaction
 from livestage.protocol.validation import ValidationResult
 
 MAX_LATEST_RESULT_COUNT = 16
 _CURVE_KEY = "events/curve"
+_DIGEST_FIELD = "digest"
+"""Of a stored curve point's other fields. An earlier release ignores it, and drops it when it writes."""
 
 
 class EventHistory(PagedHistory[Event, Observation]):
     def __init__(self, store: AsyncioStore, writer: str) -> None:
-        super().__init__(store, writer, "events", list[Event], Observation)
+        super().__init__(store, writer, "events", Event, Observation)
 
     async def read_curve(self) -> list[CurvePoint]:
         values = (await self._execute(Transaction(reads=(_CURVE_KEY,)))).values
+        for fields in decode_intact_value(values, _CURVE_KEY, list[dict[str, object]], []):
+            if _DIGEST_FIELD in fields and fields.pop(_DIGEST_FIELD) != compute_digest(encode_value(fields)):
+                return []
         return decode_intact_value(values, _CURVE_KEY, list[CurvePoint], [])
 
     async def write_curve(self, points: list[CurvePoint]) -> None:
-        await self._execute(Transaction(puts={_CURVE_KEY: encode_value(points)}))
+        stored = [asdict(point) | {_DIGEST_FIELD: compute_digest(encode_value(point))} for point in points]
+        await self._execute(Transaction(puts={_CURVE_KEY: encode_value(stored)}))
 
 
 class ValidationHistory(PagedHistory[ValidationResult, list[ValidationResult]]):
     """Its observation is the latest result of each recently used name."""
 
     def __init__(self, store: AsyncioStore, writer: str) -> None:
-        super().__init__(store, writer, "validations", list[ValidationResult], list[ValidationResult])
+        super().__init__(store, writer, "validations", ValidationResult, list[ValidationResult])
 
     async def append_result(self, result: ValidationResult) -> ValidationResult:
         """Return `result` with its number. A repeat of a name's latest result is not stored again."""
