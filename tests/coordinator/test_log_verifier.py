@@ -4,11 +4,11 @@ from collections.abc import Iterator
 
 import pytest
 
-from livestage.coordinator.consensus.lineage import MAX_ENDED_TERMS
+from livestage.coordinator.consensus.lineage import MAX_ENDED_TERMS, Lineage
 from livestage.coordinator.errors import UnavailableError
 from livestage.protocol.records import ControlKind
 from livestage.protocol.replication import StoreWitness
-from livestage.storage.log_pending import list_pending_batches
+from livestage.storage.log_pending import list_pending_batches, write_pending_batch
 from livestage.storage.store_copy_file import STORE_COPY_FILES
 from tests.coordinator.calls import call_method, get_followers
 from tests.simulation.executor import NORMAL_BATCH
@@ -67,6 +67,51 @@ def test_lost_queue_needs_a_choice_and_a_damaged_batch_only_its_producer(
         assert_refusal(simulation, f"no live coordinator has step {step}.*history show")
         assert call_method(simulation, "choose_own_history", node=cluster.coordinators[0]) is None
     assert fleet.commit_batch("queued") == step
+
+
+@pytest.mark.parametrize("size_change", [-1, 1])
+def test_producer_replaces_a_damaged_batch_after_several_starts(
+    fleet: StoppedFleet, size_change: int
+) -> None:
+    simulation, cluster = fleet.simulation, fleet.cluster
+    fleet.boot_nodes(cluster.coordinators + cluster.workers, "current")
+    fleet.get_leader()
+    fleet.stop_nodes(cluster.workers)
+    step = fleet.submit_batch("queued")
+    simulation.scheduler.run_for(2)
+    fleet.stop_nodes(cluster.coordinators)
+    for node in cluster.coordinators:
+        _, _, path = max(list_pending_batches(node.disk))
+        node.disk.truncate(path, 0)
+        node.disk.write(path, 0, [bytes(len(NORMAL_BATCH) + size_change)])
+        node.disk.sync_file(path)
+    cluster.start_stopped_nodes()
+    simulation.scheduler.run_for(10)
+    fleet.stop_nodes(cluster.coordinators)
+    cluster.start_stopped_nodes()
+    assert fleet.commit_batch("queued") == step
+    simulation.scheduler.run_for(5)
+    assert not any(list_pending_batches(node.disk) for node in cluster.coordinators)
+
+
+def test_torn_batch_is_no_evidence_of_another_batch_and_is_deleted(fleet: StoppedFleet) -> None:
+    simulation, cluster = fleet.simulation, fleet.cluster
+    fleet.boot_nodes(cluster.coordinators + cluster.workers, "current")
+    fleet.get_leader()
+    fleet.stop_nodes(cluster.workers)
+    step = fleet.submit_batch("queued")
+    simulation.scheduler.run_for(2)
+    fleet.stop_nodes(cluster.coordinators)
+    for node in cluster.coordinators:
+        node.disk.delete(max(list_pending_batches(node.disk))[2])
+        write_pending_batch(node.disk, step, bytes(32), b"torn")
+    cluster.start_stopped_nodes()
+    simulation.scheduler.run_for(10)
+    assert_refusal(simulation, f"no live coordinator has step {step}")
+    assert call_method(simulation, "choose_own_history", node=cluster.coordinators[0]) is None
+    assert fleet.commit_batch("queued") == step
+    simulation.scheduler.run_for(5)
+    assert not any(list_pending_batches(node.disk) for node in cluster.coordinators)
 
 
 def test_second_history_is_a_conflict_after_many_terms(fleet: StoppedFleet) -> None:
@@ -185,6 +230,42 @@ def test_batch_that_was_accepted_without_workers_is_missed_after_a_restore(fleet
     step = fleet.submit_batch("last")
     restore_all_coordinators(fleet)
     assert (status := fleet.get_status()) is None or status.tail == step
+
+
+DROPPED_TERM_MARK = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the store has no record of the term in which the histories forked",
+)
+
+
+@pytest.mark.parametrize(
+    ("is_archived", "is_committed"),
+    [(True, False), (False, True), pytest.param(False, False, marks=DROPPED_TERM_MARK)],
+)
+def test_batch_of_a_second_history_is_reported_after_many_terms(
+    fleet: StoppedFleet, monkeypatch: pytest.MonkeyPatch, is_archived: bool, is_committed: bool
+) -> None:
+    """Leaders of an earlier release archive no terms."""
+    cluster = fleet.cluster
+    fleet.boot_nodes(nodes := cluster.coordinators + cluster.workers, "current")
+    fleet.get_leader()
+    fleet.save_images("old")
+    if not is_archived:
+        monkeypatch.setattr(Lineage, "archive_oldest_term", lambda *_: {})
+    fleet.run_elections(MAX_ENDED_TERMS + 4)
+    fleet.commit_batch("first")
+    fleet.simulation.scheduler.run_for(2)
+    fleet.stop_nodes(nodes)
+    fleet.save_images("current")
+    fleet.boot_nodes([*cluster.coordinators[:2], *(holders[0] for holders in fleet.holders)], "old", True)
+    if is_committed:
+        fleet.boot_nodes(fleet.spares, "old")
+    fleet.override_start()
+    (fleet.commit_batch if is_committed else fleet.submit_batch)("second")
+    fleet.simulation.scheduler.run_for(3)
+    fleet.boot_nodes([node for node in nodes if node.process is None], "current", duration_s=20)
+    assert any(machine.node.find_history_problem() for machine in fleet.list_machines())
 
 
 @pytest.mark.xfail(strict=True, reason="an old fleet cannot be told from a current one with dead servers")

@@ -75,8 +75,13 @@ def run_return_of_a_voter_that_knows_no_peer(simulation: Simulation, operator: C
     simulation.require_progress("return")
 
 
-def run_removed_majority_with_old_disks(simulation: Simulation, operator: CoordinatorOperator) -> None:
-    """It also has its old store, and a holder of each stage that missed all changes."""
+def run_removed_majority_with_old_disks(
+    simulation: Simulation, operator: CoordinatorOperator, delay_s: float = 3
+) -> None:
+    """It also has its old store, and a holder of each stage that missed all changes.
+
+    During `delay_s`, the other workers learn the last set, and stop reporting to the old nodes.
+    """
     cluster, old_nodes = simulation.cluster, simulation.cluster.get_voters()
     workers = [cluster.get_holders(stage)[-1] for stage in range(simulation.settings.shape.stage_count)]
     for node in workers:
@@ -87,7 +92,7 @@ def run_removed_majority_with_old_disks(simulation: Simulation, operator: Coordi
     old_store.values = dict(cluster.store.values)
     added_names = frozenset(node.name for node in replace_coordinators(operator, old_nodes))
     cluster.network.add_fault(LinkFault(added_names, frozenset(node.name for node in workers), None, 1.0))
-    simulation.scheduler.run_for(3)  # The other workers learn the last set, and stop reporting to old nodes.
+    simulation.scheduler.run_for(delay_s)
     store, cluster.store = cluster.store, old_store
     for node, disk in zip(old_nodes, old_disks, strict=True):
         cluster.replace_disk(node, disk)
@@ -188,6 +193,14 @@ def test_each_rule_is_needed(scenario, violation, substitution, has_rule) -> Non
     with mutation, create_simulation() as simulation, expectation:
         simulation.warm_up()
         scenario(simulation, CoordinatorOperator(simulation))
+        simulation.cluster.network.remove_all_faults()
+        heal_and_require_progress(simulation, "coordinator_changes")
+
+
+def test_removed_majority_that_returns_at_once_does_not_lead() -> None:
+    with create_simulation() as simulation:
+        simulation.warm_up()
+        run_removed_majority_with_old_disks(simulation, CoordinatorOperator(simulation), delay_s=0)
         simulation.cluster.network.remove_all_faults()
         heal_and_require_progress(simulation, "coordinator_changes")
 

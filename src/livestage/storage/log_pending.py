@@ -25,27 +25,28 @@ def delete_pending_batch(file_system: FileSystem, step: int, batch_digest: bytes
     file_system.delete(_get_path(step, batch_digest))
 
 
-def parse_batch_step(path: str) -> int:
-    return int(path.removeprefix(f"{PENDING_DIRECTORY}/").partition("-")[0])
-
-
 def list_pending_batches(file_system: FileSystem) -> list[tuple[int, bytes, str]]:
     """Return the step, the expected digest and the path of each file."""
     matches = filter(None, map(_FILE_NAME.fullmatch, file_system.list_directory(PENDING_DIRECTORY)))
     return [(int(match[1]), bytes.fromhex(match[2]), f"{PENDING_DIRECTORY}/{match[0]}") for match in matches]
 
 
-def load_pending_batches(file_system: FileSystem) -> tuple[list[tuple[int, bytes, memoryview]], list[str]]:
-    """Return the intact batches, now durable, and the paths of the damaged ones, now deleted."""
+def load_pending_batches(
+    file_system: FileSystem,
+) -> tuple[list[tuple[int, bytes, memoryview]], dict[tuple[int, bytes], str]]:
+    """Return the intact batches, now durable, and the paths of the damaged ones by step and digest.
+
+    A damaged file is emptied and kept, so that it also shows the next start that this disk had the batch.
+    """
     file_system.create_directory(PENDING_DIRECTORY)
-    batches, damaged_paths = [], []
+    batches, damaged_paths = [], {}
     for step, batch_digest, path in list_pending_batches(file_system):
         payload = file_system.read(path)
         if compute_secure_digest(payload) == batch_digest:
             file_system.sync_file(path)
             batches.append((step, batch_digest, payload))
         else:
-            file_system.delete(path)
-            damaged_paths.append(path)
+            file_system.truncate(path, 0)
+            damaged_paths[step, batch_digest] = path
     file_system.sync_directory(PENDING_DIRECTORY)
     return batches, damaged_paths

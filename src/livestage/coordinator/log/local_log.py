@@ -22,7 +22,7 @@ from livestage.protocol.records import CommitRecord
 from livestage.protocol.replication import FetchBatch, StoreBatch
 from livestage.protocol.status import CoordinatorStatus
 from livestage.storage.log import LogWriter
-from livestage.storage.log_pending import load_pending_batches, parse_batch_step
+from livestage.storage.log_pending import load_pending_batches
 from livestage.transfer.reader import RangeReader
 
 MAX_NORMAL_LAG_S = 5.0
@@ -33,7 +33,7 @@ class LogContents(NamedTuple):
     writer: LogWriter
     recent_records: list[CommitRecord]
     pending_batches: list[tuple[int, bytes, memoryview]]
-    damaged_batch_steps: set[int]
+    damaged_batch_keys: set[tuple[int, bytes]]
 
 
 class _Target(NamedTuple):
@@ -48,9 +48,8 @@ def open_log(file_system: FileSystem, manifest: JobManifest) -> tuple[LogContent
     """Return the contents, and the damage that was found."""
     writer = LogWriter(file_system, manifest)
     batches, damaged_paths = load_pending_batches(file_system)
-    problems = writer.problems + [f"{path} is torn or damaged" for path in damaged_paths]
-    damaged_steps = set(map(parse_batch_step, damaged_paths))
-    return LogContents(writer, read_recent_records(writer), batches, damaged_steps), problems
+    problems = writer.problems + [f"{path} is torn or damaged" for path in damaged_paths.values()]
+    return LogContents(writer, read_recent_records(writer), batches, set(damaged_paths)), problems
 
 
 class LocalLog:
@@ -71,11 +70,9 @@ class LocalLog:
         self.access = LogAccess(context, contents.writer, on_commit)
         self.access.add_records(contents.recent_records)
         self.pending = PendingBatches(context, file_system)
-        self.pending.add_loaded(contents.pending_batches)
+        self.pending.add_loaded(contents.pending_batches, contents.damaged_batch_keys)
         self.base_snapshot = BaseSnapshot(context, file_system, self.access, self._reader, verify_snapshot)
-        self.verifier = LogVerifier(
-            context, peers, copy, self.access, self.pending, contents.damaged_batch_steps
-        )
+        self.verifier = LogVerifier(context, peers, copy, self.access, self.pending)
         self._mirror_keeper = MirrorKeeper(context, file_system, self.access)
         self.replica = LogReplica(
             context,

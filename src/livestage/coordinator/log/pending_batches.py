@@ -23,13 +23,18 @@ class PendingBatches:
         self._context = context
         self._file_system = file_system
         self._batches: dict[int, dict[bytes, _Batch]] = {}
+        self.damaged_keys: set[tuple[int, bytes]] = set()
+        """The step and digest of each file that failed its digest at the start, until it is discarded."""
         self.byte_count = 0
         self.discarded_step = 0
         self.write_problem: str | None = None
         """Set if the last write failed."""
         self._failed_key: tuple[int, bytes] | None = None
 
-    def add_loaded(self, batches: Iterable[tuple[int, bytes, memoryview]]) -> None:
+    def add_loaded(
+        self, batches: Iterable[tuple[int, bytes, memoryview]], damaged_keys: Iterable[tuple[int, bytes]]
+    ) -> None:
+        self.damaged_keys.update(damaged_keys)
         for step, batch_digest, payload in batches:
             self._add_batch(step, batch_digest, payload).is_durable = True
 
@@ -92,14 +97,15 @@ class PendingBatches:
         if last_step <= self.discarded_step:
             return
         self.discarded_step = last_step
-        keys = []
+        keys = {key for key in self.damaged_keys if key[0] <= last_step}
+        self.damaged_keys -= keys
         for step in [step for step in self._batches if step <= last_step]:
             for batch_digest, batch in self._batches.pop(step).items():
                 self.byte_count -= len(batch.payload)
-                keys.append((step, batch_digest))
+                keys.add((step, batch_digest))
 
         def delete_files() -> None:
-            for key in keys:
+            for key in sorted(keys):
                 delete_pending_batch(self._file_system, *key)
 
         if keys:

@@ -1,7 +1,5 @@
 """Compares the coordinators' logs and queues with what this coordinator's copy of the store describes."""
 
-from collections.abc import Collection
-
 from livestage.coordinator.consensus.peers import Peers
 from livestage.coordinator.consensus.store_copy import StoreCopy
 from livestage.coordinator.context import Context
@@ -18,15 +16,12 @@ class LogVerifier:
         copy: StoreCopy,
         log: LogAccess,
         pending: PendingBatches,
-        damaged_batch_steps: Collection[int],
     ) -> None:
-        """`damaged_batch_steps` are those of the pending files that failed their digests at the start."""
         self._context = context
         self._peers = peers
         self._copy = copy
         self._log = log
         self._pending = pending
-        self._damaged_batch_steps = damaged_batch_steps
         self._is_forked = False
         self._compared: object = None
 
@@ -79,7 +74,7 @@ class LogVerifier:
             batch.step
             for batch in batches
             if batch.step > step
-            and batch.step not in self._damaged_batch_steps
+            and (batch.step, batch.batch_digest) not in self._pending.damaged_keys
             and self._pending.get_payload(batch.step, batch.batch_digest) is None
         )
         return min(missing_steps, default=None)
