@@ -30,6 +30,14 @@ def test_start_spreads_stages_over_zones_and_permanent_servers() -> None:
     assert all(server.member.role is Role.SPARE for server in servers)
 
 
+def test_stage_spreads_over_hosts_also_if_they_are_too_few_for_every_stage() -> None:
+    leavers = [create_holder(f"h{index}", 0, address="large:1", drain=DrainKind.OPERATOR) for index in (0, 1)]
+    spares = [
+        create_server(f"s{i}", address=f"{host}:{i}") for i, host in enumerate(["small"] * 2 + ["large"])
+    ]
+    assert plan_assignments(create_roster(leavers + spares, target=2)) == {"s0": 0, "s2": 0}
+
+
 def test_small_fleet_is_divided_evenly() -> None:
     assignments = plan_assignments(create_roster(create_spares(11), 4, 5, head=0))
     assert sorted(Counter(assignments.values()).values()) == [2, 3, 3, 3]

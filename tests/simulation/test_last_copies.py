@@ -13,6 +13,7 @@ from tests.simulation.node import Node
 from tests.simulation.operations import Operations
 from tests.simulation.profiles import heal_and_require_progress
 from tests.simulation.scenarios import resume_feed, stop_feed, wait_for_setup
+from tests.simulation.scheduler import Violation
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import Simulation, create_simulation
 
@@ -67,6 +68,51 @@ def test_holders_are_released_while_another_stage_is_lost(is_signal: bool, shard
         cluster.network.remove_all_faults()
         simulation.require_progress("the_links_return")
         heal_and_require_progress(simulation, "faults")
+
+
+def drain_beside_lagging_survivor(simulation: Simulation) -> list[Node]:
+    """Leave stage 0 only a disconnected holder that lags. Drain the holders of stage 1, and return them."""
+    cluster = simulation.cluster
+    simulation.warm_up()
+    (*others, survivor), leavers = cluster.get_holders(0), cluster.get_holders(1)
+    simulation.faults.disconnect_nodes([survivor])
+    simulation.scheduler.run_for(0.9)
+    for node in others:
+        cluster.replace_disk(node)
+    wait_for_setup(simulation, lambda: get_halt_reason(simulation) is HaltReason.STAGE_LOST, "a halt")
+    for node in leavers:
+        Operations(simulation).drain_worker(node, 60, is_signal=False)
+    simulation.scheduler.run_for(30)
+    return leavers
+
+
+LAGGING_SURVIVOR_SETTINGS = Settings(server_count=10, holders_per_stage=3, step_period_s=0.15)
+
+
+def test_drain_that_waits_for_a_lagging_holder_of_a_lost_stage_is_at_risk() -> None:
+    with create_simulation(settings=LAGGING_SURVIVOR_SETTINGS) as simulation:
+        cluster, history = simulation.cluster, simulation.history
+        leavers = drain_beside_lagging_survivor(simulation)
+        assert not any(history.members[node.name].role is Role.RELEASED for node in leavers)
+        risks = [drain.risk for drain in cluster.get_status().drains_at_risk]
+        assert len(risks) == len(leavers) and all("of the lost stage 0" in risk for risk in risks)
+        cluster.network.remove_all_faults()
+        simulation.require_progress("the_link_returns")
+        simulation.wait_until(
+            lambda: all(history.members[node.name].role is Role.RELEASED for node in leavers),
+            30,
+            "drain",
+            "the release of every holder",
+        )
+
+
+@pytest.mark.xfail(strict=True, raises=Violation, reason="learners copy the head, and no earlier step record")
+def test_lagging_holder_of_a_lost_stage_survives_the_reclaim_of_the_adjacent_stage() -> None:
+    with create_simulation(settings=LAGGING_SURVIVOR_SETTINGS) as simulation:
+        for node in drain_beside_lagging_survivor(simulation):
+            simulation.cluster.replace_disk(node)
+        simulation.cluster.network.remove_all_faults()
+        simulation.require_progress("the_link_returns")
 
 
 @pytest.mark.parametrize("lag_step_count", [0, 2])

@@ -141,3 +141,34 @@ def test_fleet_on_one_host_trains_and_keeps_training_while_it_gains_hosts() -> N
         for _ in range(2):
             cluster.start_node(cluster.add_worker())
         simulation.require_progress("the_loss_of_a_host")
+
+
+@pytest.mark.parametrize("is_released", [False, True])
+def test_fleet_on_one_host_ignores_the_hosts_that_it_has_left(is_released: bool) -> None:
+    settings = Settings(server_count=6, holders_per_stage=2, host_worker_count=6)
+    with create_simulation(settings=settings) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        with (
+            pytest.MonkeyPatch.context() as patch
+        ):  # An earlier release leaves both stages on the first host.
+            patch.setattr(fleet, "has_hosts_for_quorums", lambda addresses, stage_count: False)
+            leavers = [cluster.add_worker() for _ in range(2)]
+            cluster.start_stopped_nodes()
+            simulation.scheduler.run_for(5)
+            if is_released:
+                drain_nodes(simulation, leavers)
+            else:
+                for node in leavers:
+                    cluster.kill_node(node)
+            simulation.scheduler.run_for(5)
+        cluster.kill_node(cluster.get_leader())
+        simulation.require_progress("the_upgrade")
+        assert count_voter_hosts(simulation) == [1, 1]
+        kinds = [condition.kind for condition in cluster.get_status().conditions]
+        assert (ConditionKind.LOW_REDUNDANCY in kinds) == (not is_released)
+        cluster.kill_node(cluster.get_holders(0)[0])
+        simulation.require_progress("a_crash")
+        leavers = cluster.get_holders(1)[:1]
+        drain_nodes(simulation, leavers)
+        simulation.wait_until(lambda: are_released(simulation, leavers), 30, "drain", "the release")

@@ -366,6 +366,6 @@ def _check_hosts(facts: ClusterFacts) -> Iterator[Condition]:
         for stage in facts.stages
         if not stage.needs_two_hosts and len(stage.holders) > len(set(map(hosts.get, stage.holders))) == 1
     ]
-    if indexes and len(set(hosts.values())) > 1:
+    if indexes and len({hosts[w.name] for w in facts.workers if w.role is not Role.RELEASED}) > 1:
         message = f"All holders of {format_stages(indexes)} are on one host."
         yield Condition(Kind.LOW_REDUNDANCY, WARNING, message, "Start or add workers on other hosts.")

@@ -118,6 +118,11 @@ class DrainForecast:
         expected_s = self._estimate_replacement(stage, self._times_to_head_s, copy_s)
         if expected_s == math.inf:
             return copy_s, f"no server can take over stage {index}, which would have fewer than two holders"
+        if (holder := self._find_lagging_lost_holder()) is not None:
+            return copy_s, (
+                f"stage {index} gets no new holder until {holder.name} of the lost stage {holder.stage} "
+                "has caught up, or that stage is recovered"
+            )
         throttled_s = self._estimate_replacement(stage, self._throttled_times_s, copy_s)
         needed_s = throttled_s + compute_handoff_time(state_bytes)
         if needed_s <= time_left_s:
@@ -132,6 +137,14 @@ class DrainForecast:
             f"the notice is too short: stage {index} needs about {needed_s:.1f} s, but the deadline is in "
             f"{max(0.0, time_left_s):.1f} s; {consequence}"
         )
+
+    def _find_lagging_lost_holder(self) -> Member | None:
+        """Return a holder that keeps the retention floor below the head, and so blocks promotions."""
+        roster = self._roster
+        holders = (
+            holder for stage in roster.stages if roster.is_stage_lost(stage) for holder in stage.holders
+        )
+        return next((holder.member for holder in holders if holder.version < roster.head), None)
 
     def _estimate_replacement(
         self,

@@ -118,6 +118,7 @@ class Fleet:
         self.registrations: dict[str, Heartbeat] = {}
         """Incarnations that wait to be stored."""
         self.has_hosts_for_quorums = False
+        self._has_one_host_stage = False
         self._revoked = state.settings.revoked
         self._context = context
         self._state = state
@@ -251,7 +252,7 @@ class Fleet:
 
     def update_liveness(self, is_idle: bool) -> bool:
         """Return whether a worker has fallen silent. If `is_idle`, members may know of no pending step."""
-        if self._revoked != self._state.settings.revoked:
+        if self._has_one_host_stage or self._revoked != self._state.settings.revoked:
             self._update_hosts()
         self._heartbeat_interval_s = (
             IDLE_HEARTBEAT_INTERVAL_S if is_idle else compute_heartbeat_interval(self._context.job)
@@ -298,18 +299,39 @@ class Fleet:
             check_invariant(fields == worker.compute_derived_fields(), "derived fields are current")
 
     def _update_hosts(self) -> None:
-        """A stage that has trained on one host continues to, until it has had holders on two."""
+        """A stage that has trained on one host continues to, until it has had holders on two.
+
+        Until every stage has, absent workers do not count, since a replacement would wait for their hosts.
+        """
         state, self._revoked = self._state, self._state.settings.revoked
         hosts = {name: get_host(worker.member.address) for name, worker in self.workers.items()}
-        addresses = (self.workers[name].member.address for name in hosts.keys() - self._revoked)
+        one_host_stages = set()
+        for index, stage in enumerate(self.stages if state.head else ()):
+            names = [
+                *(worker.member.name for worker in stage.holders),
+                *state.commits[state.head].voters[index],
+            ]
+            if len({hosts.get(name, name) for name in names}) < QUORUM_SIZE:
+                one_host_stages.add(index)
+        self._has_one_host_stage = bool(one_host_stages)
+        addresses = (
+            worker.member.address
+            for name, worker in self.workers.items()
+            if name not in self._revoked and not (one_host_stages and self._is_absent(worker))
+        )
         self.has_hosts_for_quorums = has_hosts_for_quorums(addresses, len(self.stages))
         for index, stage in enumerate(self.stages):
-            names = [worker.member.name for worker in stage.holders]
-            names += state.commits[state.head].voters[index] if state.head else ()
-            has_had_two_hosts = len({hosts.get(name, name) for name in names}) >= QUORUM_SIZE
-            stage.needs_two_hosts = self.has_hosts_for_quorums and (has_had_two_hosts or not state.head)
+            stage.needs_two_hosts = self.has_hosts_for_quorums and index not in one_host_stages
             for worker in stage.holders + stage.learners:
                 worker.host = hosts[worker.member.name] if stage.needs_two_hosts else worker.member.name
+
+    def _is_absent(self, worker: WorkerState) -> bool:
+        """Return whether `worker` is released, silent, or a spare that cannot take a stage."""
+        role, heartbeat = worker.member.role, worker.heartbeat
+        if role is Role.SPARE and heartbeat is not None and (heartbeat.refusal or heartbeat.disk_error):
+            return True
+        silent_s = worker.liveness.get_silent_s(self._context.get_time())
+        return role is Role.RELEASED or (not worker.is_live and silent_s >= TIMEOUTS.demotion_s)
 
     def _add_worker(self, member: Member, liveness: Liveness) -> None:
         self.workers[member.name] = WorkerState(

@@ -8,7 +8,7 @@ from collections import Counter
 from livestage.coordinator.members import DrainKind
 from livestage.coordinator.placement.roster import Roster, Server, StageServers, count_hosts
 from livestage.protocol.messages import Role
-from livestage.protocol.quorum import QUORUM_SIZE
+from livestage.protocol.quorum import QUORUM_SIZE, get_host
 from livestage.protocol.timeouts import TIMEOUTS
 
 MAX_STALLED_LEARNERS = 2
@@ -27,6 +27,8 @@ class _StagePlan:
         """Members that are, or are becoming, holders."""
         self.zones = Counter(server.member.zone for server in self.holders + self.learners)
         self.hosts = Counter(server.host for server in self.holders + self.learners)
+        self.address_hosts = Counter(get_host(s.member.address) for s in self.holders + self.learners)
+        """Unlike `hosts`, these are the real hosts also if each worker counts as a server."""
         self.source_hosts = {server.host for server in stage.get_live_holders()}
         self.is_donor = index == roster.donor_stage
         self.target = roster.get_target(index)
@@ -58,6 +60,9 @@ class _StagePlan:
     def accepts_server(self, server: Server) -> bool:
         return not (self.is_short and server.host in self.hosts)
 
+    def count_on_host(self, server: Server) -> int:
+        return self.address_hosts[get_host(server.member.address)]
+
     def get_priority(self) -> tuple[int, ...]:
         """Stages that commits wait for come first, so a server that retires for one is not taken back."""
         return not self.is_short, not self.is_stuck, self.count, self.source_count, self.index
@@ -71,11 +76,13 @@ class _StagePlan:
         self.copy_capacity -= 1
         self.zones[server.member.zone] += 1
         self.hosts[server.host] += 1
+        self.address_hosts[get_host(server.member.address)] += 1
 
     def remove_member(self, server: Server) -> None:
         (self.holders if server.member.role is Role.HOLDER else self.learners).remove(server)
         self.count -= 1
         self.hosts -= Counter([server.host])
+        self.address_hosts[get_host(server.member.address)] -= 1
 
 
 def _count_stranded_copies(roster: Roster, stage: StageServers) -> int:
@@ -220,7 +227,7 @@ def _choose_spare(plan: _StagePlan, returning: list[Server], spares: dict[str, S
         cost = (
             server.has_disk_error or server.is_cooling_down,
             server.silent_s > max_silent_s,
-            plan.hosts.get(server.host, 0),
+            plan.count_on_host(server),
             plan.zones.get(server.member.zone, 0),
         )
         if not any(cost):
@@ -259,7 +266,7 @@ def _take_from_largest_stage(plan: _StagePlan, plans: list[_StagePlan], roster: 
                 key=lambda s: (
                     s.member.role is Role.HOLDER,
                     not s.is_departing,
-                    plan.hosts[s.host] - source.hosts[s.host],
+                    plan.count_on_host(s) - source.count_on_host(s),
                     plan.zones[s.member.zone],
                     -s.member.replica_index,
                 ),

@@ -11,7 +11,7 @@ from collections import Counter
 from livestage.coordinator.members import DrainKind
 from livestage.coordinator.placement.roster import Roster, Server, StageServers, count_hosts
 from livestage.protocol.messages import NO_VERSION, Role
-from livestage.protocol.quorum import QUORUM_SIZE
+from livestage.protocol.quorum import QUORUM_SIZE, get_host
 from livestage.protocol.timeouts import TIMEOUTS
 
 ABSENT_SPARE_TIMEOUT_S = 7 * 86400.0
@@ -187,6 +187,7 @@ def _trim_holders(roster: Roster, stage: StageServers, target: int) -> None:
     if len(staying) > target:
         zone_counts = Counter(server.member.zone for server in staying)
         host_counts = Counter(server.host for server in staying)
+        address_host_counts = Counter(get_host(server.member.address) for server in staying)
         # A holder that is cut off from its neighbors follows the head through step records, but too late.
         needs_both_voters = len(staying) == QUORUM_SIZE + 1
         surplus.append(
@@ -198,7 +199,7 @@ def _trim_holders(roster: Roster, stage: StageServers, target: int) -> None:
                     s.version < roster.head - 1,
                     needs_both_voters and not s.is_head_voter,
                     s.is_late,
-                    host_counts[s.host],
+                    address_host_counts[get_host(s.member.address)],
                     zone_counts[s.member.zone],
                     not s.member.is_permanent,
                     s.member.failure_count,
