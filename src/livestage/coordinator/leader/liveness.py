@@ -68,7 +68,7 @@ class CommonDelay:
         """Each holder's longest gap in a recent series, and the end of the last."""
 
     def record_gap(self, name: str, gap_s: float, now: float) -> None:
-        if TIMEOUTS.retry_s < gap_s < TIMEOUTS.deadline_margin_s:
+        if TIMEOUTS.lag_s < gap_s < TIMEOUTS.deadline_margin_s:
             self._gaps[name] = (max(gap_s, self._gaps.get(name, (0.0, now))[0]), now)
 
     def update_delay(self, now: float, holder_count: int) -> None:
