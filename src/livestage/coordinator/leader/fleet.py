@@ -233,7 +233,7 @@ class Fleet:
         is_acknowledgement = has_last_view or has_newer_view
         gap_s = worker.liveness.record_heartbeat(now, is_acknowledgement, heartbeat.skipped_tick_count)
         if worker.member.role is Role.HOLDER:
-            self._common_delay.record_gap(sender, gap_s, now)
+            self._common_delay.record_gap(sender, gap_s, compute_heartbeat_interval(self._context.job), now)
         if heartbeat.epoch == worker.member.epoch:
             self._record_report(worker, heartbeat)
         if heartbeat.counters.corruption_count > (previous.counters.corruption_count if previous else 0):

@@ -67,8 +67,9 @@ class CommonDelay:
         self._gaps: dict[str, tuple[float, float]] = {}
         """Each holder's longest gap in a recent series, and the end of the last."""
 
-    def record_gap(self, name: str, gap_s: float, now: float) -> None:
-        if TIMEOUTS.lag_s < gap_s < TIMEOUTS.deadline_margin_s:
+    def record_gap(self, name: str, gap_s: float, interval_s: float, now: float) -> None:
+        """A gap counts if it can make a worker with the heartbeat interval `interval_s` unresponsive."""
+        if TIMEOUTS.lag_s + interval_s - TIMEOUTS.tick_s < gap_s < TIMEOUTS.deadline_margin_s:
             self._gaps[name] = (max(gap_s, self._gaps.get(name, (0.0, now))[0]), now)
 
     def update_delay(self, now: float, holder_count: int) -> None:
