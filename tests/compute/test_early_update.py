@@ -80,10 +80,11 @@ def test_early_update_changes_no_bits(width, precision, structure):
         assert results[0] == results[1]
 
 
-def test_later_sum_replaces_one_that_was_applied_early():
+@pytest.mark.parametrize("structure", ["Smooth", "Regressor"])
+def test_later_sum_replaces_one_that_was_applied_early(structure):
     digests = []
     for has_wrong_sums in (True, False):
-        pipeline = create_pipeline()
+        pipeline = create_pipeline(structure=structure)
         sums, executor = compute_sums(pipeline, begin_step(pipeline)), pipeline.executors[1]
         for index, payload in enumerate(sums[1] if has_wrong_sums else ()):
             executor.load_sum(index, executor.sum_pieces(index, [payload, payload]))

@@ -46,12 +46,14 @@ def is_blockwise_adam(optimizer: torch.optim.Optimizer) -> bool:
 
 def is_plain_step(optimizer: torch.optim.Optimizer) -> bool:
     """Return whether `optimizer.step()` runs only PyTorch's code, from no state, once for each parameter."""
+    if not _is_pytorch_function(type(optimizer).step):  # A wrapper need not call `Optimizer.__init__`.
+        return False
     base = sys.modules[torch.optim.Optimizer.__module__]
     hooks = (
         *(base._global_optimizer_pre_hooks, base._global_optimizer_post_hooks),
         *(optimizer._optimizer_step_pre_hooks, optimizer._optimizer_step_post_hooks),
     )
-    methods = [type(optimizer).step, *filter(callable, vars(optimizer).values())]
+    methods = filter(callable, vars(optimizer).values())
     parameters = [parameter for group in optimizer.param_groups for parameter in group["params"]]
     return (
         not any(hooks)

@@ -26,6 +26,7 @@ from livestage.compute.state.attribute_values import (
 from livestage.compute.state.object_graph import (
     MISSING,
     SCHEDULE_ROOTS,
+    SCHEDULER_ROOT,
     Change,
     NamespaceNode,
     Node,
@@ -149,7 +150,9 @@ class AttributeState:
                 data = encode_attribute(DISCARDED, self.graph, tensors)
             if change.path.endswith("_hooks") and change.value:  # The keys differ between processes.
                 raise _create_object_error(change, "changed")
-            if len(repr(data)) <= MAX_ATTRIBUTE_CHARACTERS:
+            # The scheduler's `state_dict` has its own attributes, and has never had a limit.
+            is_unlimited = change.path.rpartition(".")[0] == SCHEDULER_ROOT
+            if is_unlimited or len(repr(data)) <= MAX_ATTRIBUTE_CHARACTERS:
                 values.append([change.node.path, change.name, data])
             else:
                 del tensors[tensor_count:]

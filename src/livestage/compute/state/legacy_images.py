@@ -5,6 +5,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from livestage.compute.state.baseline import Baseline
+from livestage.compute.state.groups import find_changed_keys
 from livestage.compute.state.images import ImageBuffer
 from livestage.compute.state.optimizer import StageOptimizer
 from livestage.compute.state.reconfiguration import HYPERPARAMETERS, select_running_values
@@ -13,6 +14,8 @@ from livestage.storage.state_layout import TensorKind
 
 _WRAPPED_SETTINGS = ("weight_decay", "momentum", "betas", "eps")
 """Of a wrapped optimizer's group, which is an attribute only if steps write its `lr`."""
+_SCHEDULER_COUNTERS = {"_step_count": 1, "last_epoch": 0}
+"""With their values after `LRScheduler.__init__`."""
 
 
 def estimate_baseline(new: Baseline, optimizer: StageOptimizer, values: dict[str, Any]) -> Baseline:
@@ -35,6 +38,8 @@ def estimate_baseline(new: Baseline, optimizer: StageOptimizer, values: dict[str
     settings["scheduler"] = estimate_values(
         optimizer.scheduler, settings["scheduler"] or {}, values["scheduler"] or {}
     )
+    if values["types"] != optimizer.get_type_names():  # The new scheduler's counters do not apply.
+        settings["scheduler"] |= dict.fromkeys(_SCHEDULER_COUNTERS.keys() & settings["scheduler"], "unknown")
     attributes = [
         (path, name, item | {repr(key): "" for key in _WRAPPED_SETTINGS if repr(key) in item})
         for path, name, item in new.attributes
@@ -49,13 +54,39 @@ def list_unscheduled_keys(values: dict[str, Any], is_unchanged: bool) -> set[str
     return keys if is_unchanged or values["scheduler"] is None else keys - HYPERPARAMETERS
 
 
-def estimate_update_count(values: dict[str, Any], image: ImageBuffer) -> int | None:
+def list_counter_offsets(
+    scheduler: object, stored: dict[str, Any], initial: dict[str, Any], recomputed: dict[str, Any]
+) -> list[int]:
+    """Return `stored` minus `recomputed` for each counter that differs, unless a hyperparameter differs."""
+    changed_keys = find_changed_keys(stored, recomputed)
+    if not changed_keys <= select_running_values(scheduler, stored).keys():
+        return []
+    return [
+        stored[key] - recomputed[key]
+        for key in sorted(changed_keys)
+        if type(stored[key]) is type(recomputed.get(key)) is int and recomputed[key] != initial.get(key)
+    ]
+
+
+def _count_scheduler_steps(stored: dict[str, Any], initial: dict[str, Any]) -> int | None:
+    """A class that overrides `step`, such as `CosineAnnealingWarmRestarts`, leaves `_step_count` at 0."""
+    if "last_epoch" not in stored and stored.get("_schedulers"):  # A `ChainedScheduler`.
+        parts = initial.get("_schedulers")
+        return _count_scheduler_steps(stored["_schedulers"][0], parts[0] if isinstance(parts, list) else {})
+    for key, default in _SCHEDULER_COUNTERS.items():
+        start = value if isinstance(value := initial.get(key), int) and value > default else default
+        if isinstance(stored.get(key), int) and stored[key] >= start:
+            return int(stored[key] - start)
+    return None
+
+
+def estimate_update_count(
+    values: dict[str, Any], old_settings: dict[str, Any], image: ImageBuffer
+) -> int | None:
     """The scheduler's count comes first, so that its schedule continues. Plain SGD has no count."""
-    state = values["scheduler"] or {}
-    while "last_epoch" not in state and state.get("_schedulers"):  # A `ChainedScheduler`.
-        state = state["_schedulers"][0]
-    if "last_epoch" in state:
-        return int(state["_step_count"] - 1 if "_step_count" in state else state["last_epoch"])
+    count = _count_scheduler_steps(values["scheduler"] or {}, old_settings["scheduler"] or {})
+    if count is not None:
+        return count
     counts = [value for name, value in values["optimizer"].items() if name.startswith("step/")]
     counts += [
         image.get_tensor(entry)

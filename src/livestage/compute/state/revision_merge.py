@@ -25,7 +25,11 @@ from livestage.compute.state.baseline import (
 )
 from livestage.compute.state.groups import SCHEDULER_KEY, merge_group, merge_groups
 from livestage.compute.state.images import ImageBuffer
-from livestage.compute.state.legacy_images import estimate_baseline, list_unscheduled_keys
+from livestage.compute.state.legacy_images import (
+    estimate_baseline,
+    list_counter_offsets,
+    list_unscheduled_keys,
+)
 from livestage.compute.state.module_state import ModuleState
 from livestage.compute.state.object_graph import SCHEDULE_ROOTS, SCHEDULER_ROOT, ContainerNode, list_items
 from livestage.compute.state.optimizer import StageOptimizer
@@ -89,7 +93,7 @@ class RevisionMerge:
             and not any(item is instance for item in global_variables.objects.values())
         )
         """Whether only the scheduler can write to the parameter groups."""
-        self._schedule = Schedule(optimizer, attributes, global_variables.generators)
+        self._schedule = Schedule(optimizer, attributes, module_state, global_variables.generators)
         self._settings = decode_values(initial.create_baseline().settings)
         # A further build is slow, and the switch to a revision repeats what its trial asked for.
         self._describe_variant = functools.cache(self._build_variant_baseline)
@@ -209,6 +213,8 @@ class RevisionMerge:
         A schedule that is a function of the position is recomputed, since its code may have changed.
         """
         optimizer, (_, continued, old_settings, unscheduled_keys) = self._optimizer, differences
+        if self._list_counter_offsets(values, update_count):  # No count reproduces the stored scheduler.
+            unscheduled_keys = unscheduled_keys | {SCHEDULER_KEY}
         has_history = self._is_schedule_unchanged(values, old_settings) or not self._recompute_schedule(
             values, continued, SCHEDULER_KEY in unscheduled_keys, update_count
         )
@@ -227,6 +233,20 @@ class RevisionMerge:
             is_regrouped=REGROUPED_KEY in values,
         )
         return unscheduled_keys & {*continued_keys, SCHEDULER_KEY}
+
+    def correct_update_count(self, values: dict[str, Any], estimate: int) -> int:
+        """Return the count at which the scheduler has a legacy image's counters, or else `estimate`."""
+        for offset in self._list_counter_offsets(values, estimate):
+            if estimate + offset >= 0 and not self._list_counter_offsets(values, estimate + offset):
+                return estimate + offset
+        return estimate
+
+    def _list_counter_offsets(self, values: dict[str, Any], update_count: int) -> list[int]:
+        scheduler = self._optimizer.scheduler
+        if BASELINE_KEY in values or scheduler is None or values["types"] != self._optimizer.get_type_names():
+            return []
+        recomputed = decode_values(self._schedule.advance_scheduler(update_count)[0].settings)["scheduler"]
+        return list_counter_offsets(scheduler, values["scheduler"], self._settings["scheduler"], recomputed)
 
     def _is_schedule_unchanged(self, values: dict[str, Any], old_settings: dict[str, Any]) -> bool:
         """Recomputing the schedule of a job that has run for months takes seconds."""

@@ -3,22 +3,44 @@
 import contextlib
 import pickle
 import random
-from collections.abc import Iterator
-from typing import NamedTuple
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
 from torch.optim.lr_scheduler import LambdaLR, ReduceLROnPlateau
+from torch.overrides import TorchFunctionMode
+from torch.utils._pytree import tree_leaves
 
 from livestage.compute.guards.generators import Generator, get_generator_state, seed_generators
 from livestage.compute.guards.host_inputs import SubstitutedInputs
 from livestage.compute.guards.repetition import suppress_output
 from livestage.compute.state.attributes import AttributeState, StoredAttributes
+from livestage.compute.state.module_state import ModuleState
 from livestage.compute.state.optimizer import StageOptimizer
 from livestage.compute.state.values import decode_values, encode_values
 from livestage.protocol.errors import InvalidInputError
 
 _MAX_COMPARED_STEP_COUNT = 1000
+_MISSING_VALUE_ERRORS = (AttributeError, LookupError, TypeError)
+"""Raised by a scheduler that uses a value which only a step sets, or the trained state."""
+_METADATA_PROPERTIES = ("requires_grad", "dtype", "shape", "ndim")
+_METADATA_GETTERS = [getattr(torch.Tensor, name).__get__ for name in _METADATA_PROPERTIES]
+
+
+class _HiddenTensors(TorchFunctionMode):
+    """Raises `LookupError` from every operation on one of `tensors`, except `_METADATA_GETTERS`."""
+
+    def __init__(self, tensors: Iterable[torch.Tensor]) -> None:
+        super().__init__()
+        self._ids = set(map(id, tensors))
+
+    def __torch_function__(
+        self, func: Callable[..., Any], types: Any, args: Any = (), kwargs: dict[str, Any] | None = None
+    ) -> Any:
+        if func not in _METADATA_GETTERS and not self._ids.isdisjoint(map(id, tree_leaves((args, kwargs)))):
+            raise LookupError("a recomputed schedule has no parameters or buffers of earlier steps")
+        return func(*args, **(kwargs or {}))
 
 
 class ScheduleVersion(NamedTuple):
@@ -32,10 +54,15 @@ class Schedule:
     """`optimizer` is newly built. `advance_scheduler` and `depends_on` leave the attributes in any state."""
 
     def __init__(
-        self, optimizer: StageOptimizer, attributes: AttributeState, generators: list[tuple[str, Generator]]
+        self,
+        optimizer: StageOptimizer,
+        attributes: AttributeState,
+        module_state: ModuleState,
+        generators: list[tuple[str, Generator]],
     ) -> None:
         """`generators` are the model's global ones."""
         self._optimizer, self._attributes, self._generators = optimizer, attributes, generators
+        self._module_state = module_state
         self.initial = self._last_version = ScheduleVersion(0, StoredAttributes(), self._encode_settings())
         """The switch to a revision continues from the last version, which is that of the trial."""
 
@@ -48,7 +75,7 @@ class Schedule:
             self._attributes.restore(version.changes)
 
     def advance_scheduler(self, position: int) -> tuple[ScheduleVersion, bool]:
-        """Return the result of `position` steps, and whether they need neither losses nor random numbers."""
+        """Return the result of `position` steps, and whether it depends on nothing but the position."""
         if (scheduler := self._optimizer.scheduler) is None or isinstance(scheduler, ReduceLROnPlateau):
             return self.initial, scheduler is None
         start = self._last_version if self._last_version.position <= position else self.initial
@@ -61,7 +88,7 @@ class Schedule:
                 raise InvalidInputError(
                     f"the schedule must extend beyond the {position} updates of the stored state: {error}"
                 ) from error
-            except (AttributeError, LookupError, TypeError):  # It reads a value that only a step sets.
+            except _MISSING_VALUE_ERRORS:
                 return self.initial, False
             is_deterministic = self._encode_generator_states() == generator_states
         version = ScheduleVersion(position, self._attributes.capture(), self._encode_settings())
@@ -77,9 +104,12 @@ class Schedule:
         for initial in (StoredAttributes(), attributes):
             self.restore_version(self.initial)
             self._attributes.restore(initial)
-            with self._isolate_scheduler():
-                for _ in range(min(position, _MAX_COMPARED_STEP_COUNT)):
-                    self._optimizer.advance_scheduler(0.0)
+            try:
+                with self._isolate_scheduler():
+                    for _ in range(min(position, _MAX_COMPARED_STEP_COUNT)):
+                        self._optimizer.advance_scheduler(0.0)
+            except _MISSING_VALUE_ERRORS:
+                return True
             results.append(self._encode_settings())
         return results[0] != results[1]
 
@@ -90,8 +120,23 @@ class Schedule:
             SubstitutedInputs(0, 0).intercept(),
             suppress_output(),
             self._attributes.track_reads(),
+            self._hide_trained_state(),
         ):
             yield
+
+    @contextlib.contextmanager
+    def _hide_trained_state(self) -> Iterator[None]:
+        """Earlier steps saw other values, and the current ones share memory with an immutable image."""
+        state, parameters = self._optimizer.state, self._module_state.parameters.values()
+        stored = {parameter: state[parameter] for parameter in parameters if parameter in state}
+        state.update(dict.fromkeys(stored, object()))
+        try:
+            with _HiddenTensors([*parameters, *self._module_state.buffers.values()]):
+                yield
+        finally:
+            for parameter in parameters:
+                state.pop(parameter, None)
+            state.update(stored)
 
     def _take_steps(self, start: int, stop: int) -> None:
         """Most schedulers derive each rate from the previous one, so they must take every step."""

@@ -261,13 +261,12 @@ class StageState:
         trained = [item for group in self.optimizer.groups for item in group["params"] if item.requires_grad]
         check_entries(stored, entries, tied_names, set(map(names.__getitem__, trained)))
         source = self._pool.adopt_image(trailer.layout, image)
-        count = values.get(UPDATE_COUNT_KEY, None if self.optimizer.optimizer is not None else 0)
-        count = estimate_update_count(values, source) if count is None else count
-        self._update_count = assumed_update_count if count is None else count
         revision_number = None if is_successor else values.get(_REVISION_KEY, 0)
         differences = self.merge.find_differences(
             source, values, _read_attributes(source, values), revision_number
         )
+        count = values.get(UPDATE_COUNT_KEY, None if self.optimizer.optimizer is not None else 0)
+        count = estimate_update_count(values, differences.old_settings, source) if count is None else count
         buffer = convert_image(source, entries, differences.buffers)
         self._layout = buffer.layout
         self.module_state.bind_parameters(buffer)
@@ -281,6 +280,9 @@ class StageState:
         )
         if not self.has_fixed_layout:
             self._bind_optimizer_tensors(buffer)
+        self._update_count = self.merge.correct_update_count(
+            values, assumed_update_count if count is None else count
+        )
         self._unscheduled_keys = self.merge.apply_differences(differences, values, self._update_count)
         self._set_version(buffer, image, self.attributes.capture())
         self._has_assumed_update_count = count is None

@@ -1,0 +1,183 @@
+"""A revision without a difference continues optimizers and schedulers that PyTorch's base classes omit."""
+
+import collections
+import functools
+import warnings
+
+import pytest
+import torch
+from torch.optim import lr_scheduler
+
+from livestage.compute.state.attribute_values import MAX_ATTRIBUTE_CHARACTERS
+from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.job import LegacyRevision
+from tests.compute.pipeline import LocalPipeline
+from tests.compute.revisions import create_configured_job, update_pipeline
+from tests.compute.settings_models import Configured
+from tests.compute.test_revision_merge import (
+    FIRST_BATCHES,
+    LATER_BATCHES,
+    assert_same_bits,
+    run_steps,
+    start_successor,
+)
+
+Counts = collections.namedtuple("Counts", ["step_count"])
+
+
+class UninitializedWrapper(torch.optim.Optimizer):
+    """Like most implementations of Lookahead, it does not call `Optimizer.__init__`."""
+
+    def __init__(self, optimizer):
+        self.optimizer, self.param_groups, self.state = optimizer, optimizer.param_groups, optimizer.state
+
+    def step(self):
+        self.optimizer.step()
+
+
+class NamedTupleSGD(torch.optim.SGD):
+    def step(self):
+        for parameter in self.param_groups[0]["params"]:
+            self.state[parameter]["counts"] = Counts(self.state[parameter].get("counts", [0])[0] + 1)
+        super().step()
+
+
+class OwnCounter(lr_scheduler.LRScheduler):
+    """It advances neither `last_epoch` nor `_step_count`."""
+
+    def __init__(self, optimizer):
+        self.count = 0
+        super().__init__(optimizer)
+
+    def step(self):
+        self.count += 1
+        for group, rate in zip(self.optimizer.param_groups, self.base_lrs, strict=True):
+            group["lr"] = rate / self.count
+
+
+class ObservingScheduler(lr_scheduler.LRScheduler):
+    def __init__(self, optimizer, action):
+        self.action, self.history = action, []
+        super().__init__(optimizer)
+
+    def get_lr(self):
+        parameter, value = self.optimizer.param_groups[0]["params"][0], 0.1
+        match self.action if self.last_epoch == 2 else None:
+            case "read_weight":
+                value = parameter.detach().norm().item()
+            case "read_momentum":
+                value = self.optimizer.state.get(parameter)["momentum_buffer"].norm().item()
+            case "write_weight":
+                parameter.data.mul_(0.5)
+            case "write_momentum":
+                self.optimizer.state[parameter]["momentum_buffer"].zero_()
+            case "clear_state":
+                self.optimizer.state.clear()
+            case "keep_history":
+                self.history += ["0" * MAX_ATTRIBUTE_CHARACTERS]
+        return [group["lr"] / (1 + value + len(self.history)) for group in self.optimizer.param_groups]
+
+
+def create_advanced_scheduler(optimizer):
+    scheduler = lr_scheduler.ExponentialLR(optimizer, 0.8)
+    with warnings.catch_warnings(action="ignore"):
+        scheduler.step()
+    return scheduler
+
+
+ACTIONS = ("read_weight", "read_momentum", "write_weight", "write_momentum", "clear_state", "keep_history")
+SCHEDULERS = {
+    "none": lambda optimizer: None,
+    "warm_restarts": lambda optimizer: lr_scheduler.CosineAnnealingWarmRestarts(optimizer, 2, 2),
+    "advanced": create_advanced_scheduler,
+    "own_counter": OwnCounter,
+    **{action: functools.partial(ObservingScheduler, action=action) for action in ACTIONS},
+}
+
+
+class Scheduled(Configured):
+    source_modules = (__name__, *Configured.source_modules)
+
+    def create_optimizer(self, module):
+        optimizer_class = NamedTupleSGD if self.options["optimizer"] == "named_tuple" else torch.optim.SGD
+        optimizer = optimizer_class(module.parameters(), 0.1, 0.9)
+        return UninitializedWrapper(optimizer) if self.options["optimizer"] == "wrapper" else optimizer
+
+    def create_scheduler(self, optimizer):
+        return SCHEDULERS[self.options["scheduler"]](optimizer)
+
+
+class CachingLayer(torch.nn.Module):
+    def __init__(self, gain):
+        super().__init__()
+        self.gain, self.table = gain, None
+
+    def forward(self, hidden):
+        if self.table is None:
+            self.table = torch.full(hidden.shape[-1:], self.gain)
+        return hidden * self.table
+
+
+class Caching(Scheduled):
+    def build_unsplit(self):
+        return super().build_unsplit().append(CachingLayer(self.options["gain"]))
+
+
+def start_pipelines(**options):
+    """The skipped step makes the step number differ from the update count."""
+    job = create_configured_job(Scheduled, weighs_loss=False, **options)
+    pipelines = LocalPipeline(job), LocalPipeline(job)
+    for pipeline in pipelines:
+        pipeline.run_step(FIRST_BATCHES[0], is_skipped=True)
+    run_steps(FIRST_BATCHES, *pipelines)
+    return pipelines
+
+
+def assert_revisions_change_no_bit(directory, **options):
+    updated, undisturbed = start_pipelines(**options)
+    for number, batch in enumerate(LATER_BATCHES[:2], 1):
+        update_pipeline(updated, number, LegacyRevision(0, {}))
+        assert all(executor.capture().find_corrupt_chunk() is None for executor in updated.executors)
+        run_steps([batch], updated, undisturbed)
+    assert_same_bits(updated, undisturbed, directory)
+
+
+@pytest.mark.parametrize("is_legacy", [False, True])
+@pytest.mark.parametrize("scheduler", SCHEDULERS)
+def test_revision_continues_the_scheduler(tmp_path, scheduler, is_legacy):
+    assert_revisions_change_no_bit(tmp_path, scheduler=scheduler, is_legacy=is_legacy)
+
+
+@pytest.mark.parametrize("is_legacy", [False, True])
+@pytest.mark.parametrize("scheduler", ["warm_restarts", "own_counter", "clear_state", "write_weight"])
+def test_successor_continues_the_scheduler(tmp_path, scheduler, is_legacy):
+    pipeline, _ = start_pipelines(scheduler=scheduler, is_legacy=is_legacy)
+    successor = start_successor(tmp_path, pipeline, model=Scheduled)
+    run_steps(LATER_BATCHES, pipeline, successor)
+    assert_same_bits(successor, pipeline, tmp_path)
+
+
+@pytest.mark.parametrize("is_legacy", [False, True])
+def test_optimizer_need_not_initialize_its_base_class(tmp_path, is_legacy):
+    assert_revisions_change_no_bit(tmp_path, optimizer="wrapper", is_legacy=is_legacy)
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="the image cannot store a named tuple")
+def test_upgrade_continues_an_optimizer_with_a_named_tuple(tmp_path):
+    assert_revisions_change_no_bit(tmp_path, optimizer="named_tuple", is_legacy=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a filled cache looks like trained state")
+def test_update_refills_a_cache_that_depends_on_an_option():
+    pipeline = LocalPipeline(create_configured_job(Caching))
+    run_steps(FIRST_BATCHES, pipeline)
+    update_pipeline(pipeline, gain=2.0)
+    run_steps(LATER_BATCHES, pipeline)
+    assert pipeline.executors[1].module[-1].table.eq(2).all()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a legacy image has no built values")
+def test_successor_of_a_legacy_export_gets_the_buffer_of_its_option(tmp_path):
+    pipeline, _ = start_pipelines(has_buffers=True, is_legacy=True)
+    successor = start_successor(tmp_path, pipeline, model=Scheduled, gain=2.0)
+    assert successor.load_weights(tmp_path)["2.gain"].eq(2).all()
