@@ -15,7 +15,7 @@ from livestage.protocol.revisions import apply_revision, create_revision, descri
 from tests.compute.composed import create_batch
 from tests.compute.pipeline import LocalPipeline
 from tests.compute.revisions import PlainTraining, create_configured_job, update_pipeline
-from tests.compute.settings_models import SCHEDULERS, Dropping, Tied
+from tests.compute.settings_models import OPTIMIZERS, SCHEDULERS, Dropping, Tied
 
 BATCHES = [create_batch(seed) for seed in range(8)]
 FIRST_BATCHES, LATER_BATCHES = BATCHES[:4], BATCHES[4:]
@@ -160,6 +160,18 @@ def test_attributes_move_with_a_layer_that_has_no_tensor(tmp_path, is_legacy):
     successor = start_successor(tmp_path, pipeline, boundaries=[2])
     run_steps(LATER_BATCHES, pipeline, successor)
     assert_same_bits(successor, pipeline, tmp_path)
+
+
+@pytest.mark.parametrize(("old", "new"), [("one_group", "adamw"), ("adamw", "one_group")])
+def test_update_regroups_the_parameters(tmp_path, monkeypatch, old, new):
+    monkeypatch.setitem(
+        OPTIMIZERS, "one_group", lambda items, rate, *_: torch.optim.AdamW(items, rate, eps=1e-3)
+    )
+    pipeline, plain = start_runs(tmp_path, optimizer=old)
+    update_pipeline(pipeline, optimizer=new)
+    plain.replace_optimizer(optimizer=new)
+    run_steps(LATER_BATCHES, pipeline, plain)
+    plain.assert_same_weights(pipeline, tmp_path)
 
 
 def test_added_group_cannot_move_to_another_split(tmp_path):

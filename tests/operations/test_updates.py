@@ -190,3 +190,13 @@ def test_update_ends_halts_from_an_edited_installation_and_from_a_model_error(jo
     client.wait_for_commit(5, 30)
     assert not client.get_commit_record(5).spec.is_skipped
     job.assert_log_replays()
+
+
+def test_update_of_an_edited_installation_is_refused_if_the_stored_state_does_not_fit(job):
+    commit_batches(job.cluster.client, 3)
+    job.source_path.write_text(SOURCE + "# A comment.\n")
+    job.restart_nodes()
+    job.wait_for_halt(HaltReason.INSTALLATION_DIFFERS)
+    assert "the stored state does not fit" in job.update(options={"optimizer": "Adam"}, exit_code=1)
+    assert "Revision 1 applies from step 4." in job.update()
+    commit_batches(job.cluster.client, 1)

@@ -1,0 +1,120 @@
+"""The client's calls raise documented errors that name their cause, and are safe to repeat."""
+
+import asyncio
+import contextlib
+import socket
+from types import SimpleNamespace
+from unittest import mock
+
+import numpy
+import pytest
+from msgspec.structs import replace
+from safetensors import SafetensorError
+
+from livestage.client import api_client, download_pool, export
+from livestage.client.tensorboard import EventFileWriter
+from livestage.coordinator.stores.event_history import ValidationHistory
+from livestage.protocol.errors import LivestageError
+from livestage.testbed.cluster import LocalCluster
+from livestage.transfer.export import rank_export_sources
+from tests.client.test_download_pool import FakeClient
+from tests.coordinator.test_history_integrity import RESULT, MemoryStore
+from tests.known_bugs.triggers import parametrize_trigger
+from tests.operations.helpers import commit_batches, create_batch, create_job
+
+HUNG_WRITE_SOURCE = (
+    "import time; from livestage.client.download_process import ExtentWriter; "
+    "ExtentWriter.write_chunk = lambda *_: time.sleep(60); "
+)
+
+
+@pytest.fixture
+def offline_client(monkeypatch):
+    """Every request succeeds."""
+    session = mock.Mock(**{"send_request.return_value": SimpleNamespace(ticket=1, step=1)})
+    monkeypatch.setattr(api_client, "ApiSession", lambda config: session)
+    return api_client.ApiClient(None)
+
+
+@parametrize_trigger("a NumPy scalar raises TypeError", TypeError)
+@pytest.mark.parametrize("method", ["scale_learning_rate", "drain_workers"])
+def test_numpy_scalar_is_accepted_or_refused(offline_client, method, has_trigger):
+    arguments = [["server-0"]] if method == "drain_workers" else []
+    with contextlib.suppress(LivestageError):
+        getattr(offline_client, method)(*arguments, numpy.float64(0.5) if has_trigger else 0.5)
+
+
+@pytest.mark.xfail(strict=True, raises=(SafetensorError, ValueError), reason="a library's error is passed on")
+@pytest.mark.parametrize("array", [numpy.ones(2, "longdouble"), [[1.0], [1.0, 2.0]]], ids=["dtype", "ragged"])
+def test_invalid_batch_raises_a_livestage_error(offline_client, array):
+    with pytest.raises(LivestageError):
+        offline_client.submit_batch({"load": array}, "test", 1)
+
+
+@parametrize_trigger("a repeat is compared only with the latest result of its name")
+def test_repeated_validation_is_stored_once(has_trigger):
+    async def store_results(steps):
+        history = ValidationHistory(MemoryStore(), "c0")
+        for step in steps:
+            await history.append_result(replace(RESULT, step=step))
+        return await history.read_items(0, 9, 9)
+
+    results = asyncio.run(store_results([1, 2, 1] if has_trigger else [1, 1, 2]))
+    assert [result.step for result in results] == [1, 2]
+
+
+@parametrize_trigger("the position is saved only after all points are written")
+def test_killed_tensorboard_run_repeats_no_point(tmp_path, has_trigger):
+    loaders = pytest.importorskip("tensorboard.backend.event_processing.event_file_loader")
+    commits = [SimpleNamespace(step=step, loss=1.0, committed_unix_s=1.0) for step in range(1, 5)]
+    client = mock.Mock(iterate_validations=list, get_log_info=lambda: SimpleNamespace(first_step=1, head=4))
+    client.get_commits.side_effect = [commits[:2], SystemExit]
+    killed = EventFileWriter(client, tmp_path)
+    with pytest.raises(SystemExit):
+        killed.write_new_points()
+    # After SIGKILL, the file has the points that the writer's thread has flushed.
+    (killed._writer if has_trigger else killed).close()
+    client.get_commits = lambda first_step: commits[first_step - 1 :]
+    with contextlib.closing(EventFileWriter(client, tmp_path)) as writer:
+        writer.write_new_points()
+    events = [
+        event for path in tmp_path.glob("events*") for event in loaders.EventFileLoader(str(path)).Load()
+    ]
+    assert sorted(event.step for event in events if event.summary.value) == [1, 2, 3, 4]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a hung write is reported as an absent member")
+def test_export_to_a_hung_disk_blames_no_member(tmp_path, monkeypatch):
+    monkeypatch.setattr(export, "choose_process_count", lambda stages: 2)
+    monkeypatch.setattr(download_pool, "_PROGRAM", HUNG_WRITE_SOURCE + download_pool._PROGRAM)
+    with contextlib.ExitStack() as stack, pytest.raises(LivestageError) as caught:
+        export.export_snapshot(
+            FakeClient(stack, tmp_path), tmp_path / "snapshot", full_state=True, timeout_s=5
+        )
+    assert "no member" not in str(caught.value)
+
+
+@pytest.mark.cluster
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every attempt chooses the same holder")
+def test_validation_avoids_an_unreachable_holder(tmp_path, monkeypatch):
+    causes = []
+
+    def record_retry(cause):
+        causes.append(cause)
+        assert sum(f"to {holder} failed" in item for item in causes) < 3, causes
+
+    def get_status_with_closed_port(*arguments):
+        status = get_status(*arguments)
+        address = f"127.0.0.1:{closed_socket.getsockname()[1]}"
+        workers = [replace(item, address=address) if item.name == holder else item for item in status.workers]
+        return replace(status, workers=tuple(workers))
+
+    with (
+        LocalCluster(tmp_path, create_job(holders_per_stage=3), 3) as cluster,
+        socket.socket() as closed_socket,
+    ):
+        closed_socket.bind(("127.0.0.1", 0))
+        holder, get_status = rank_export_sources(cluster.wait_for_holders())[0][-1], cluster.client.get_status
+        step = commit_batches(cluster.client, 1)
+        monkeypatch.setattr(cluster.client, "get_status", get_status_with_closed_port)
+        assert cluster.client.validate_model([create_batch(9)], on_retry=record_retry).step == step

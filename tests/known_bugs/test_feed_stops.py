@@ -1,0 +1,224 @@
+"""The feed continues on ordinary input, and with the option that its error names."""
+
+import os
+import re
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from livestage.cli import feed as feed_command
+from livestage.cli.options import create_client
+from livestage.client.errors import UnavailableError
+from livestage.coordinator.log import access
+from livestage.feed import sources
+from livestage.feed.csv_reader.options import CsvOptions
+from livestage.feed.sources import FileSource, StreamSource
+from livestage.forecasting.dataset import load_series
+from livestage.forecasting.jobs import create_forecaster_job
+from livestage.protocol.errors import InvalidInputError
+from livestage.testbed.cluster import LocalCluster
+from tests.coordinator.calls import call_method
+from tests.feed import receivers
+from tests.feed.receivers import JOB, FakeCluster, append_text, feed_source
+from tests.known_bugs.csv_files import compute_totals, compute_traffic, format_rows, format_time, write_table
+from tests.known_bugs.triggers import parametrize_trigger
+from tests.simulation.scenarios import wait_for_setup
+from tests.simulation.settings import Settings
+from tests.simulation.simulation import create_simulation
+
+
+@pytest.fixture(autouse=True)
+def disable_settle_time(monkeypatch):
+    monkeypatch.setattr(sources, "SETTLE_TIME_S", 0)
+
+
+def append_and_feed(directory, cluster, header, rows, **options):
+    """Return the number of batches that one run of the forecaster's feed adds."""
+    path, batch_count = directory / "polls.csv", len(cluster.batches)
+    append_text(path, ("" if path.exists() else f"{header}\n") + format_rows(rows))
+    feed_source(FileSource(path), cluster, [directory / "log.jsonl"], job=JOB, **options)
+    return len(cluster.batches) - batch_count
+
+
+@parametrize_trigger("the first burst of an idle counter makes all its increases gaps", InvalidInputError)
+def test_first_burst_of_an_idle_counter_is_fed(tmp_path, has_trigger):
+    cluster, header = FakeCluster(), "time,interface,ifHCInOctets,ifInErrors"
+    rows = [
+        (format_time(index), "ge-0", total, (250 if has_trigger else 50) * (index >= 63))
+        for index, total in enumerate(compute_totals(72, 1e9))
+    ]
+    append_and_feed(tmp_path, cluster, header, rows[:60], rows_per_batch=4)
+    assert append_and_feed(tmp_path, cluster, header, rows[60:], rows_per_batch=4) == 3
+
+
+@parametrize_trigger("three consecutive resets stop the feed, also with --counter-column", InvalidInputError)
+def test_repeated_counter_reset_is_fed(tmp_path, has_trigger):
+    resets = {320: 6_000_000, 321: 4_100_000, 322: 900_000} if has_trigger else {320: 6_000_000}
+    cluster, header, rows, total = FakeCluster(), "time,host,ifHCInOctets", [], 0
+    for index in range(640):
+        total = resets.get(index, total + int(compute_traffic(index, 1e7)))
+        rows.append((format_time(index), "cabinet", total))
+    options = {"counter_columns": ("ifHCInOctets",)}
+    append_and_feed(tmp_path, cluster, header, rows[:288], **options)
+    assert append_and_feed(tmp_path, cluster, header, rows[288:], **options) == 88
+
+
+@parametrize_trigger("20 consecutive polls of -1 stop the feed", InvalidInputError)
+def test_long_poll_outage_is_fed(tmp_path, has_trigger):
+    cluster, header, failed_cell = FakeCluster(), "time,host,ifHCInOctets", -1 if has_trigger else 0
+    rows = [
+        (format_time(index), "cabinet", failed_cell if 264 <= index < 288 else total)
+        for index, total in enumerate(compute_totals(320, 1e9))
+    ]
+    append_and_feed(tmp_path, cluster, header, rows[:256])
+    for start in range(256, 320, 4):
+        assert append_and_feed(tmp_path, cluster, header, rows[start : start + 4]) == 1
+
+
+@parametrize_trigger("the printed --id-column is refused if the file has an attribute", InvalidInputError)
+def test_printed_id_option_continues_the_feed(tmp_path, has_trigger):
+    title, cells = ("technology,", ("LTE",)) if has_trigger else ("", ())
+    cluster, header = FakeCluster(), f"time,cell,{title}poller,traffic"
+    pollers = ["north"] * 320 + ["north", "south"] * 160
+    rows = [(format_time(i), "LEEDS", *cells, name, compute_traffic(i)) for i, name in enumerate(pollers)]
+    append_and_feed(tmp_path, cluster, header, rows[:320])
+    with pytest.raises(InvalidInputError, match="Otherwise pass") as caught:
+        append_and_feed(tmp_path, cluster, header, rows[320:])
+    id_columns = re.findall(r"--id-column (\w+)", str(caught.value).partition("Otherwise pass")[2])
+    assert append_and_feed(tmp_path, cluster, header, [], id_columns=tuple(id_columns)) == 80
+
+
+@parametrize_trigger("a file name that is not UTF-8 raises in the read log", UnicodeEncodeError)
+def test_file_with_a_latin_1_name_is_fed_or_named(tmp_path, has_trigger):
+    (directory := tmp_path / "spool").mkdir()
+    name, cluster = os.fsdecode("Köln.csv".encode("latin-1" if has_trigger else "utf-8")), FakeCluster()
+    (directory / name).write_text(receivers.HEADER + receivers.format_rows(0, 8))
+    try:
+        _, notices = feed_source(FileSource(directory), cluster, [tmp_path / "log.jsonl"])
+    except InvalidInputError as error:
+        notices = [str(error)]
+    assert cluster.list_values() == list(range(1000, 1008)) or (has_trigger and "ln.csv" in "".join(notices))
+
+
+@parametrize_trigger("rows with ambiguous dates on an open pipe are held back without a message")
+def test_ambiguous_dates_on_a_pipe_are_reported(has_trigger):
+    first_index, cluster = -11 * 288 if has_trigger else 0, FakeCluster()
+    rows = [(format_time(first_index + i, 300, "%d/%m/%Y %H:%M"), compute_traffic(i)) for i in range(100)]
+    read_end, write_end = os.pipe()
+    os.write(write_end, f"time,traffic\n{format_rows(rows)}".encode())
+    with open(read_end, "rb"), ThreadPoolExecutor() as pool, open(write_end, "wb"):
+        feed = pool.submit(feed_source, StreamSource(Path("stdin"), read_end), cluster, [], job=JOB)
+        deadline = time.monotonic() + (3 if has_trigger else 60)
+        while not (feed.done() or cluster.batches) and time.monotonic() < deadline:
+            time.sleep(0.02)
+        assert cluster.batches or (has_trigger and feed.done() and "--date-order" in str(feed.exception()))
+
+
+@pytest.mark.cluster
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="the first requests have a fixed timeout")
+def test_feed_waits_for_a_leader_at_its_start(tmp_path, monkeypatch):
+    """The client's default timeout is 1 s instead of 30 s, and the coordinator starts after 6 s."""
+
+    def create_client_and_start_timer(config, timeout_s=1.0):
+        timer.start()
+        return create_client(config, timeout_s)
+
+    monkeypatch.setattr(feed_command, "create_client", create_client_and_start_timer)
+    monkeypatch.setattr("gc.set_threshold", lambda _: None)
+    path = write_table(
+        tmp_path / "a.csv", "time,load", [(format_time(i), compute_traffic(i)) for i in range(64)]
+    )
+    job = create_forecaster_job(stage_count=1, holders_per_stage=2)
+    with LocalCluster(tmp_path / "cluster", job, 2, stopped_nodes=["coordinator-0"]) as cluster:
+        timer = threading.Timer(6, cluster.start_node, ["coordinator-0"])
+        try:
+            feed_command.app([str(path), "--config", str(cluster.client_config_path)], standalone_mode=False)
+        finally:
+            timer.cancel()
+            timer.join()
+        assert cluster.client.get_last_sequence("feed-a.csv") > 0
+
+
+@parametrize_trigger(
+    "the search for a repeated batch ends after MAX_SEARCHED_RECORDS steps of other producers"
+)
+def test_old_batch_of_a_slow_producer_is_compared(monkeypatch, has_trigger):
+    """A directory's feed that has lost its read log repeats all its batches."""
+    if has_trigger:
+        monkeypatch.setattr(access, "MAX_SEARCHED_RECORDS", 8)
+    with create_simulation(settings=Settings(producer_count=2)) as simulation:
+        history, producer = simulation.history, simulation.producers[0]
+
+        def list_batches():
+            batches = (record.batch for record in history.commits.values())
+            return [batch for batch in batches if batch.producer == producer.name]
+
+        simulation.warm_up()
+        producer.is_stopped = True
+        wait_for_setup(simulation, lambda: history.head > list_batches()[-1].step + 12, "other steps")
+        batch_count, producer.is_stopped = len(list_batches()), False
+        producer.submit_next_batch()
+        wait_for_setup(simulation, lambda: len(list_batches()) > batch_count, "another batch")
+        first = list_batches()[0]
+        payload = simulation.batches.get_payload(first.step)
+        assert (
+            call_method(simulation, "submit_batch", producer.name, 1, payload, first.row_count) == first.step
+        )
+
+
+LAYOUTS = {
+    "sql_date_with_hour_id": ("DATE_ID,HOUR_ID", 3600, "%Y-%m-%d 00:00:00,%H", "%Y-%m-%d,%H"),
+    "compact_clock_column": ("date,time", 900, "%Y-%m-%d,%H%M%S", "%Y-%m-%d,%H:%M:%S"),
+}
+
+
+@parametrize_trigger("the notation of the time is refused", InvalidInputError)
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_time_notation_is_read(tmp_path, layout, has_trigger):
+    title, interval_s, pattern, control_pattern = LAYOUTS[layout]
+    rows = [
+        (format_time(index, interval_s, pattern if has_trigger else control_pattern), compute_traffic(index))
+        for index in range(96)
+    ]
+    (series,) = load_series(write_table(tmp_path / "a.csv", f"{title},volume", rows))
+    assert (series.interval_s, series.values.tolist()) == (interval_s, [row[1] for row in rows])
+
+
+@parametrize_trigger("months such as 2011-01 are refused", InvalidInputError)
+def test_year_and_month_are_read(tmp_path, has_trigger):
+    suffix = "" if has_trigger else "-01"
+    rows = [
+        (f"{2011 + index // 12}-{index % 12 + 1:02}{suffix}", compute_traffic(index)) for index in range(96)
+    ]
+    path = write_table(tmp_path / "a.csv", "Month,Mbps", rows)
+    (series,) = load_series(path, CsvOptions(time_column="Month"))
+    assert series.values.tolist() == [row[1] for row in rows]
+
+
+@parametrize_trigger("titles that differ only in (#) and (%) are refused", InvalidInputError)
+def test_count_and_percentage_are_two_columns(tmp_path, has_trigger):
+    header = f"time,Drops (#),{'Drops' if has_trigger else 'Drop rate'} (%)"
+    rows = [
+        (format_time(index), int(compute_traffic(index + 5)), compute_traffic(index)) for index in range(96)
+    ]
+    assert len(load_series(write_table(tmp_path / "a.csv", header, rows))) == 2
+
+
+@parametrize_trigger("a footer with the row count is refused", InvalidInputError)
+@pytest.mark.parametrize("footer", ["Total 96 Records", "(96 rows)"], ids=["records", "psql"])
+def test_row_count_footer_is_skipped(tmp_path, footer, has_trigger):
+    rows = [(format_time(index), compute_traffic(index)) for index in range(96)]
+    path = write_table(tmp_path / "a.csv", "time,volume", rows, f"{footer if has_trigger else 'Total'}\n")
+    (series,) = load_series(path)
+    assert series.values.tolist() == [row[1] for row in rows]
+
+
+@parametrize_trigger("the cell /0 is refused", InvalidInputError)
+def test_division_by_zero_cell_is_a_gap(tmp_path, has_trigger):
+    rows = [(format_time(index), compute_traffic(index, 1)) for index in range(96)]
+    rows[7] = (format_time(7), "/0" if has_trigger else "NIL")
+    (series,) = load_series(write_table(tmp_path / "a.csv", "time,drop_rate", rows))
+    assert series.slots.tolist() == [index for index in range(96) if index != 7]
