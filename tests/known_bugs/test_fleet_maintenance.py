@@ -1,0 +1,245 @@
+"""Open bugs: a change of coordinators, etcd members or certificates stops the job, or never ends."""
+
+import asyncio
+import contextlib
+import datetime
+import random
+import shutil
+import socket
+import subprocess
+import time
+
+import pytest
+from msgspec.structs import replace
+
+from livestage.client import Client
+from livestage.client.histories import collect_summaries
+from livestage.coordinator.stores.base import StoreUnavailableError
+from livestage.coordinator.stores.etcd_members import EtcdMemberProber
+from livestage.protocol.config_files import load_config
+from livestage.protocol.errors import InvalidInputError, LivestageError
+from livestage.protocol.nodes import CoordinatorConfig
+from livestage.provisioning.etcd_config import ETCD_JOIN_CONFIG_NAME, ETCD_NEW_CONFIG_NAME, write_etcd_config
+from livestage.provisioning.etcd_membership import EtcdMembership
+from livestage.provisioning.fleet import FLEET_NAME, FleetConfig, FleetCoordinator, FleetWorker, create_fleet
+from livestage.provisioning.renewal import Renewal
+from livestage.testbed.cluster import LocalCluster
+from livestage.testbed.etcd import LocalEtcd, query_member, wait_until_ready
+from livestage.testbed.namespaces import run_isolated
+from livestage.testbed.network import find_network_problem
+from livestage.transport import certificates
+from livestage.transport.certificates import AUTHORITY_CERTIFICATE_NAME, CertificateAuthority, get_tls_paths
+from livestage.transport.identity import CertificateRole, create_server_context
+from tests.operations.helpers import commit_batches, create_job
+from tests.operations.test_fleet import MANIFEST
+from tests.provisioning.test_coordinator_change import change_coordinators, edit_fleet, wait_for_coordinators
+from tests.provisioning.test_etcd_membership import read_host, repeat_until
+
+needs_etcd = pytest.mark.skipif(not shutil.which("etcd"), reason="needs etcd")
+
+
+@contextlib.asynccontextmanager
+async def open_membership(etcd, member_count):
+    """Yield the change that makes the first `member_count` members those of the fleet file."""
+    hosts = [read_host(member) for member in etcd.members[:member_count]]
+    membership = EtcdMembership(hosts, etcd.client_tls, "job")
+    try:
+        yield membership
+    finally:
+        await membership.close()
+
+
+def is_join_requested(message):
+    return ETCD_JOIN_CONFIG_NAME in (message or "")
+
+
+async def advance_until_join(membership):
+    """On a loaded host, a slow probe can refuse a removal."""
+
+    async def advance_change():
+        with contextlib.suppress(LivestageError):
+            return await membership.advance_change()
+
+    await repeat_until(advance_change, is_join_requested)
+
+
+async def query_first_member(etcd, path):
+    return await asyncio.to_thread(query_member, etcd.members[0].client_url, etcd.client_tls, path, {})
+
+
+def erase_member(etcd, index):
+    etcd.kill_member(index)
+    shutil.rmtree(etcd.members[index].directory / "data")
+
+
+@needs_etcd
+@pytest.mark.cluster
+@pytest.mark.xfail(strict=True, raises=LivestageError, reason="the temporary join process becomes a voter")
+def test_second_coordinator_keeps_etcd_available(tmp_path):
+    async def join_second_member():
+        async with open_membership(etcd, 2) as membership:
+            await advance_until_join(membership)
+            etcd.start_member(1, ETCD_JOIN_CONFIG_NAME)
+            with contextlib.suppress(TimeoutError):
+                await repeat_until(membership.advance_change, lambda message: message is None)
+
+    etcd = LocalEtcd(tmp_path, 2)
+    first_host = read_host(first := etcd.members[0])
+    write_etcd_config(first.directory, first_host, [first_host], "local", "data")
+    with contextlib.ExitStack() as stack:
+        stack.push(etcd)
+        etcd.start_member(0, ETCD_NEW_CONFIG_NAME)
+        asyncio.run(join_second_member())
+        etcd.kill_member(1)  # The documented `timeout 5` ends the join process.
+        wait_until_ready([first.client_url], etcd.client_tls, 5)
+
+
+@needs_etcd
+@pytest.mark.cluster
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a removal ignores etcd's peer links")
+def test_removal_is_refused_without_peer_link(tmp_path, monkeypatch):
+    probe_members, unreachable_members = (
+        EtcdMemberProber.probe_members,
+        {"etcd-0": "etcd-1", "etcd-1": "etcd-0"},
+    )
+
+    async def probe_with_missing_link(prober):
+        members = await repeat_until(
+            lambda: probe_members(prober), lambda members: not any(member.problem for member in members)
+        )
+        return [
+            replace(member, unreachable_members=(unreachable_members[member.name],))
+            if member.name in unreachable_members
+            else member
+            for member in members
+        ]
+
+    async def check_removal():
+        async with open_membership(etcd, 2) as membership:
+            await repeat_until(membership.check_removal)
+
+    monkeypatch.setattr(EtcdMemberProber, "probe_members", probe_with_missing_link)
+    with LocalEtcd(tmp_path) as etcd, pytest.raises(LivestageError):
+        asyncio.run(check_removal())
+
+
+@needs_etcd
+@pytest.mark.cluster
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="--replace-etcd selects only voters")
+def test_erased_etcd_learner_is_replaced(tmp_path):
+    def has_started_learner(response):
+        return any(member.get("isLearner") and member.get("name") for member in response["members"])
+
+    async def replace_twice():
+        erase_member(etcd, 2)
+        async with open_membership(etcd, 3) as interrupted:
+            await repeat_until(lambda: interrupted.select_replaced_member("etcd-2"))
+            await advance_until_join(interrupted)
+        etcd.start_member(2, ETCD_JOIN_CONFIG_NAME)
+        await repeat_until(lambda: query_first_member(etcd, "cluster/member/list"), has_started_learner)
+        erase_member(etcd, 2)
+        async with open_membership(etcd, 3) as repeated:
+            await repeat_until(lambda: repeated.select_replaced_member("etcd-2"))
+            deadline, message = time.monotonic() + 10, None
+            while not is_join_requested(message) and time.monotonic() < deadline:
+                with contextlib.suppress(StoreUnavailableError):
+                    message = await repeated.advance_change()
+                await asyncio.sleep(0.2)
+        assert is_join_requested(message)
+
+    with LocalEtcd(tmp_path) as etcd:
+        asyncio.run(replace_twice())
+
+
+@needs_etcd
+@pytest.mark.cluster
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="etcd reports dropped peer packets only later")
+def test_etcd_member_is_unsafe_to_stop_after_peer_link_drop(tmp_path):
+    """Not strict: on a loaded host, a slow probe also makes `safe-to-stop` refuse."""
+
+    def find_etcd_leader(cluster):
+        for name in cluster.coordinator_names:
+            store = load_config(cluster.get_config_path(name), CoordinatorConfig).store
+            with contextlib.suppress(OSError):
+                status = query_member(store.endpoints[0], store.tls, "maintenance/status", {})
+                if status.get("leader") == status["header"]["member_id"]:
+                    return name
+        return None
+
+    def assess_stop_after_link_drop():
+        with LocalCluster(tmp_path, create_job(), 2, store="etcd", link_mbps=1000) as cluster:
+            wait_for_coordinators(cluster, set(cluster.coordinator_names))
+            leader = cluster.wait_until(lambda: find_etcd_leader(cluster))
+            hosts = load_config(cluster.directory / FLEET_NAME, FleetConfig).coordinators
+            first, second = (host for host in hosts if host.name != leader)
+            for source, destination in ((first, second), (second, first)):
+                cluster.network.block_routes([source.name], [destination.name], destination.etcd_peer_port)
+            return cluster.client.assess_stop([f"etcd/{leader}"]).is_safe
+
+    if problem := find_network_problem():
+        pytest.skip(problem)
+    assert not run_isolated(assess_stop_after_link_drop)
+
+
+@pytest.mark.cluster
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the coordinators of client.toml are asked"
+)
+def test_history_lists_coordinators_that_client_file_lacks(tmp_path):
+    with LocalCluster(tmp_path, create_job(), 2, coordinator_count=3) as cluster:
+        commit_batches(cluster.client, 1)
+        *remaining_names, removed_name = cluster.coordinator_names
+        old_config = replace(cluster.client.config, coordinators=cluster.client.config.coordinators[:1])
+        edit_fleet(cluster, removed_name)
+        change_coordinators(cluster)
+        with Client(old_config) as client:
+            assert sorted(summary.coordinator for summary in collect_summaries(client)) == remaining_names
+
+
+@needs_etcd
+@pytest.mark.cluster
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="renew waits for etcd, which has no majority")
+def test_renewal_continues_after_expiry(tmp_path, monkeypatch):
+    network = "127.{}.{}".format(*random.SystemRandom().sample(range(1, 255), 2))
+    ports = {"port": 17000, "api_port": 17001, "etcd_client_port": 17002, "etcd_peer_port": 17003}
+    hosts = tuple(
+        FleetCoordinator(name=f"c{index}", host=f"{network}.{index}", **ports) for index in (1, 2, 3)
+    )
+    workers = tuple(FleetWorker(name=f"w{index}", host=f"{network}.{index}", port=17100) for index in (4, 5))
+    with monkeypatch.context() as patch:
+        patch.setattr(certificates, "VALIDITY", datetime.timedelta(hours=-1))
+        patch.setattr(CertificateAuthority, "has_expired", lambda _: False)
+        create_fleet(tmp_path, MANIFEST, FleetConfig(coordinators=hosts, workers=workers))
+    Renewal(tmp_path).run_next_step([], False)
+
+    async def connect_to_member(host):
+        socket.create_connection((host.host, host.etcd_client_port), 5).close()
+
+    with contextlib.ExitStack() as stack:
+        for host in hosts:
+            command = ["etcd", "--config-file", ETCD_NEW_CONFIG_NAME]
+            process = subprocess.Popen(command, cwd=tmp_path / "nodes" / host.name, stderr=subprocess.DEVNULL)
+            stack.enter_context(process)
+            stack.callback(process.kill)
+        for host in hosts:
+            asyncio.run(repeat_until(lambda host=host: connect_to_member(host)))
+        blocking = Renewal(tmp_path).run_next_step([], False).blocking
+    assert [
+        item.description for item in blocking if item.credential.role is CertificateRole.STORE_SERVER
+    ] == []
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a reload does not check the certificate's issuer"
+)
+def test_reload_keeps_authority_of_own_certificate(tmp_path):
+    CertificateAuthority.create(tmp_path / "own").issue_certificate(
+        "w1", CertificateRole.WORKER, tmp_path / "w1"
+    )
+    CertificateAuthority.create(tmp_path / "other")
+    context = create_server_context(tls := get_tls_paths(tmp_path / "w1"))
+    expected_names = context.authority_names
+    shutil.copy(tmp_path / "other" / AUTHORITY_CERTIFICATE_NAME, tls.authority)
+    with contextlib.suppress(InvalidInputError):
+        context.reload_files()
+    assert context.authority_names == expected_names

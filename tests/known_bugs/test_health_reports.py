@@ -1,0 +1,228 @@
+"""Open bugs: `safe-to-stop`, the status, the drain forecast and an alert contradict the fleet's state."""
+
+import shutil
+from dataclasses import replace
+
+import pytest
+
+from livestage.coordinator.health import FEED_IDLE_NOTICE_S
+from livestage.coordinator.stop_safety import assess_stop
+from livestage.protocol.health import ConditionKind
+from livestage.protocol.messages import Role, WorkerCounters
+from tests.coordinator.calls import call_method, get_followers
+from tests.operations.facts import create_facts
+from tests.operations.test_health import create_alert_test, run_promtool
+from tests.simulation.network import LinkFault
+from tests.simulation.scenarios import resume_feed, stop_feed, wait_for_setup
+from tests.simulation.settings import SLOW_COPIES, Settings
+from tests.simulation.simulation import STALL_LIMIT_S, create_simulation
+
+HUNG_DISK_SLOWDOWN = 1e6
+
+
+def assert_approved_stop_keeps_commits(simulation, node):
+    """The stop of `node` is refused, or two further steps commit within the limit of a planned change."""
+    if not assess_stop(simulation.cluster.get_status(), [node.name]).is_safe:
+        return
+    if call_method(simulation, "confirm_with_majority") is not None:
+        return
+    simulation.cluster.kill_node(node)
+    if simulation.producers[0].is_stopped:
+        resume_feed(simulation)
+    head, timeout_s = simulation.history.head, STALL_LIMIT_S + 2 * simulation.settings.step_period_s
+    has_committed = simulation.scheduler.run_until(lambda: simulation.history.head > head + 1, timeout_s)
+    assert has_committed, f"commits stalled for {timeout_s} s after the approved stop of {node.name}"
+
+
+def list_condition_kinds(simulation):
+    return [condition.kind for condition in simulation.cluster.get_status().conditions]
+
+
+def get_worker_status(simulation, node):
+    return next(worker for worker in simulation.cluster.get_status().workers if worker.name == node.name)
+
+
+def measure_drain(simulation, nodes):
+    """Drain `nodes`, and return the seconds until their release."""
+    start_s = simulation.scheduler.now
+    call_method(simulation, "drain_workers", [node.name for node in nodes], 120.0, False)
+    wait_for_setup(
+        simulation,
+        lambda: all(get_worker_status(simulation, node).role is Role.RELEASED for node in nodes),
+        "every release",
+    )
+    return simulation.scheduler.now - start_s
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="safe-to-stop counts a cut-off holder")
+def test_safe_stop_beside_cut_off_holder():
+    with create_simulation(settings=replace(SLOW_COPIES, server_count=7, holders_per_stage=3)) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        stopped, _, isolated = cluster.get_holders(0)
+        groups = frozenset([isolated.name]), frozenset(node.name for node in cluster.get_holders(1))
+        for senders, receivers in (groups, groups[::-1]):
+            cluster.network.add_fault(LinkFault(senders, receivers, loss_probability=1.0))
+        simulation.scheduler.run_for(20)
+        assert_approved_stop_keeps_commits(simulation, stopped)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="safe-to-stop counts a holder with a hung disk")
+def test_safe_stop_beside_hung_holder():
+    settings = Settings(shape=replace(Settings().shape, stage_count=1), server_count=3)
+    with create_simulation(settings=settings) as simulation:
+        simulation.warm_up()
+        stop_feed(simulation)
+        simulation.scheduler.run_for(2)
+        stopped, _, hung = simulation.cluster.get_holders(0)
+        hung.disk_slowdown = HUNG_DISK_SLOWDOWN
+        resume_feed(simulation)
+        simulation.scheduler.run_for(0.6)
+        stop_feed(simulation)
+        simulation.scheduler.run_for(30)
+        assert_approved_stop_keeps_commits(simulation, stopped)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="safe-to-stop counts an idle coordinator with a hung disk"
+)
+def test_safe_stop_beside_hung_coordinator():
+    with create_simulation() as simulation:
+        simulation.warm_up()
+        stop_feed(simulation)
+        simulation.scheduler.run_for(2)
+        stopped, hung = get_followers(simulation)
+        hung.disk_slowdown = HUNG_DISK_SLOWDOWN
+        simulation.scheduler.run_for(65)
+        assert_approved_stop_keeps_commits(simulation, stopped)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a failed write counts as a disk problem")
+def test_hung_coordinator_majority_is_unhealthy():
+    with create_simulation() as simulation:
+        simulation.warm_up()
+        stop_feed(simulation)
+        simulation.scheduler.run_for(2)
+        for node in get_followers(simulation):
+            node.disk_slowdown = HUNG_DISK_SLOWDOWN
+        resume_feed(simulation)
+        simulation.scheduler.run_for(60)
+        status = simulation.cluster.get_status()
+        assert status is None or not status.severity.is_healthy, status.summary
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restart ends a quarantine")
+def test_quarantine_survives_restart():
+    with create_simulation() as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        node = cluster.get_holders(1)[0]
+        node.has_faulty_processor = True
+
+        def is_quarantined():
+            worker = get_worker_status(simulation, node)
+            return worker.is_quarantined and worker.role is Role.RELEASED
+
+        wait_for_setup(simulation, is_quarantined, "a quarantine")
+        node.has_faulty_processor = False
+        simulation.scheduler.run_for(2)
+        cluster.kill_node(node)
+        cluster.start_node(node)
+        simulation.scheduler.run_for(15)
+        assert is_quarantined()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two equal outages count as the feed's period")
+def test_dead_feed_is_reported_after_two_outages():
+    with create_simulation() as simulation:
+        simulation.warm_up()
+        for _ in range(2):
+            stop_feed(simulation)
+            simulation.scheduler.run_for(25)
+            resume_feed(simulation)
+            simulation.scheduler.run_for(5)
+        stop_feed(simulation)
+        simulation.scheduler.run_for(2 * FEED_IDLE_NOTICE_S)
+        assert ConditionKind.FEED_IDLE in list_condition_kinds(simulation)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="feed_idle requires an earlier commit")
+def test_feed_without_any_batch_is_reported():
+    with create_simulation() as simulation:
+        simulation.cluster.start_stopped_nodes()
+        simulation.require_full_stages()
+        simulation.scheduler.run_for(2 * FEED_IDLE_NOTICE_S)
+        assert ConditionKind.FEED_IDLE in list_condition_kinds(simulation)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a member's stored link rate never decreases")
+def test_drain_forecast_follows_slower_links():
+    shape = replace(SLOW_COPIES.shape, stage_count=1)
+    settings = replace(SLOW_COPIES, shape=shape, server_count=3, holders_per_stage=2, link_bytes_per_s=(1e6,))
+    with create_simulation(settings=settings) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        permanent_holder = cluster.get_holders(0)[0]
+
+        def get_leaver():
+            return next(node for node in cluster.get_holders(0) if node is not permanent_holder)
+
+        for bytes_per_s in (1e6, 1e6, 1e5, 1e5):
+            for node in cluster.workers:
+                node.egress.bytes_per_s = node.ingress.bytes_per_s = bytes_per_s
+            drain_s = measure_drain(simulation, [leaver := get_leaver()])
+            cluster.replace_disk(leaver)
+            cluster.start_node(leaver)
+            simulation.scheduler.run_for(5)
+        (forecast,) = call_method(simulation, "drain_workers", [get_leaver().name], drain_s / 2, True)
+        assert forecast.risk, f"expected_release_s = {forecast.expected_release_s}, drain_s = {drain_s}"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a catch-up's rate is stored as the link rate")
+def test_drain_forecast_after_holder_restart():
+    settings = replace(
+        SLOW_COPIES,
+        server_count=7,
+        holders_per_stage=3,
+        step_period_s=1.0,
+        link_bytes_per_s=(1e7,),
+        checkpoint_interval_steps=1000,
+        retained_record_bytes=8 << 20,
+    )
+    with create_simulation(settings=settings) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        simulation.scheduler.run_for(5)
+        cluster.kill_node(restarted := cluster.get_holders(1)[-1])
+        simulation.scheduler.run_for(4)
+        cluster.start_node(restarted)
+        simulation.require_full_stages()
+        simulation.scheduler.run_for(10)
+        leavers = cluster.get_holders(0)[:2]
+        forecasts = call_method(simulation, "drain_workers", [node.name for node in leavers], 120.0, True)
+        drain_s = measure_drain(simulation, leavers)
+        assert [forecast for forecast in forecasts if forecast.risk] == [], f"drain_s = {drain_s}"
+
+
+@pytest.mark.skipif(not shutil.which("promtool"), reason="needs promtool")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new leader's counter starts a new series")
+def test_corruption_alert_fires_under_new_leader(tmp_path):
+    series = []
+    for leader, corruption_count, pattern in (("c0", 0, "{}x4 stale"), ("c1", 1, "_x5 {}x4")):
+        facts = create_facts(
+            {"w0": {"counters": WorkerCounters(corruption_count=corruption_count)}}, leader=leader
+        )
+        for sample in create_alert_test(facts, None)["input_series"]:
+            name, _, labels = sample["series"].partition("{")
+            series.append(
+                {
+                    "series": f'{name}{{job="livestage",instance="{leader}",{labels or "}"}',
+                    "values": pattern.format(sample["values"].partition("+0x")[0]),
+                }
+            )
+    query = {
+        "expr": 'max(ALERTS{alertname="LivestageCorruption",alertstate="firing"})',
+        "eval_time": "9m",
+        "exp_samples": [{"labels": "{}", "value": 1}],
+    }
+    run_promtool(tmp_path, [{"interval": "1m", "input_series": series, "promql_expr_test": [query]}])

@@ -1,0 +1,197 @@
+"""Open bugs: a runbook for a restore, a full disk or a trimmed log does not end in a running job."""
+
+import asyncio
+import contextlib
+import shutil
+import sqlite3
+import time
+from types import SimpleNamespace
+
+import pytest
+from aiohttp import test_utils, web
+from msgspec.structs import replace
+
+from livestage.client import log_transfer, session
+from livestage.client.replay_inputs import download_replay_inputs
+from livestage.coordinator.api.log_routes import LogRoutes
+from livestage.coordinator.stores import sqlite
+from livestage.protocol.errors import LivestageError
+from livestage.protocol.nodes import StoreConfig
+from livestage.storage.log import LOG_DIRECTORY
+from livestage.testbed.cluster import LocalCluster
+from tests.coordinator.calls import call_method, get_followers
+from tests.coordinator.test_base_snapshot import simulation as trimmed_simulation  # noqa: F401
+from tests.coordinator.test_stores import BlockingStore
+from tests.operations.helpers import commit_batches, create_job
+from tests.simulation.scenarios import resume_feed, stop_feed, wait_for_setup
+from tests.simulation.settings import Settings
+from tests.simulation.simulation import RESUME_LIMIT_S, create_simulation
+from tests.simulation.test_histories import StoppedFleet
+
+
+@pytest.fixture
+def fleet():
+    with create_simulation(settings=Settings(server_count=5, holders_per_stage=2)) as simulation:
+        yield StoppedFleet(simulation)
+
+
+def choose_old_images(fleet, workers):
+    """Restore two coordinators and the store from old images, and choose that history. Return the third."""
+    absent, chosen, other = fleet.cluster.coordinators
+    fleet.stop_nodes(fleet.cluster.coordinators)
+    for node in workers:
+        fleet.cluster.start_node(node)
+    fleet.boot_nodes([chosen, other], "old", True, 10)
+    call_method(fleet.simulation, "choose_own_history", node=chosen)
+    fleet.simulation.scheduler.run_for(5)
+    fleet.override_start()
+    return absent
+
+
+def run_elections(fleet, election_count):
+    for node in fleet.cluster.coordinators:
+        fleet.cluster.start_node(node)
+    fleet.run_elections(election_count)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an abandoned coordinator takes the term")
+def test_abandoned_coordinator_returns_before_recover(fleet):
+    fleet.boot_nodes(fleet.cluster.workers, "current")
+    run_elections(fleet, 4)
+    fleet.commit_batch("abandoned")
+    fleet.simulation.scheduler.run_for(2)
+    abandoned = choose_old_images(fleet, fleet.cluster.workers)
+    fleet.cluster.start_node(abandoned)
+    fleet.simulation.scheduler.run_for(20)
+    assert fleet.simulation.scheduler.run_until(fleet.get_status, RESUME_LIMIT_S), "no coordinator leads"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a spare's abandoned witness blocks the leader")
+def test_spare_returns_after_history_choice(fleet):
+    (spare,), holders = fleet.spares, fleet.holders[0] + fleet.holders[1]
+    fleet.boot_nodes(holders, "current")
+    run_elections(fleet, 1)
+    fleet.commit_batch("abandoned")
+    fleet.simulation.scheduler.run_for(2)
+    choose_old_images(fleet, holders)
+    fleet.submit_batch("chosen")
+    fleet.cluster.start_node(spare)
+    fleet.simulation.scheduler.run_for(20)
+    assert fleet.simulation.scheduler.run_until(fleet.get_status, RESUME_LIMIT_S), "no coordinator leads"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="after a batch, only members open the start gate"
+)
+def test_coordinators_restart_before_first_worker():
+    with create_simulation() as simulation:
+        cluster = simulation.cluster
+        for node in cluster.coordinators:
+            cluster.start_node(node)
+        simulation.scheduler.run_for(3)
+        for node in cluster.coordinators:
+            node.process.machine.node.override_start()
+        resume_feed(simulation)
+        wait_for_setup(simulation, lambda: len(simulation.history.batches) >= 3, "three accepted batches")
+        for node in cluster.coordinators:
+            cluster.kill_node(node)
+        cluster.start_stopped_nodes()
+        assert simulation.scheduler.run_until(lambda: simulation.history.head >= 3, 45), "no step commits"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a leader with a full disk keeps its term")
+def test_log_is_readable_with_full_leader_disk():
+    """`recover` and `log copy` read the log from the leader."""
+    with create_simulation() as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        cluster.get_leader().disk.is_full = True
+        simulation.scheduler.run_for(20)
+        stop_feed(simulation)
+        simulation.scheduler.run_for(RESUME_LIMIT_S)
+        head = simulation.history.head
+        entries = call_method(simulation, "read_entries", head, head)
+        assert isinstance(entries, list), entries
+        assert [entry.record.step for entry in entries] == [head]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a log without trim.json expects step 1")
+def test_missing_trim_marker_is_repaired(trimmed_simulation):  # noqa: F811
+    cluster = trimmed_simulation.cluster
+    cluster.kill_node(follower := get_followers(trimmed_simulation)[0])
+    follower.disk.delete("log/trim.json")
+    cluster.start_node(follower)
+    trimmed_simulation.scheduler.run_for(100)
+    assert [item.name for item in cluster.get_status().coordinators if not item.has_complete_log] == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restored file is opened with the newer WAL")
+def test_restored_sqlite_backup_is_usable(tmp_path):
+    path, backup_path = tmp_path / "metadata.sqlite", tmp_path / "backup.sqlite"
+    with asyncio.Runner() as runner, contextlib.ExitStack() as stack:
+        stores = [BlockingStore(runner, StoreConfig(kind="sqlite", path=str(path)), "job") for _ in range(2)]
+        for store in stores:
+            stack.callback(lambda store=store: runner.run(store.store.close()))
+        stores[0].execute(puts={"old": b"1"})
+        with (
+            contextlib.closing(sqlite3.connect(path)) as source,
+            contextlib.closing(sqlite3.connect(backup_path)) as backup,
+        ):
+            source.backup(backup)
+        for index in range(12):  # These writes cause a checkpoint.
+            stores[index % 2].execute(puts={f"key{index}": bytes(sqlite.CHECKPOINT_BYTES // 10)})
+        stores[0].execute(puts={"new": b"1"})
+        backup_path.rename(path)
+        results = [runner.run(store.attempt(reads=("",))) for store in stores * 3]
+        assert results[-1] is not None, stores[-1].store.last_error
+        assert results[-1].values in ({}, {"old": b"1"})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a trim needs 256 MiB besides its snapshot")
+def test_trim_accepts_small_snapshot_on_nearly_full_disk(tmp_path):
+    async def get_free_bytes(byte_count):
+        return 200 << 20
+
+    async def receive_snapshot(request):
+        try:
+            await routes._receive_snapshot(request)
+        except LivestageError as error:
+            return web.Response(status=400, text=str(error))
+        return web.Response()
+
+    async def upload_snapshot():
+        application = web.Application()
+        application.router.add_put("/", receive_snapshot)
+        async with test_utils.TestClient(test_utils.TestServer(application)) as client:
+            response = await client.put("/", data=bytes(13_000))
+            assert response.ok, await response.text()
+
+    (tmp_path / LOG_DIRECTORY).mkdir()
+    routes = LogRoutes(
+        None, SimpleNamespace(data_directory=tmp_path), SimpleNamespace(free_space=get_free_bytes)
+    )
+    asyncio.run(upload_snapshot())
+
+
+@pytest.mark.cluster
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a download's duration counts against its retries"
+)
+def test_recover_repeats_interrupted_snapshot_download(tmp_path, monkeypatch):
+    clock_offsets_s = []
+
+    def copy_with_one_reset(response, file):
+        if not clock_offsets_s:
+            clock_offsets_s.append(cluster.client.timeout_s + 5)
+            raise ConnectionResetError("the link dropped")
+        shutil.copyfileobj(response, file)
+
+    with LocalCluster(tmp_path / "cluster", replace(create_job(), snapshot_interval_steps=2), 2) as cluster:
+        commit_batches(cluster.client, 2)
+        cluster.wait_for_status(lambda status: status.coordinators[0].storage.snapshot_steps == (2,))
+        clock = SimpleNamespace(monotonic=lambda: time.monotonic() + sum(clock_offsets_s), sleep=time.sleep)
+        monkeypatch.setattr(session, "time", clock)
+        monkeypatch.setattr(log_transfer, "shutil", SimpleNamespace(copyfileobj=copy_with_one_reset))
+        (log_directory := tmp_path / "log").mkdir()
+        snapshot = download_replay_inputs(cluster.client, log_directory, None, None, lambda *progress: None)
+    assert snapshot is not None, "the replay starts at step 1"
