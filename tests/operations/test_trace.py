@@ -15,7 +15,8 @@ def test_trace_covers_every_worker_and_accounts_for_the_step(tmp_path):
     output = tmp_path / "trace.json"
     with LocalCluster(tmp_path / "cluster", create_job(stage_count=2), 4) as cluster:
         assert "no step is committed" in run_command("trace", cluster=cluster, exit_code=1).stderr
-        commit_batches(cluster.client, 4)
+        for _ in range(4):  # A step that waits for its predecessor's commit can have no link on its path.
+            commit_batches(cluster.client, 1)
         result = read_json("trace", output, "--steps", 2, cluster=cluster)
         text = run_command("trace", "--step", 2, cluster=cluster).stdout
         assert "from 1 to 4" in run_command("trace", "--step", 5, cluster=cluster, exit_code=1).stderr
