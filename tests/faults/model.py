@@ -23,11 +23,11 @@ MAX_FEATURE = 1000.0
 RANGE_ERROR = f"features exceed {MAX_FEATURE}"
 
 
-def wait_at_gate(gate_directory, phase, step, weight):
+def wait_at_gate(gate_directory, phase, step, weight=None):
     """On arrival, write `step`, the executor's process id and the address of `weight` to `<gate>.reached`."""
     gate = Path(gate_directory, f"{os.getpgrp()}.{phase}")
     if gate.exists():
-        arrival = {"step": step, "pid": os.getpid(), "address": weight.data_ptr()}
+        arrival = {"step": step, "pid": os.getpid(), "address": None if weight is None else weight.data_ptr()}
         Path(f"{gate}.new").write_text(json.dumps(arrival))
         Path(f"{gate}.new").replace(f"{gate}.reached")
         while gate.exists():
@@ -85,11 +85,10 @@ class GatedModel(PipelineModel):
 
     def create_scheduler(self, optimizer):
         def get_factor(step):
-            """The scheduler runs inside the update."""
-            weight = optimizer.param_groups[0]["params"][0]
-            wait_at_gate(self.gate_directory, "update", step, weight)
+            """It runs inside the update, which is the native one unless it refers to `optimizer`."""
+            wait_at_gate(self.gate_directory, "update", step)
             if step > 0:  # The constructor calls it with 0.
-                wait_at_gate(self.gate_directory, "step_end", step, weight)
+                wait_at_gate(self.gate_directory, "step_end", step)
             return min(1.0, (step + 1) / WARM_UP_STEP_COUNT)
 
         return torch.optim.lr_scheduler.LambdaLR(optimizer, get_factor)
