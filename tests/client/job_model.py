@@ -9,6 +9,7 @@ from livestage.coordinator import schema
 from livestage.coordinator.consensus.lineage import Lineage
 from livestage.coordinator.schema import Retraining, Settings, StoredRollback, encode_value
 from livestage.protocol.digests import compute_secure_digest
+from livestage.protocol.inheritance import InheritedProducer
 from livestage.protocol.job import JobConfig, JobManifest, StageManifest
 from livestage.protocol.records import (
     EMPTY_BATCH,
@@ -38,6 +39,7 @@ class JobModel:
     """`states[step]` has the batches whose updates that version includes, in order."""
 
     timeout_s = 1.0
+    time_offset_s = 0.0
     config = SimpleNamespace(coordinators=["c1"])
 
     def __init__(self, job_id):
@@ -83,8 +85,9 @@ class JobModel:
         spec = StepSpec(step, batch.batch_digest, batch.row_count, plan)
         results = (StageResult(b"", b"", b"", b"", STATE_DIGEST),)
         reduction, term = Reduction(_LOSSES.get(outcome, 1.0), 1.0), self.lineage.incarnation
+        commit_time = step + self.time_offset_s
         self.commits.append(
-            CommitRecord(previous_hash, batch, spec, reduction, results, (), (), term, 0, float(step))
+            CommitRecord(previous_hash, batch, spec, reduction, results, (), (), term, 0, commit_time)
         )
         parent = self.states[rollback.version if rollback else -1]
         self.states.append((*parent, payload) if outcome == "applied" and not is_skipped else parent)
@@ -199,6 +202,11 @@ class JobModel:
 
     def get_last_sequence(self, producer):
         return self.producers[producer].sequence if producer in self.producers else 0
+
+    def get_inherited_producer(self, producer):
+        sequences = set(range(1, self.get_last_sequence(producer) + 1))
+        sequences -= {record.sequence for record in self.records if record.producer == producer}
+        return InheritedProducer(tuple((sequence, sequence) for sequence in sorted(sequences)))
 
     def get_predecessor_job_ids(self):
         return self.predecessor_job_ids

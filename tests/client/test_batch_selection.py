@@ -201,3 +201,49 @@ def test_carry_over_refuses_a_missing_directory_and_does_not_create_it(tmp_path)
     with pytest.raises(InvalidInputError, match="has no manifest"):
         carry_over_batches(JobModel("job"), [tmp_path / "missing"])
     assert not (tmp_path / "missing").exists()
+
+
+def test_repeated_resubmission_reports_a_batch_that_an_earlier_one_omitted(tmp_path):
+    old, new = add_batches(JobModel("old"), range(1, 4), should_commit=False), JobModel("new")
+    damaged, intact = old.write_directory(tmp_path / "damaged"), old.write_directory(tmp_path / "intact")
+    next(damaged.glob("pending/000000000002-*")).write_bytes(b"torn")
+    for _ in range(2):
+        assert len(resubmit_batches(new, [damaged], 0, is_loss_accepted=True).losses) == 1
+    with pytest.raises(InvalidInputError, match="omitted the batches of the old job's step 2"):
+        resubmit_batches(new, [intact], 0)
+    assert "step 2" in resubmit_batches(new, [intact], 0, is_loss_accepted=True).losses[0]
+    assert list_numbers(new) == [1, 3]
+
+
+@pytest.mark.parametrize(("own_first_step", "other_first_step"), [(1, 9), (9, 1), (17, 1)])
+def test_carry_over_repeats_no_batch_that_an_earlier_release_renumbered(
+    tmp_path, own_first_step, other_first_step
+):
+    """Release 5548648 submitted the batches after a skipped one as `carried-over`."""
+    own = add_batches(JobModel("job"), range(1, 4))
+    other = add_batches(own.fork_history(2), [4], should_commit=False)
+    other.commit_step("skipped")
+    own.time_offset_s = add_batches(other, range(5, 13)).head
+    add_batches(add_batches(own, range(5, 13), "carried-over"), range(13, 23), "b")
+    own.first_step, other.first_step = own_first_step, other_first_step
+    result = carry_over_batches(own, [other.write_directory(tmp_path / "other")])
+    assert list_numbers(own) == [1, 2, 3, *range(5, 23)]
+    assert result.losses and own.get_last_sequence("a") == 12
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a trim deletes the digests to compare with")
+def test_first_carry_over_after_a_trim_submits_the_batches_of_taken_sequence_numbers(tmp_path):
+    own = add_batches(JobModel("job"), range(1, 4))
+    directory = add_batches(own.fork_history(2), [100]).write_directory(tmp_path / "other")
+    add_batches(own, range(4, 12)).first_step = 9
+    carry_over_batches(own, [directory])
+    assert 100 in list_numbers(own)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="version 0.1 stored no producer with a batch")
+def test_successor_continues_the_producers_of_a_queue_of_version_1(tmp_path):
+    old, new = add_batches(JobModel("old"), range(1, 3)), JobModel("new")
+    directory = add_batches(old, [3], should_commit=False).write_directory(tmp_path / "old")
+    (directory / "store-1.copy").unlink()
+    resubmit_batches(new, [directory], 0)
+    assert new.get_last_sequence("a") == 3

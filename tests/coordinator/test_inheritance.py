@@ -5,6 +5,7 @@ import random
 import pytest
 
 from livestage.coordinator.errors import SequenceConflictError
+from livestage.protocol.digests import compute_secure_digest
 from livestage.protocol.inheritance import Inheritance, create_inherited_batch
 from tests.coordinator.calls import call_method, wait_until
 from tests.simulation.scenarios import stop_feed
@@ -21,7 +22,8 @@ def test_repeat_returns_its_step_or_zero_for_an_inherited_sequence(seed):
         cluster = simulation.cluster
         # That checker expects a step for every sequence number.
         simulation.history.batch_listeners.remove(simulation.batches.check_batch_record)
-        steps, payloads = {}, {}
+        steps, payloads, records, tail = {}, {}, [], simulation.history.head
+        simulation.history.batch_listeners.append(records.append)
         call_method(simulation, "inherit_producers", Inheritance(("old",), (), {"heir": (7, 3)}))
         for _ in range(12):
             sequence = len(steps) + 1
@@ -44,4 +46,11 @@ def test_repeat_returns_its_step_or_zero_for_an_inherited_sequence(seed):
             result = call_method(simulation, "submit_batch", "heir", sequence, b"other", 1)
             assert isinstance(result, SequenceConflictError)
         assert call_method(simulation, "get_predecessor_job_ids") == ("old",)
-        assert call_method(simulation, "get_predecessor_sequences", "heir") == (7, 3)
+        inherited = call_method(simulation, "get_inherited_producer", "heir")
+        assert inherited.predecessor_sequences == (7, 3)
+        assert [sequence for sequence in steps if inherited.count_steps(sequence - 1, sequence)] == [
+            *payloads
+        ]
+        assert [(record.producer, record.sequence) for record in records] == [("heir", s) for s in payloads]
+        assert [record.step for record in records] == [*range(tail + 1, tail + 1 + len(payloads))]
+        assert [record.batch_digest for record in records] == [*map(compute_secure_digest, payloads.values())]

@@ -17,7 +17,7 @@ from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.health import StopAssessment
 from livestage.protocol.history import CurvePoint, Event
-from livestage.protocol.inheritance import Inheritance
+from livestage.protocol.inheritance import Inheritance, InheritedProducer
 from livestage.protocol.job import JobManifest
 from livestage.protocol.nodes import ClientConfig
 from livestage.protocol.records import CommitRecord, ControlKind
@@ -101,8 +101,12 @@ class ApiClient:
 
     def get_predecessor_sequences(self, producer: str) -> tuple[int, ...]:
         """Return the producer's last sequence number in the first jobs of `get_predecessor_job_ids`."""
-        query = {"producer": producer}
-        return self._call("GET", "/v1/producer", api.ProducerResponse, query).predecessor_sequences
+        return self.get_inherited_producer(producer).predecessor_sequences
+
+    def get_inherited_producer(self, producer: str) -> InheritedProducer:
+        """Return what `producer` has taken over from predecessor jobs and abandoned histories."""
+        response = self._call("GET", "/v1/producer", api.ProducerResponse, {"producer": producer})
+        return InheritedProducer(response.inherited_ranges, response.predecessor_sequences)
 
     def inherit_producers(self, inheritance: Inheritance) -> None:
         """Advance producers to their sequence numbers in a predecessor job. A repeat is harmless."""

@@ -124,22 +124,28 @@ def _list_missing_batches(
     result.rolled_back_steps += [record.step for record in selection.discarded_batches]
 
     digest_counts = Counter(record.batch_digest.hex() for record in selection.discarded_batches)
+    carried_counts: Counter[str] = Counter()
     step = max(base_step + 1, own_steps.start)
     while step <= head:
         commits = client.get_commits(step)
         digest_counts.update(commit.batch_digest for commit in commits)
+        carried_counts.update(item.batch_digest for item in commits if item.producer == CARRIED_OVER_PRODUCER)
         step += len(commits)
 
     last_sequences = _get_last_sequences(client, selection.batches)
-    first_comparable_step = 0
+    first_comparable_step, has_trimmed_carry_over = 0, False
     if common_step is None and own_steps.start > 1:
         # The job's trimmed steps can be common ones, or be those of an earlier carry-over.
         own_first, other_last = find_own_record(own_steps.start), other.find_record(other.head)
         is_complete = own_first and other_last and own_first.committed_unix_s < other_last.committed_unix_s
         first_comparable_step = own_steps.start if is_complete else other.tail + 1
+        carried_sequence = client.get_last_sequence(CARRIED_OVER_PRODUCER)
+        has_trimmed_carry_over = not is_complete and carried_sequence > carried_counts.total()
     batches, unknown_steps = [], []
     for record, is_counted in selection.batches:
-        is_taken = record.sequence <= last_sequences[record.producer]
+        # An earlier release could carry a batch over, and leave its sequence number free.
+        may_be_carried = has_trimmed_carry_over or record.batch_digest.hex() in carried_counts
+        is_taken = may_be_carried or record.sequence <= last_sequences[record.producer]
         # Without the common step, an equal digest can be that of an earlier batch with the same bytes.
         is_new = common_step is None and not is_taken and not _is_renumbered(record)
         is_missing = is_counted and (is_new or not digest_counts[record.batch_digest.hex()])

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
+from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from livestage.client.batch_selection import (
@@ -41,6 +42,7 @@ class Resubmission(NamedTuple):
     snapshot_path: Path
     losses: list[str]
     """The damage that the caller has accepted."""
+    is_loss_accepted: bool
 
     def list_submitted_records(self) -> list[BatchRecord]:
         return [batch.record for batch in self.batches if batch.is_submitted]
@@ -66,7 +68,7 @@ def plan_resubmission(job: StoppedJob, snapshot: Path, is_loss_accepted: bool = 
             PlannedBatch(replace(record, producer=producer, sequence=sequence), True)
             for sequence, record in enumerate(records, 1)
         ]
-    return Resubmission(job, summary, batches, are_producers_known, snapshot, losses)
+    return Resubmission(job, summary, batches, are_producers_known, snapshot, losses, is_loss_accepted)
 
 
 def submit_batches(client: Client, plan: Resubmission, on_progress: Callable[[int, int], None]) -> None:
@@ -76,6 +78,7 @@ def submit_batches(client: Client, plan: Resubmission, on_progress: Callable[[in
     job_ids = (job.manifest.job_id, *(job.state.predecessor_job_ids if job.state else ()))
     job_ids = job_ids[:MAX_PREDECESSOR_COUNT]
     first_sequences = _find_first_sequences(client, plan, client.get_predecessor_job_ids() == job_ids)
+    _check_omitted_batches(client, plan)
     # A feed starts once the job has predecessors, and then compares these numbers with its own.
     sequences = iter(_list_predecessor_sequences(plan).items())
     while part := dict(itertools.islice(sequences, MAX_INHERITED_BATCHES)):
@@ -83,6 +86,22 @@ def submit_batches(client: Client, plan: Resubmission, on_progress: Callable[[in
     client.inherit_producers(Inheritance(job_ids))
     batches = [b for b in plan.batches if b.record.sequence >= first_sequences[b.record.producer]]
     submit_planned_batches(client, job, batches, on_progress)
+
+
+def _check_omitted_batches(client: Client, plan: Resubmission) -> None:
+    """The successor takes no batch under a sequence number that an earlier call has passed over."""
+    records = plan.list_submitted_records()
+    inherited = {name: client.get_inherited_producer(name) for name in {item.producer for item in records}}
+    if steps := [
+        r.step for r in records if not inherited[r.producer].count_steps(r.sequence - 1, r.sequence)
+    ]:
+        problem = f"an earlier `log resubmit` omitted the batches of the old job's {describe_steps(steps)}"
+        if not plan.is_loss_accepted:
+            raise InvalidInputError(
+                f"{problem}, and this job cannot add them. Start another successor from the same snapshot "
+                "to train on them, or pass --accept-loss"
+            )
+        plan.losses.append(problem)
 
 
 def _list_predecessor_sequences(plan: Resubmission) -> dict[str, tuple[int, ...]]:
@@ -128,8 +147,8 @@ def _check_successor(client: Client, plan: Resubmission) -> None:
     if manifest.is_initial_snapshot(plan.snapshot.state_digests):
         return
     has_only_weights = manifest.config.initial_snapshot is not None and not manifest.initial_snapshot_digests
-    if not (has_only_weights and _has_initial_weights(client, plan.snapshot_path)):
-        export_step = manifest.initial_snapshot_step
+    export_step = manifest.initial_snapshot_step
+    if not (has_only_weights and _has_initial_weights(client, plan.snapshot_path, export_step)):
         raise InvalidInputError(
             f"job {manifest.job_id} did not start from the snapshot of step {plan.snapshot.step}: "
             f"its initial_snapshot is {manifest.config.initial_snapshot!r}"
@@ -141,12 +160,15 @@ def _check_successor(client: Client, plan: Resubmission) -> None:
         )
 
 
-def _has_initial_weights(client: Client, snapshot: Path) -> bool:
-    """Compare the weights of `snapshot` that have the same name, shape and dtype in `initial_snapshot`."""
+def _has_initial_weights(client: Client, snapshot: Path, export_step: int | UnsetType) -> bool:
+    """Compare the weights of `snapshot` that have the same name, shape and dtype in `initial_snapshot`.
+
+    Those can be frozen, or there can be none. With any other weight, `export_step` must match if it is set.
+    """
     with tempfile.TemporaryDirectory() as directory:
         download_initial_snapshot(client, initial_path := Path(directory, INITIAL_SNAPSHOT_FILE))
         with SnapshotReader(snapshot) as reader, SnapshotReader(initial_path) as initial_reader:
-            equal_count = 0
+            equal_count, other_names = 0, set()
             for stage in range(reader.stage_count):
                 for entry in reader.get_trailer(stage).layout.entries:
                     if entry.kind is not TensorKind.WEIGHT:
@@ -156,11 +178,14 @@ def _has_initial_weights(client: Client, snapshot: Path) -> bool:
                     try:
                         initial_reader.read_tensor(entry, memoryview(actual))
                     except InvalidInputError:
-                        continue  # The successor's model has another parameter shape.
+                        other_names.add(entry.name)  # The successor's model has another parameter shape.
+                        continue
                     if actual != expected:
                         return False
                     equal_count += 1
-    return equal_count > 0
+            if other_names and export_step not in (UNSET, reader.step):
+                return False
+            return equal_count > 0 or not other_names.isdisjoint(initial_reader.tensor_names)
 
 
 def _verify_job_snapshot(job: StoppedJob, snapshot: Path) -> SnapshotSummary:

@@ -206,11 +206,10 @@ class Coordinator:
     def get_predecessor_job_ids(self, callback: ResultCallback[tuple[str, ...]]) -> None:
         self._run_confirmed_request(lambda leader: leader.state.predecessor_job_ids, callback)
 
-    def get_predecessor_sequences(self, producer: str, callback: ResultCallback[tuple[int, ...]]) -> None:
-        def read_sequences(leader: Leader) -> tuple[int, ...]:
-            return leader.state.inherited_producers.get(producer, InheritedProducer()).predecessor_sequences
-
-        self._run_confirmed_request(read_sequences, callback)
+    def get_inherited_producer(self, producer: str, callback: ResultCallback[InheritedProducer]) -> None:
+        self._run_confirmed_request(
+            lambda leader: leader.state.inherited_producers.get(producer, InheritedProducer()), callback
+        )
 
     def inherit_producers(self, inheritance: Inheritance, callback: ResultCallback[None]) -> None:
         def inherit(leader: Leader, done: ResultCallback[None]) -> None:

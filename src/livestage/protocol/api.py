@@ -70,6 +70,8 @@ class ProducerResponse(Struct, frozen=True, omit_defaults=True):
     """0 if the producer has no acknowledged batch."""
     predecessor_sequences: tuple[int, ...] = ()
     """Its last sequence number in each predecessor job, if `log resubmit` has stored them."""
+    inherited_ranges: tuple[tuple[int, int], ...] = ()
+    """The first and last of each run of its sequence numbers that have no step in this job."""
 
 
 class _Request(Struct, frozen=True, forbid_unknown_fields=True):

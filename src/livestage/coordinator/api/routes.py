@@ -36,7 +36,7 @@ from livestage.protocol.commands import CommandOrder
 from livestage.protocol.coordinator_set import CoordinatorChangeRequest
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.health import Severity
-from livestage.protocol.inheritance import Inheritance
+from livestage.protocol.inheritance import Inheritance, InheritedProducer
 from livestage.protocol.nodes import CoordinatorConfig
 from livestage.protocol.records import CommitRecord, ControlKind, ControlRecord, Rollback
 from livestage.protocol.status import DrainStatus
@@ -222,10 +222,12 @@ class ClusterRoutes:
         sequence: int = await await_callback(
             lambda done: self._coordinator.get_producer_sequence(producer, done)
         )
-        predecessor_sequences: tuple[int, ...] = await await_callback(
-            partial(self._coordinator.get_predecessor_sequences, producer)
+        inherited: InheritedProducer = await await_callback(
+            partial(self._coordinator.get_inherited_producer, producer)
         )
-        return create_json_response(api.ProducerResponse(sequence, predecessor_sequences))
+        return create_json_response(
+            api.ProducerResponse(sequence, inherited.predecessor_sequences, inherited.ranges)
+        )
 
     async def _get_predecessors(self, request: web.Request) -> web.Response:
         return create_json_response(await await_callback(self._coordinator.get_predecessor_job_ids))
