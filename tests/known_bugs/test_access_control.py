@@ -37,8 +37,7 @@ from tests.operations.helpers import commit_batches, create_batch, create_job, o
 from tests.operations.test_fleet import MANIFEST
 from tests.operations.test_histories import wait_for_problem, wait_for_witnesses
 from tests.simulation.network import LinkFault
-from tests.simulation.recovery import offer_recovered_state
-from tests.simulation.scenarios import stop_feed, wait_for_setup
+from tests.simulation.scenarios import stop_feed
 from tests.simulation.simulation import create_simulation
 
 
@@ -163,29 +162,6 @@ def test_worker_without_leader_serves_no_revoked_worker():
         )
         simulation.scheduler.run_for(1)
         assert revoked.name not in served_names
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="recover does not check the reader's stage")
-def test_recover_serves_no_other_stage():
-    with create_simulation() as simulation:
-        cluster, served_names = simulation.cluster, []
-        simulation.warm_up()
-        stop_feed(simulation)
-        for node in cluster.get_holders(1):
-            cluster.replace_disk(node)
-        wait_for_setup(simulation, lambda: cluster.get_status().halt, "a halt")
-        offer_recovered_state(simulation, 1)
-        reader = cluster.get_holders(0)[0]
-
-        def record_response(sender, peer, response):
-            if response.payload:
-                served_names.append(peer)
-
-        cluster.network.observers[ReadResponse] = record_response
-        request = ReadRequest(1, 1, ObjectKind.STATE, simulation.history.head, 0, 16)
-        cluster.get_node("operator/recovery").receive(reader.name, request)
-        simulation.scheduler.run_for(1)
-        assert reader.name not in served_names
 
 
 @pytest.mark.cluster

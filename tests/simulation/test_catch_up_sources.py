@@ -3,10 +3,12 @@
 import msgspec
 import pytest
 
-from livestage.protocol.messages import ObjectKind, PinResponse, ReadRequest
+from livestage.protocol.messages import ObjectKind, PinResponse, ReadRequest, ReadResponse
 from livestage.transfer.offers import WIDE_OFFER_DELAY_S, OfferServer
 from livestage.worker import record_store
 from tests.simulation.executor import ModelShape
+from tests.simulation.recovery import offer_recovered_state
+from tests.simulation.scenarios import stop_feed, wait_for_setup
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import create_simulation
 
@@ -65,3 +67,25 @@ def test_old_disk_is_replaced_by_a_copy_only_if_its_replay_is_long(
         simulation.wait_until(lambda: node in simulation.get_running_holders(0), 300, "test", "a promotion")
         assert scheduler.coverage["copy_finished"] == expected_copy_count
         assert scheduler.now - start_s < max_catch_up_s
+
+
+def test_recover_serves_no_other_stage() -> None:
+    with create_simulation() as simulation:
+        cluster, served_names = simulation.cluster, []
+        simulation.warm_up()
+        stop_feed(simulation)
+        for node in cluster.get_holders(1):
+            cluster.replace_disk(node)
+        wait_for_setup(simulation, lambda: cluster.get_status().halt, "a halt")
+        offer_recovered_state(simulation, 1)
+        reader = cluster.get_holders(0)[0]
+
+        def record_response(sender, peer, response):
+            if response.payload:
+                served_names.append(peer)
+
+        cluster.network.observers[ReadResponse] = record_response
+        request = ReadRequest(1, 1, ObjectKind.STATE, simulation.history.head, 0, 16)
+        cluster.get_node("operator/recovery").receive(reader.name, request)
+        simulation.scheduler.run_for(1)
+        assert served_names and reader.name not in served_names

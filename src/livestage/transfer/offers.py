@@ -8,7 +8,7 @@ from livestage.protocol.messages import Message, ReadRequest
 from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.protocol.state import StateImage
 from livestage.protocol.status import ClusterStatus, StageStatus
-from livestage.transfer.pins import PinServer
+from livestage.transfer.pins import PinServer, create_refusal
 
 OFFER_INTERVAL_S = 0.3
 WIDE_OFFER_DELAY_S = 5.0
@@ -26,16 +26,26 @@ class OfferServer:
         self._chosen_learners: dict[int, list[str]] = {stage: [] for stage in images}
         self._first_offer_times: dict[int, float] = {}
         self._readers: set[tuple[int, str]] = set()
+        self._member_stages: dict[str, int] = {}
         for stage, image in images.items():
             self._servers[stage].set_current(version, image)
 
     def handle_message(self, sender: str, message: Message) -> None:
-        if isinstance(message, ReadRequest) and message.stage in self._servers:
-            self.read_times[message.stage] = self._environment.get_time()
-            self._readers.add((message.stage, sender))
-            self._servers[message.stage].handle_message(sender, message)
+        if not (isinstance(message, ReadRequest) and message.stage in self._servers):
+            return
+        if self._member_stages.get(sender) != message.stage:
+            self._environment.send(sender, create_refusal(message))
+            return
+        self.read_times[message.stage] = self._environment.get_time()
+        self._readers.add((message.stage, sender))
+        self._servers[message.stage].handle_message(sender, message)
 
     def send_offers(self, status: ClusterStatus, stages: list[int]) -> None:
+        self._member_stages = {
+            name: item.stage
+            for item in status.stages
+            for name in (*item.holders, *item.learners, *item.offline)
+        }
         for stage in stages:
             for learner in self._choose_learners(status.stages[stage]):
                 self._servers[stage].send_offer(learner, self._version)
