@@ -7,14 +7,12 @@ import random
 import shutil
 import socket
 import subprocess
-import time
 
 import pytest
 from msgspec.structs import replace
 
 from livestage.client import Client
 from livestage.client.histories import collect_summaries
-from livestage.coordinator.stores.base import StoreUnavailableError
 from livestage.coordinator.stores.etcd_members import EtcdMemberProber
 from livestage.protocol.config_files import load_config
 from livestage.protocol.errors import InvalidInputError, LivestageError
@@ -53,32 +51,13 @@ def is_join_requested(message):
     return ETCD_JOIN_CONFIG_NAME in (message or "")
 
 
-async def advance_until_join(membership):
-    """On a loaded host, a slow probe can refuse a removal."""
-
-    async def advance_change():
-        with contextlib.suppress(LivestageError):
-            return await membership.advance_change()
-
-    await repeat_until(advance_change, is_join_requested)
-
-
-async def query_first_member(etcd, path):
-    return await asyncio.to_thread(query_member, etcd.members[0].client_url, etcd.client_tls, path, {})
-
-
-def erase_member(etcd, index):
-    etcd.kill_member(index)
-    shutil.rmtree(etcd.members[index].directory / "data")
-
-
 @needs_etcd
 @pytest.mark.cluster
 @pytest.mark.xfail(strict=True, raises=LivestageError, reason="the temporary join process becomes a voter")
 def test_second_coordinator_keeps_etcd_available(tmp_path):
     async def join_second_member():
         async with open_membership(etcd, 2) as membership:
-            await advance_until_join(membership)
+            await repeat_until(membership.advance_change, is_join_requested)
             etcd.start_member(1, ETCD_JOIN_CONFIG_NAME)
             with contextlib.suppress(TimeoutError):
                 await repeat_until(membership.advance_change, lambda message: message is None)
@@ -121,34 +100,6 @@ def test_removal_is_refused_without_peer_link(tmp_path, monkeypatch):
     monkeypatch.setattr(EtcdMemberProber, "probe_members", probe_with_missing_link)
     with LocalEtcd(tmp_path) as etcd, pytest.raises(LivestageError):
         asyncio.run(check_removal())
-
-
-@needs_etcd
-@pytest.mark.cluster
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="--replace-etcd selects only voters")
-def test_erased_etcd_learner_is_replaced(tmp_path):
-    def has_started_learner(response):
-        return any(member.get("isLearner") and member.get("name") for member in response["members"])
-
-    async def replace_twice():
-        erase_member(etcd, 2)
-        async with open_membership(etcd, 3) as interrupted:
-            await repeat_until(lambda: interrupted.select_replaced_member("etcd-2"))
-            await advance_until_join(interrupted)
-        etcd.start_member(2, ETCD_JOIN_CONFIG_NAME)
-        await repeat_until(lambda: query_first_member(etcd, "cluster/member/list"), has_started_learner)
-        erase_member(etcd, 2)
-        async with open_membership(etcd, 3) as repeated:
-            await repeat_until(lambda: repeated.select_replaced_member("etcd-2"))
-            deadline, message = time.monotonic() + 10, None
-            while not is_join_requested(message) and time.monotonic() < deadline:
-                with contextlib.suppress(StoreUnavailableError):
-                    message = await repeated.advance_change()
-                await asyncio.sleep(0.2)
-        assert is_join_requested(message)
-
-    with LocalEtcd(tmp_path) as etcd:
-        asyncio.run(replace_twice())
 
 
 @needs_etcd

@@ -70,3 +70,47 @@ def test_member_with_a_corrupt_alarm_is_replaced_and_an_unsafe_removal_is_refuse
 
     with LocalEtcd(tmp_path) as etcd:
         asyncio.run(change_members(etcd))
+
+
+@pytest.mark.parametrize("is_erased", [False, True])
+def test_repeated_replacement_promotes_a_running_learner_and_replaces_an_erased_one(tmp_path, is_erased):
+    def erase_member():
+        etcd.kill_member(2)
+        shutil.rmtree(etcd.members[2].directory / "data")
+
+    def query_member_list():
+        return asyncio.to_thread(
+            query_member, etcd.members[0].client_url, etcd.client_tls, "cluster/member/list", {}
+        )
+
+    def query_learner_status():
+        return asyncio.to_thread(
+            query_member, etcd.members[2].client_url, etcd.client_tls, "maintenance/status", {}
+        )
+
+    async def run_replacement(predicate):
+        async def advance_change():
+            try:
+                return await membership.advance_change()
+            except LivestageError as error:  # On a loaded host, a slow probe can refuse a removal.
+                return str(error)
+
+        membership = EtcdMembership([read_host(member) for member in etcd.members], etcd.client_tls, "job")
+        async with contextlib.AsyncExitStack() as stack:
+            stack.push_async_callback(membership.close)
+            assert not await repeat_until(lambda: membership.select_replaced_member("etcd-2"))
+            await repeat_until(advance_change, predicate)
+
+    async def replace_until_learner_runs():
+        erase_member()
+        await run_replacement(lambda message: ETCD_JOIN_CONFIG_NAME in message)
+        etcd.start_member(2, ETCD_JOIN_CONFIG_NAME)
+        await repeat_until(
+            query_member_list, lambda response: all("name" in item for item in response["members"])
+        )
+        await repeat_until(query_learner_status)
+
+    with LocalEtcd(tmp_path) as etcd:
+        for _ in range(1 + is_erased):
+            asyncio.run(replace_until_learner_runs())
+        asyncio.run(run_replacement(lambda message: message is None))

@@ -44,12 +44,19 @@ class EtcdMembership:
         await self._gateway.close()
 
     async def select_replaced_member(self, name: str) -> bool:
-        """Return whether the member `name` is healthy. Otherwise treat it as obsolete, if it votes."""
+        """Return whether the member `name` is healthy. Otherwise treat it as obsolete.
+
+        A learner that answers or has never started is kept, so that an interrupted replacement continues.
+        """
         await self._read_members()
         status = (await self._probe_voters()).get(name)
         if status and status.state is StoreMemberState.HEALTHY and "CORRUPT" not in status.alarms:
             return True
-        self._replaced_ids = {item.member_id for item in self._list_voters() if item.name == name}
+        self._replaced_ids = {
+            item.member_id
+            for item in self._members
+            if item.name == name and not (item.is_learner and await self._is_answering(item))
+        }
         return False
 
     async def check_removal(self) -> tuple[str, ...]:
@@ -85,6 +92,13 @@ class EtcdMembership:
     def _is_obsolete(self, member: EtcdMember) -> bool:
         is_listed = any(_is_member_of(member, host) for host in self._hosts)
         return not is_listed or member.member_id in self._replaced_ids
+
+    async def _is_answering(self, member: EtcdMember) -> bool:
+        for url in member.client_urls[:1]:
+            with contextlib.suppress(StoreUnavailableError):
+                await self._post("maintenance/status", {}, url)
+                return True
+        return False
 
     def _list_voters(self) -> list[EtcdMember]:
         return [member for member in self._members if not member.is_learner]
