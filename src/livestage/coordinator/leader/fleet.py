@@ -18,6 +18,7 @@ from livestage.protocol.heartbeats import IDLE_HEARTBEAT_INTERVAL_S, compute_hea
 from livestage.protocol.messages import NO_VERSION, Heartbeat, Role, Vote
 from livestage.protocol.quorum import QUORUM_SIZE, get_host, has_hosts_for_quorums
 from livestage.protocol.timeouts import TIMEOUTS
+from livestage.storage import log_format
 
 MAX_ADDRESS_LENGTH = 260
 MAX_ZONE_LENGTH = 64
@@ -173,13 +174,15 @@ class Fleet:
         """Return a copy of a stage whose restart may need a commit record before `first_step`.
 
         A checkpoint can be of any age, since a holder keeps voting while it fails to write the next one.
+        A learner counts only near the head, since a dead one can remain a member indefinitely.
         """
+        min_version = self._state.head - log_format.TRIM_MARGIN_STEPS
         for stage in self.stages:
             for worker in stage.holders + stage.learners + stage.former_members:
                 member, report = worker.member, worker.report
                 is_copy = member.role is Role.HOLDER or member.has_unconfirmed_exit
                 base_version = NO_VERSION if report is None else report.base_version
-                can_replay = worker.is_member and worker.version >= first_step
+                can_replay = worker.is_member and worker.version >= max(first_step, min_version)
                 if (is_copy or can_replay) and max(1, base_version) < first_step:
                     return worker
         return None
