@@ -55,6 +55,15 @@ def test_command_lines_parse():
         parse_command_line("export --output weights.safetensors")
 
 
+def test_known_issues_name_existing_tests_and_every_file_with_an_expected_failure():
+    references = re.findall(r"`(\w+)::(\w+)", (ROOT / "README.md").read_text().partition("### ")[2])
+    sources = [(path.stem, path.read_text()) for path in (ROOT / "tests").rglob("test_*.py")]
+    for module, test in references:
+        assert any(stem == f"test_{module}" and f"def test_{test}(" in text for stem, text in sources), test
+    marked = {stem for stem, text in sources if re.search(r"mark\.xfail|known_bugs\.triggers", text)}
+    assert marked <= {f"test_{module}" for module, _ in references}
+
+
 def test_formats_page_has_each_version_that_the_source_defines():
     page = (ROOT / "docs" / "formats.md").read_text()
     rows = re.findall(r"^\| \[.+?\]\(#.+?\) \| (\S+) \| .+ \| `(.+\.py)` \|$", page, re.MULTILINE)
