@@ -177,6 +177,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A power loss stopped the feed permanently](bugs/feed-power-loss.md)
 - [A reclaim during another stage's halt lost the stage](bugs/reclaim-during-halt-of-other-stage.md)
 - [A released server returned to service without a later restart](bugs/drained-worker-returns-without-restart.md)
+- [A repeated carry-over trained on renumbered batches twice](bugs/repeated-carry-over-trains-twice.md)
+- [A repeated resubmit reported an omitted batch as accepted](bugs/repeated-resubmit-hides-omitted-batch.md)
 - [A restore of every coordinator dropped the last acknowledgements](bugs/unwitnessed-acknowledgements.md)
 - [A restored coordinator never caught up](bugs/restored-coordinator-never-catches-up.md)
 - [A reused inode hid a new file where birth times are unknown](bugs/feed-reused-inode.md)
@@ -252,6 +254,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Over 1,024 compressed files were fed twice](bugs/feed-many-compressed-files.md)
 - [Replay kept the global variables of an earlier revision](bugs/replay-keeps-globals-of-earlier-revision.md)
 - [Replay shared global variables between stages](bugs/replay-shares-globals-between-stages.md)
+- [Resubmit refused a successor in which every weight was resized](bugs/resubmit-refuses-fully-resized-weights.md)
 - [Saturated holders starve their stage's copies (open)](bugs/saturated-holders-starve-copies.md)
 - [Short gaps in all heartbeats caused failovers on saturated links](bugs/short-heartbeat-gaps-cause-failovers.md)
 - [Snapshots were deleted for one that could not be taken](bugs/snapshots-deleted-without-replacement.md)
@@ -273,6 +276,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Uninitialized bytes crossed a stage boundary](bugs/uninitialized-tensor-crosses-boundary.md)
 - [Weights without a gradient drifted under `gradient_bits`](bugs/zero-gradient-weights-drift.md)
 - [`--new-file '*'` fed the rest of a cut row](bugs/feed-wildcard-cut-row.md)
+- [`--replace-etcd` could not replace a learner](bugs/replace-etcd-ignores-learner.md)
 - [`False` was read as true](bugs/false-cells-read-as-true.md)
 - [`check` missed a layer that mixes rows](bugs/check-misses-row-mixing.md)
 - [`export --every` exited when another export held the directory](bugs/periodic-export-exits-on-lock.md)
@@ -296,6 +300,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`log resubmit` trusted a damaged copy of the store](bugs/resubmit-ignores-damaged-store-copy.md)
 - [`log verify` skipped an added coordinator](bugs/log-verify-skips-added-coordinator.md)
 - [`recover` failed for a model that counts its layers](bugs/recover-fails-with-layer-counter.md)
+- [`recover` served a rebuilt stage's state to a worker of any stage](bugs/recover-serves-any-stage.md)
 - [`rollback --retrain` failed on an old batch schema after the commit](bugs/retrain-fails-after-rollback.md)
 - [`rollback --retrain` never returned in a paused job](bugs/retrain-hangs-in-paused-job.md)
 - [`rollback --retrain` reported batches that a later rollback had skipped](bugs/skipped-retraining-reported-as-submitted.md)
