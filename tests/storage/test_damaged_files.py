@@ -83,6 +83,25 @@ def test_unreadable_entry_is_damage_and_is_never_truncated(tmp_path, step, entry
     assert (writer.last_step, file_system.bad_offset) == (3, -1)
 
 
+def test_unreadable_trim_marker_is_rewritten(tmp_path, monkeypatch):
+    monkeypatch.setattr(log_format, "STEPS_PER_SEGMENT", 4)
+    path = tmp_path / log_format.TRIM_FILE
+
+    class BadMarkerFileSystem(LocalFileSystem):
+        def read(self, name, offset=0, length=None):
+            if name == log_format.TRIM_FILE and path.stat().st_ino == bad_inode:
+                raise OSError(errno.EIO, "Input/output error")
+            return super().read(name, offset, length)
+
+    writer, entries = open_writer(tmp_path), create_entries(7)
+    writer.discard_prefix(5)
+    writer.append_entries(entries)
+    bad_inode = path.stat().st_ino
+    writer = LogWriter(BadMarkerFileSystem(tmp_path), MANIFEST, "")
+    assert (writer.first_step, writer.last_step, len(writer.problems)) == (5, 7, 1)
+    assert writer.segments.read_first_step() == 5
+
+
 def test_snapshots_are_deleted_only_if_that_frees_enough_space(tmp_path, monkeypatch):
     directory = SnapshotDirectory(tmp_path)
     directory.create_directory()

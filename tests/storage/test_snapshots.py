@@ -1,4 +1,5 @@
 import errno
+import json
 import subprocess
 import sys
 
@@ -10,6 +11,7 @@ import safetensors.numpy
 from livestage.protocol.errors import CorruptDataError, InvalidInputError
 from livestage.protocol.state import StateImage, describe_state
 from livestage.storage.files import LocalFileSystem
+from livestage.storage.snapshot_check import verify_snapshot
 from livestage.storage.snapshots import SnapshotReader, write_snapshot
 from livestage.storage.state_layout import StateLayout, TensorEntry, TensorKind, read_trailer
 
@@ -65,6 +67,21 @@ def test_damaged_snapshots_are_refused(tmp_path):
         path.write_bytes(damaged)
         with pytest.raises(InvalidInputError, match="cannot be read"):
             SnapshotReader(path)
+
+
+@pytest.mark.parametrize("name", ["0.tied", "1.tied"])
+@pytest.mark.parametrize("is_in_header", [False, True])
+def test_damage_to_the_second_name_of_a_tied_weight_is_refused(tmp_path, name, is_in_header):
+    """No state digest covers that tensor, which `load_state_dict` reads."""
+    write_snapshot(path := tmp_path / "out", 1, IMAGES, full_state=True)
+    assert verify_snapshot(path).step == 1
+    data = bytearray(path.read_bytes())
+    data_offset = 8 + int.from_bytes(data[:8], "little")
+    tensor_offset = data_offset + json.loads(data[8:data_offset])[name]["data_offsets"][0]
+    data[data.index(f'"{name}":'.encode()) + 3 if is_in_header else tensor_offset] ^= 1
+    path.write_bytes(data)
+    with pytest.raises(CorruptDataError, match=f"the tied tensors .*{name}"):
+        verify_snapshot(path)
 
 
 def test_full_disk_keeps_the_older_snapshot(tmp_path, monkeypatch):

@@ -31,6 +31,7 @@ T = TypeVar("T")
 
 POLL_INTERVAL_S = 0.2
 PEER_TIMEOUT_S = 2.0
+MAX_COPY_ATTEMPT_COUNT = 3
 MIN_VERIFICATION_BYTES_PER_S = 20e6
 """Sets how long the client waits while a coordinator checks or copies a snapshot."""
 
@@ -38,12 +39,36 @@ MIN_VERIFICATION_BYTES_PER_S = 20e6
 def copy_log(
     client: ApiClient, output_directory: Path, on_progress: Callable[[int, int], None] | None
 ) -> int:
-    """Write every step of the log into a new directory, which appears once it is complete and checked."""
+    """Write every step of the log into a new directory, which appears once it is complete and checked.
+
+    If a trim deletes steps that the copy has not read yet, it starts again at the log's new first step.
+    """
     if output_directory.exists() and (not output_directory.is_dir() or any(output_directory.iterdir())):
         raise InvalidInputError(f"output_directory = {str(output_directory)!r}: it exists and is not empty")
-    manifest, info = client.get_manifest(), client.get_log_info()
-    head = max(info.head, client.get_status().head)
+    manifest = client.get_manifest()
     _compare_manifests(client, manifest)
+    for _ in range(MAX_COPY_ATTEMPT_COUNT):
+        info = client.get_log_info()
+        try:
+            return _write_copy(client, manifest, info, output_directory, on_progress)
+        except InvalidInputError:
+            if client.get_log_info().first_step <= info.first_step:
+                raise
+    raise UnavailableError(
+        f"a trim deleted steps before they were copied, in each of {MAX_COPY_ATTEMPT_COUNT} attempts: "
+        "copy over a faster link, or raise log_retention_steps"
+    )
+
+
+def _write_copy(
+    client: ApiClient,
+    manifest: JobManifest,
+    info: LogInfo,
+    output_directory: Path,
+    on_progress: Callable[[int, int], None] | None,
+) -> int:
+    """Raise `InvalidInputError` if a trim deletes a step from `info.first_step` on before it is read."""
+    head = max(info.head, client.get_status().head)
     with _create_directory_atomically(output_directory.resolve()) as directory:
         file_system = LocalFileSystem(directory)
         writer = LogWriter(file_system, manifest, "")

@@ -35,6 +35,10 @@ class LogSegments:
             marker = msgspec.json.decode(self._file_system.read(path), type=TrimMarker)
         except FileNotFoundError:
             return 1
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+            raise CorruptDataError(f"{path} is unreadable: {error}") from error
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
             raise CorruptDataError(f"{path} is malformed: {error}") from error
         log_format.check_trim_marker(marker, path)

@@ -1,0 +1,88 @@
+"""`log copy` works together with trims: one that runs concurrently, and the manual's next one."""
+
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from livestage.client import log_transfer
+from livestage.client.errors import UnavailableError
+from livestage.client.log_sources import DirectoryLog, verify_sources
+from livestage.compute.manifest import build_manifest
+from livestage.protocol.api import LogInfo
+from livestage.protocol.errors import InvalidInputError
+from livestage.storage import log_format
+from livestage.storage.log import LogReader
+from tests.compute.models import create_batch, create_job
+from tests.compute.pipeline import LocalPipeline
+from tests.replay.logs import create_entry, write_log
+
+STEP_COUNT = 10
+STEPS_PER_SEGMENT = 2
+
+
+class TrimmingClient:
+    """Serves one entry for each request, and trims a segment after each of the first `trim_count`."""
+
+    def __init__(self, directory: Path, trim_count: int) -> None:
+        job = replace(create_job(stage_count=1), microbatch_count=1)
+        self.manifest, pipeline = build_manifest(job), LocalPipeline(job)
+        entries = [create_entry(pipeline, create_batch(step)) for step in range(STEP_COUNT)]
+        write_log(directory / "log", self.manifest, entries)
+        self.reader = LogReader.open_directory(directory / "log")
+        self.base_snapshot = pipeline.export(directory / "base", full_state=True)
+        self.first_step, self.trim_count = 1, trim_count
+
+    def get_manifest(self):
+        return self.manifest
+
+    def get_status(self):
+        return SimpleNamespace(
+            head=STEP_COUNT, leader="core", coordinators=[SimpleNamespace(name="core", is_live=True)]
+        )
+
+    def get_log_info(self):
+        return LogInfo(self.first_step, STEP_COUNT, STEP_COUNT)
+
+    def get_commit_record(self, step):
+        return self.reader.read_record(step)
+
+    def get_log_entries(self, first_step, last_step):
+        if first_step < self.first_step:
+            raise InvalidInputError(f"first_step is {first_step}, but the log starts at {self.first_step}")
+        if self.trim_count > 0:
+            self.first_step, self.trim_count = self.first_step + STEPS_PER_SEGMENT, self.trim_count - 1
+        return list(self.reader.iterate_entries(first_step, first_step))
+
+
+@pytest.fixture
+def create_client(tmp_path, monkeypatch):
+    def download_file(client, route, path, coordinator):
+        path.write_bytes(client.base_snapshot.read_bytes())
+
+    monkeypatch.setattr(log_format, "STEPS_PER_SEGMENT", STEPS_PER_SEGMENT)
+    monkeypatch.setattr(log_transfer, "_compare_manifests", lambda client, manifest: None)
+    monkeypatch.setattr(log_transfer, "_download_file", download_file)
+    return lambda trim_count: TrimmingClient(tmp_path, trim_count)
+
+
+@pytest.mark.parametrize("trim_count", [1, 2])
+def test_copy_restarts_at_the_first_step_that_a_trim_left(tmp_path, create_client, trim_count):
+    client = create_client(trim_count)
+    assert log_transfer.copy_log(client, tmp_path / "copy", None) == STEP_COUNT
+    (result,) = verify_sources([DirectoryLog(tmp_path / "copy", lambda *_: None)], lambda *_: None)
+    assert (result.first_step, result.last_step, result.problem) == (client.first_step, STEP_COUNT, None)
+
+
+def test_copy_that_is_slower_than_the_trims_fails_and_leaves_no_directory(tmp_path, create_client):
+    with pytest.raises(UnavailableError, match="log_retention_steps"):
+        log_transfer.copy_log(create_client(4), tmp_path / "copy", None)
+    assert sorted(path.name for path in tmp_path.iterdir()) == ["base", "log"]
+
+
+def test_manual_copies_the_log_between_the_export_and_the_trim():
+    """A trim behind a later export deletes steps that were committed after the copy."""
+    section = (Path(__file__).parents[2] / "docs/operations.md").read_text().partition("## The log\n")[2]
+    offsets = [section.index(f"\nlivestage {command} ") for command in ("export", "log copy", "log trim")]
+    assert offsets == sorted(offsets)
