@@ -150,6 +150,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A damaged manifest in a node's directory was trusted and copied](bugs/damaged-node-manifest-spreads.md)
 - [A damaged manifest stopped a coordinator with a trimmed log](bugs/damaged-job-id-stops-trimmed-coordinator.md)
 - [A damaged queued batch left the job without a leader at the second start](bugs/damaged-batch-blocks-second-start.md)
+- [A dead worker with an old checkpoint stopped log retention](bugs/dead-learner-blocks-retention.md)
 - [A deposed leader answered reads after the store was rolled back](bugs/stale-reads-after-store-rollback.md)
 - [A drain after an update at step 0 stopped the job](bugs/drain-after-update-at-step-zero.md)
 - [A drain released the learner for which commits waited](bugs/drain-releases-copying-learner.md)
@@ -210,6 +211,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A temporary file on a read-only disk withheld the last copy](bugs/read-only-survivor-with-temporary-file.md)
 - [A tensor as learning rate broke replay](bugs/tensor-learning-rate-breaks-replay.md)
 - [A trim deleted the commit records that a holder needed to restart](bugs/trim-deletes-commits-that-holders-need.md)
+- [A trim made a concurrent log copy fail](bugs/trim-fails-log-copy.md)
 - [A truncated log copy verified as intact](bugs/truncated-log-copy-verifies.md)
 - [A validation trusted a holder's memory](bugs/validation-uses-corrupt-memory.md)
 - [A wrapper such as Lookahead could not be built with `compute_version`](bugs/optimizer-wrapper-without-base-constructor.md)
@@ -225,6 +227,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An old fleet starts a second history by itself](bugs/second-history-from-old-fleet.md)
 - [An optimizer that selects parameters by name was refused](bugs/optimizer-name-filter-is-refused.md)
 - [An unreadable sector of the log was never repaired](bugs/unreadable-log-sector.md)
+- [An unreadable trim.json kept a coordinator from opening its log](bugs/unreadable-trim-marker.md)
 - [An update could cancel the copy that a stuck step waited for](bugs/update-cancels-awaited-copy.md)
 - [An update could not tie parameters that shared memory across stages](bugs/update-cannot-tie-parameters.md)
 - [An update ignored `swa_lr` and `lr_scale`](bugs/update-ignores-parameter-group-setting.md)
@@ -266,6 +269,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [The feed was refused after an update of the batches](bugs/feed-refused-after-update.md)
 - [The header was lost with olddir](bugs/feed-olddir-header.md)
 - [The last row of a UTF-16 file was never fed](bugs/feed-utf16-last-row.md)
+- [The manual's order of copy, export and trim deleted steps that no copy had](bugs/manual-trims-uncopied-steps.md)
 - [The native Adam ignored a replaced `step`](bugs/adam-ignores-replaced-step.md)
 - [The rotated parts of an idle port were not fed](bugs/feed-idle-parts-lost.md)
 - [The scheduler ran before the native Adam's update](bugs/scheduler-runs-before-adam-update.md)
