@@ -1,5 +1,6 @@
 """Selects the numerics profile's CPU capability before any test module runs a PyTorch operator."""
 
+import os
 import runpy
 from pathlib import Path
 
@@ -17,3 +18,21 @@ def isolate_user_state(tmp_path_factory):
     with pytest.MonkeyPatch.context() as monkeypatch:
         monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("state")))
         yield
+
+
+def fail_skip_in_ci(report):
+    """A test is skipped only for a missing dependency, which `make test` must have installed."""
+    if os.environ.get("CI") == "true" and report.skipped and not hasattr(report, "wasxfail"):
+        report.outcome = "failed"
+        report.longrepr = f"{report.longrepr[2]} (with CI=true, a missing dependency is a failure)"
+    return report
+
+
+@pytest.hookimpl(wrapper=True, tryfirst=True)
+def pytest_runtest_makereport():
+    return fail_skip_in_ci((yield))
+
+
+@pytest.hookimpl(wrapper=True, tryfirst=True)
+def pytest_make_collect_report():
+    return fail_skip_in_ci((yield))
