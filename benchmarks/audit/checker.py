@@ -253,12 +253,13 @@ def check_errors(history: History, evidence: Evidence) -> Violations:
     yield from history.failures
     replacements = [fault for fault in history.faults if fault.kind == "replacement"]
     for operation in history.operations:
-        if operation.error == "InvalidInputError" and any(
-            operation.request.get("coordinator") in fault.nodes
-            and fault.start_time < operation.end_time < fault.end_time
+        name = operation.request.get("coordinator")
+        is_unknown_name = operation.error_message.startswith(f"coordinator = {name!r}: expected one of")
+        if is_unknown_name and any(
+            name in fault.nodes and fault.start_time < operation.end_time < fault.end_time
             for fault in replacements
         ):
-            continue
+            continue  # The client has learned that this coordinator was removed.
         if operation.error not in {None, "UnavailableError", *EXPECTED_ERRORS.get(operation.kind, ())}:
             yield f"unexpected error: {operation}"
     for kind in ("submit", "commits", "status", "export", "copy_log", "read_log"):

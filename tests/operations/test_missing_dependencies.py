@@ -8,6 +8,7 @@ import pytest
 
 from tests.commands import ROOT
 
+# `getattr` keeps this example out of the search for the tests of known issues.
 TEST_SOURCE = """
 import pytest
 
