@@ -9,6 +9,11 @@ groups:
           max by (job, kind, severity) (
             livestage_condition or (max_over_time(livestage_condition[2m]) unless on (job) livestage_healthy)
           )
+      # Each leader starts new series of the counters. These rules join them.
+      - record: job:livestage_non_finite_steps:max
+        expr: max by (job) (livestage_non_finite_steps_total)
+      - record: worker:livestage_worker_corruptions:max
+        expr: max by (job, worker) (livestage_worker_corruptions_total)
       - alert: LivestageNoLeader
         expr: |
           max by (job) (livestage_is_leader) == 0
@@ -33,11 +38,11 @@ groups:
           summary: "A stage has one holder, so commits wait. Start or uncordon a server."
       - alert: LivestageNotCommitting
         expr: |
-          max by (job) (job:livestage_condition:max{kind="step_stuck"})
+          max by (job) (job:livestage_condition:max{kind=~"step_stuck|stage_unresponsive"})
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "Batches wait, but the next step does not commit."
+          summary: "The next step does not commit. Run livestage status."
       - alert: LivestageFeedIdle
         expr: |
           max by (job) (job:livestage_condition:max{kind="feed_idle", severity="critical"})
@@ -159,14 +164,19 @@ groups:
           summary: "Too few workers are registered for holders_per_stage. Add servers."
       - alert: LivestageNonFiniteSteps
         expr: |
-          increase(livestage_non_finite_steps_total[15m]) > 3
+          increase(job:livestage_non_finite_steps:max[15m]) > 3
         for: 0m
         labels: {severity: warning}
         annotations:
           summary: "Updates are skipped for a non-finite loss or gradient. Check the feed."
+      # The second case is damage that is found before the first scrape, or during a long outage.
       - alert: LivestageCorruption
         expr: |
-          increase(livestage_worker_corruptions_total[1h]) > 0
+          increase(worker:livestage_worker_corruptions:max[1h]) > 0
+          or (
+            worker:livestage_worker_corruptions:max > 0
+            unless worker:livestage_worker_corruptions:max == last_over_time(worker:livestage_worker_corruptions:max[1d] offset 1h)
+          )
         for: 0m
         labels: {severity: warning}
         annotations:

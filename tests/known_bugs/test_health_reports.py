@@ -111,7 +111,6 @@ def test_hung_coordinator_majority_is_unhealthy():
         assert status is None or not status.severity.is_healthy, status.summary
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restart ends a quarantine")
 def test_quarantine_survives_restart():
     with create_simulation() as simulation:
         cluster = simulation.cluster
@@ -132,7 +131,6 @@ def test_quarantine_survives_restart():
         assert is_quarantined()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two equal outages count as the feed's period")
 def test_dead_feed_is_reported_after_two_outages():
     with create_simulation() as simulation:
         simulation.warm_up()
@@ -146,7 +144,6 @@ def test_dead_feed_is_reported_after_two_outages():
         assert ConditionKind.FEED_IDLE in list_condition_kinds(simulation)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="feed_idle requires an earlier commit")
 def test_feed_without_any_batch_is_reported():
     with create_simulation() as simulation:
         simulation.cluster.start_stopped_nodes()
@@ -155,7 +152,6 @@ def test_feed_without_any_batch_is_reported():
         assert ConditionKind.FEED_IDLE in list_condition_kinds(simulation)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a member's stored link rate never decreases")
 def test_drain_forecast_follows_slower_links():
     shape = replace(SLOW_COPIES.shape, stage_count=1)
     settings = replace(SLOW_COPIES, shape=shape, server_count=3, holders_per_stage=2, link_bytes_per_s=(1e6,))
@@ -178,7 +174,6 @@ def test_drain_forecast_follows_slower_links():
         assert forecast.risk, f"expected_release_s = {forecast.expected_release_s}, drain_s = {drain_s}"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a catch-up's rate is stored as the link rate")
 def test_drain_forecast_after_holder_restart():
     settings = replace(
         SLOW_COPIES,
@@ -205,7 +200,6 @@ def test_drain_forecast_after_holder_restart():
 
 
 @pytest.mark.skipif(not shutil.which("promtool"), reason="needs promtool")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new leader's counter starts a new series")
 def test_corruption_alert_fires_under_new_leader(tmp_path):
     series = []
     for leader, corruption_count, pattern in (("c0", 0, "{}x4 stale"), ("c1", 1, "_x5 {}x4")):

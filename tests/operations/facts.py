@@ -172,6 +172,23 @@ CASES = [
     ),
     (LOST_STAGE, "halted", "critical", "copy of stage 0"),
     (
+        replace(LOST_STAGE, state=JobState.UNRESPONSIVE, halt=None),
+        "stage_unresponsive",
+        "critical",
+        "stage 0",
+    ),
+    *(
+        (
+            create_facts(
+                last_commit_time=UNIX_TIME - 960, longest_commit_interval_s=gap_s, feed_period_s=2.0
+            ),
+            "feed_idle",
+            severity,
+            "16 min",
+        )
+        for gap_s, severity in ((600.0, "critical"), (3000.0, "notice"))
+    ),
+    (
         create_facts({"w0": OFFLINE, "w1": OFFLINE}, state=JobState.DEGRADED),
         "degraded",
         "critical",

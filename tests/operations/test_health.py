@@ -9,7 +9,7 @@ import subprocess
 import pytest
 
 from livestage.coordinator.api.metrics import format_metrics
-from livestage.coordinator.health import assess_cluster, find_longest_recurring_interval
+from livestage.coordinator.health import assess_cluster, find_feed_period, find_longest_recurring_interval
 from livestage.coordinator.stop_safety import assess_stop
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.health import ConditionKind, Severity
@@ -80,6 +80,21 @@ def test_alarm_is_not_reported_as_a_lost_majority():
 )
 def test_feed_period_includes_gaps_between_bursts_and_excludes_outages(intervals_s, expected_s):
     assert find_longest_recurring_interval(list(itertools.accumulate(intervals_s, initial=0))) == expected_s
+
+
+@pytest.mark.parametrize(
+    ("intervals_s", "expected_s"),
+    [
+        ([], 0),
+        ([3600], 3600),
+        ([*[2] * 150, 600] * 3, 2),
+        ([*[60] * 50, 900] * 2, 60),
+        ([*[2] * 15, 30] * 20, 30),
+        ([*[1] * 20, 290, *[1] * 20, 300, 1, 4000], 300),
+    ],
+)
+def test_feed_period_excludes_a_few_similar_outages(intervals_s, expected_s):
+    assert find_feed_period(list(itertools.accumulate(intervals_s, initial=0))) == expected_s
 
 
 def create_follower_facts(**fields):

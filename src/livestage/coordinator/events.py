@@ -39,7 +39,7 @@ class Observation(Struct, frozen=True):
     term: int = 0
     workers: dict[str, _WorkerObservation] = {}
     conditions: dict[str, Event] = {}
-    """By kind, the last event of each current condition, with the time of the first."""
+    """By kind, the last event of each current condition, with the time at which its cause began."""
     leader_unix_time: float | None = None
     """When a leader last worked. Nothing can be stored during an outage, so the gap is its evidence."""
     stages: dict[str, tuple[int, ...]] = {}
@@ -76,7 +76,8 @@ def derive_events(
         event = previous.conditions.get(kind)
         if event is None or not set(condition.stages) <= set(previous.stages.get(kind, ())):
             events.append(Event(status.unix_time, kind, condition.severity, condition.message))
-            event = replace(events[-1], unix_time=(event or status).unix_time)
+            start_time = status.unix_time - condition.elapsed_s if event is None else event.unix_time
+            event = replace(events[-1], unix_time=start_time)
         conditions[kind], stages[kind] = event, tuple(sorted({*condition.stages, *stages.get(kind, ())}))
     for kind, start in previous.conditions.items():
         if kind not in conditions:

@@ -1,8 +1,9 @@
 """The one definition of health: pure functions from facts to conditions."""
 
+import bisect
 import math
 from collections.abc import Iterator, Sequence
-from itertools import pairwise
+from itertools import accumulate, pairwise
 
 from msgspec.structs import asdict
 
@@ -33,6 +34,8 @@ FEED_IDLE_NOTICE_S = 30.0
 FEED_IDLE_CRITICAL_S = 900.0
 MIN_RECURRENCE_RATIO = 0.8
 """An interval between commits recurs if the next shorter one is at least this fraction of it."""
+MIN_PERIOD_COUNT = 5
+MIN_PERIOD_TIME_SHARE = 0.9
 HIGH_BACKLOG_SHARE = 0.8
 CERTIFICATE_WARNING_S = 90 * 86400.0
 DISK_WARNING_DAYS = 7
@@ -68,12 +71,29 @@ def get_majority(count: int) -> int:
 
 
 def find_longest_recurring_interval(commit_times: Sequence[float]) -> float:
-    """Return the feed's period, also if it sends bursts. An interval that does not recur is an outage."""
+    """Return an upper bound of the feed's period. An interval that does not recur is an outage."""
     intervals_s = sorted((later - earlier for earlier, later in pairwise(commit_times)), reverse=True)
     for longer_s, shorter_s in pairwise(intervals_s):
         if shorter_s >= MIN_RECURRENCE_RATIO * longer_s:
             return longer_s
     return min(intervals_s, default=0.0)
+
+
+def find_feed_period(commit_times: Sequence[float]) -> float:
+    """Return the longest recurring interval that is typical, as the gaps between a feed's bursts are.
+
+    The intervals of half to all of its length must be frequent, or take nearly all of the time outside
+    longer ones. A few similar outages of a steady feed do neither.
+    """
+    max_s = find_longest_recurring_interval(commit_times)
+    intervals_s = sorted(later - earlier for earlier, later in pairwise(commit_times))
+    totals_s = list(accumulate(intervals_s, initial=0.0))
+    for end in range(bisect.bisect_right(intervals_s, max_s), 0, -1):
+        start = bisect.bisect_left(intervals_s, intervals_s[end - 1] / 2)
+        similar_s = totals_s[end] - totals_s[start]
+        if end - start >= MIN_PERIOD_COUNT or similar_s >= MIN_PERIOD_TIME_SHARE * totals_s[end]:
+            return intervals_s[end - 1]
+    return 0.0
 
 
 def list_conditions(facts: CoordinatorFacts) -> tuple[Condition, ...]:
@@ -232,6 +252,11 @@ def _check_progress(facts: ClusterFacts) -> Iterator[Condition]:
     elif facts.state is JobState.STARTING:
         message = f"Starting: waiting for two holders of {short_names}{host_note}."
         yield Condition(Kind.STARTING, WARNING, message, _get_starting_advice(facts))
+    elif facts.state is JobState.UNRESPONSIVE:
+        indexes = tuple(stage.stage for stage in short_stages if not stage.holders)
+        message = f"Commits wait: {facts.leader} hears no holder of {format_stages(indexes)}."
+        advice = "The job halts unless one returns, or another coordinator reaches one. Stop no other server."
+        yield Condition(Kind.STAGE_UNRESPONSIVE, CRITICAL, message, advice, indexes)
     elif facts.state is JobState.DEGRADED:
         message = f"Degraded: commits wait for a second holder of {short_names}{host_note}."
         yield Condition(
@@ -243,6 +268,11 @@ def _check_progress(facts: ClusterFacts) -> Iterator[Condition]:
     elif facts.step_wait_s > _get_stuck_timeout(facts):
         message = f"Step {facts.head + 1} has not committed for {format_duration(facts.step_wait_s)}."
         advice = "Check the links between adjacent stages, and `livestage events`."
+        if facts.pending_rollback_version is not None:
+            advice = (
+                f"The holders load and store step {facts.pending_rollback_version} for a rollback. "
+                "Wait, or check their disks."
+            )
         if facts.slow_stages:
             advice = (
                 f"Model code still runs on every holder of {format_stages(facts.slow_stages)}. "
@@ -250,7 +280,7 @@ def _check_progress(facts: ClusterFacts) -> Iterator[Condition]:
             )
         if facts.is_waiting_for_logs:
             advice = "No majority of coordinators has the recent steps in its log. Check their disks."
-        yield Condition(Kind.STEP_STUCK, CRITICAL, message, advice)
+        yield Condition(Kind.STEP_STUCK, CRITICAL, message, advice, elapsed_s=facts.step_wait_s)
 
 
 def _get_stuck_timeout(facts: ClusterFacts) -> float:
@@ -314,12 +344,18 @@ def _check_feed(facts: ClusterFacts) -> Iterator[Condition]:
     if backlog > HIGH_BACKLOG_SHARE * facts.backlog_limit:
         message = f"{backlog} batches wait. At {facts.backlog_limit}, producers get backpressure."
         yield Condition(Kind.BACKLOG_HIGH, WARNING, message, "If this persists, feed fewer batches.")
-    if backlog == 0 and facts.last_commit_time is not None and facts.state is JobState.RUNNING:
-        idle_s = facts.unix_time - facts.last_commit_time
-        if idle_s > max(FEED_IDLE_NOTICE_S, OVERDUE_FACTOR * facts.longest_commit_interval_s):
-            severity = CRITICAL if idle_s > FEED_IDLE_CRITICAL_S else NOTICE
+    start_time = facts.ready_time if facts.last_commit_time is None else facts.last_commit_time
+    if backlog == 0 and start_time is not None and facts.state is JobState.RUNNING:
+        idle_s, recurring_s = facts.unix_time - start_time, facts.longest_commit_interval_s
+        period_s = recurring_s if facts.feed_period_s is None else facts.feed_period_s
+        if idle_s > max(FEED_IDLE_NOTICE_S, OVERDUE_FACTOR * period_s):
+            # A feed with long bursts has few gaps among the recent steps, so a similar gap is only a notice.
+            is_critical = idle_s > max(FEED_IDLE_CRITICAL_S, recurring_s / MIN_RECURRENCE_RATIO)
             message = f"No batch has arrived for {format_duration(idle_s)}."
-            yield Condition(Kind.FEED_IDLE, severity, message, "Check that the feed runs and has new data.")
+            advice = "Check that the feed runs and has new data."
+            yield Condition(
+                Kind.FEED_IDLE, CRITICAL if is_critical else NOTICE, message, advice, elapsed_s=idle_s
+            )
 
 
 def _check_workers(facts: ClusterFacts) -> Iterator[Condition]:

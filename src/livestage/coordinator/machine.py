@@ -14,15 +14,16 @@ from livestage.coordinator.errors import (
     SequenceConflictError,
     UnavailableError,
 )
-from livestage.coordinator.health import assess_cluster, find_longest_recurring_interval, list_conditions
+from livestage.coordinator.health import assess_cluster, list_conditions
 from livestage.coordinator.leader import drains
 from livestage.coordinator.leader.commands import CommandRequest, add_command_once
-from livestage.coordinator.leader.status import collect_facts, is_step_due
+from livestage.coordinator.leader.status import collect_facts
 from livestage.coordinator.leader.term import Leader
 from livestage.coordinator.log.base_snapshot import SnapshotVerifier
 from livestage.coordinator.members import DrainKind
 from livestage.coordinator.node import DiskContents, Node, open_disk
 from livestage.coordinator.placement.roster import Roster
+from livestage.coordinator.step_timer import StepTimer
 from livestage.coordinator.transactions import Draft
 from livestage.protocol.api import RevisionProgress, RevisionRequest, RollbackProgress, RollbackRequest
 from livestage.protocol.commands import Command, CommandKind, CommandOrder
@@ -95,8 +96,7 @@ class Coordinator:
         self._has_resigned = False
         self._store_members: tuple[StoreMemberStatus, ...] = ()
         self._certificate_expiry_time: float | None = None
-        self._step_due_time = 0.0
-        """Since when the next step has had its batch. Followers keep it too, for a failover."""
+        self._step_timer = StepTimer(self._context)
 
     def report_disk_problem(self, problem: str) -> None:
         self._context.report_disk_problem(problem)
@@ -267,19 +267,21 @@ class Coordinator:
         leader, node = self._get_working_leader(), self.get_node()
         if (evidence := leader.fleet.get_rollback_evidence()) is not None:
             raise UnavailableError(evidence)
-        times = [record.committed_unix_s for _, record in sorted(node.log.records.items())]
-        longest_interval_s = find_longest_recurring_interval(times)
         status = assess_cluster(
-            collect_facts(leader, self._collect_own_facts(), self.get_step_wait(), longest_interval_s)
+            collect_facts(leader, self._collect_own_facts(), self.get_step_wait(), self.list_commit_times())
         )
-        is_stopped = status.state in (JobState.HALTED, JobState.DEGRADED)
+        is_stopped = status.state in (JobState.HALTED, JobState.UNRESPONSIVE, JobState.DEGRADED)
         if is_stopped and node.election.get_unconfirmed_time() > MAX_HALT_CONFIRMATION_AGE_S:
             raise NotLeaderError(None)
         return status
 
     def get_step_wait(self) -> float:
         """Return `ClusterFacts.step_wait_s`. A commit listener gets that of the committed step."""
-        return self._context.get_time() - self._step_due_time
+        return self._step_timer.get_wait()
+
+    def list_commit_times(self) -> list[float]:
+        """Return the Unix times of the recent steps, in step order."""
+        return [record.committed_unix_s for _, record in sorted(self.get_node().log.records.items())]
 
     def list_own_conditions(self) -> tuple[Condition, ...]:
         """Return the conditions that a coordinator knows without leading."""
@@ -466,7 +468,7 @@ class Coordinator:
                     self._verify_snapshot,
                     disk,
                     self._notify_listeners,
-                    self._notify_leadership_listeners,
+                    self._handle_election,
                     self._fail_requests,
                 )
 
@@ -489,10 +491,11 @@ class Coordinator:
         if self.node is not None:
             self.node.handle_tick()
         self._notify_leadership_listeners()
-        node = self.node
-        has_batch = node is not None and node.copy.confirmed.tail > node.log.head
-        if node is None or not has_batch or (node.leader is not None and not is_step_due(node.leader)):
-            self._step_due_time = self._context.get_time()
+        self._step_timer.handle_tick(self.node)
+
+    def _handle_election(self) -> None:
+        self._step_timer.handle_tick(self.node)  # The first commit can precede the next tick.
+        self._notify_leadership_listeners()
 
     def _collect_own_facts(self) -> CoordinatorFacts:
         node = self.node
@@ -512,7 +515,7 @@ class Coordinator:
     def _notify_listeners(self, record: CommitRecord) -> None:
         for listener in self._listeners:
             listener(record)
-        self._step_due_time = self._context.get_time()
+        self._step_timer.restart_wait()
 
     def _get_working_leader(self) -> Leader:
         node = self.get_node()

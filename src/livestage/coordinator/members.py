@@ -43,6 +43,8 @@ class Member(Struct, frozen=True, kw_only=True, array_like=True):
     """The Unix time at which the worker last became a learner, or was called safe to take."""
     exit_head: int = NO_VERSION
     """The head when the worker stopped being a holder, until another member has confirmed that it has it."""
+    is_link_measured: bool = False
+    """Whether `link_mbps` is of a copy. Earlier releases also stored the rate of small step records."""
 
     def __post_init__(self) -> None:
         """Discard a value that an earlier release stored as a worker reported it, outside the bounds."""

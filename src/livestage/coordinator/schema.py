@@ -65,6 +65,8 @@ PRODUCER_PREFIX = "data/producer/"
 PREDECESSORS_KEY = "data/predecessors"
 INHERITED_PRODUCERS_KEY = "data/inherited_producers"
 TICKET_GAPS_KEY = "data/ticket_gaps"
+BACKLOG_TIME_KEY = "data/backlog_time"
+"""The Unix time at which the empty queue last got a batch."""
 COORDINATORS_KEY = "data/coordinators"
 """A `CoordinatorSet`. Absent until the first change."""
 

@@ -42,6 +42,7 @@ class ConditionKind(enum.Enum):
     LOG_UNAVAILABLE = "log_unavailable"
     CERTIFICATES_EXPIRING = "certificates_expiring"
     HALTED = "halted"
+    STAGE_UNRESPONSIVE = "stage_unresponsive"
     DEGRADED = "degraded"
     STEP_STUCK = "step_stuck"
     STARTING = "starting"
@@ -63,7 +64,9 @@ class Condition(Struct, frozen=True):
     advice: str | None
     """What the operator should do, if anything."""
     stages: tuple[int, ...] = ()
-    """Those for which the job is halted or degraded."""
+    """Those for which the job is halted, unresponsive or degraded."""
+    elapsed_s: float = 0.0
+    """For how long the cause has lasted, if a timeout detects it."""
 
 
 class StopAssessment(Struct, frozen=True):

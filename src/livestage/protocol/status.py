@@ -19,6 +19,8 @@ class JobState(enum.Enum):
     PAUSED = "paused"
     DEGRADED = "degraded"
     """Some stage has one live holder, so commits wait for a second copy."""
+    UNRESPONSIVE = "unresponsive"
+    """The leader hears no holder of some stage, but has not yet concluded that the stage is lost."""
     HALTED = "halted"
 
 
@@ -231,7 +233,11 @@ class ClusterFacts(CoordinatorFacts, frozen=True, kw_only=True):
     """For how long the next step has had its batch, while the job was neither starting nor paused."""
     last_commit_time: float | None
     longest_commit_interval_s: float
-    """The longest that recurs among the recent steps, which excludes outages."""
+    """The longest that recurs among the recent steps. It can also be that of two similar outages."""
+    feed_period_s: float | None = None
+    """The longest interval that is typical of the recent steps."""
+    ready_time: float | None = None
+    """Before the first commit, since when every stage has had two holders."""
     backlog_limit: int
     slow_stages: tuple[int, ...] = ()
     """The next step is overdue, and model code still runs on every holder of these. It can be skipped."""

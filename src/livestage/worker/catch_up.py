@@ -19,6 +19,7 @@ from livestage.protocol.timeouts import TIMEOUTS
 from livestage.storage.worker_disk import get_partial_path
 from livestage.transfer.download import is_descriptor_valid
 from livestage.transfer.reader import RangeReader
+from livestage.transfer.window import RateMeter
 from livestage.worker.actions import DeleteFiles
 from livestage.worker.commit_cache import CommitCache
 from livestage.worker.context import StageContext
@@ -121,6 +122,7 @@ class CatchUp:
             self.phase = CatchUpPhase.ABANDONED
         elif outbox.now >= self._retry_time:
             outbox.log_event("copy_started", head=view.head)
+            self._reader.meter = RateMeter()  # The link may have become slower since an earlier copy.
             self.phase, self.copy = CatchUpPhase.COPYING, StateCopy(self._context, self._reader)
         return self.copy is not None
 

@@ -5,6 +5,7 @@ import contextlib
 import statistics
 import time
 from collections import deque
+from itertools import pairwise
 
 from livestage.coordinator import events
 from livestage.coordinator.api.probes import Probes
@@ -87,10 +88,15 @@ class EventRecorder:
         self._pending += (event for key, event in ended.items() if key not in self._seen_migrations)
         self._seen_migrations = set(ended)
 
+    def _list_commit_intervals(self) -> list[float]:
+        """Return upper bounds of the times of the steps that preceded this process."""
+        times = self._coordinator.list_commit_times() if self._coordinator.is_leader else []
+        return [max(0.0, later - earlier) for earlier, later in pairwise(times)]
+
     def _record_stall(self, record: CommitRecord) -> None:
         """Followers measure steps too, so that a new leader knows the usual time."""
         step_s = self._coordinator.get_step_wait()
-        usual_s = statistics.median_low(self._step_times_s or [step_s])
+        usual_s = statistics.median_low(self._step_times_s or self._list_commit_intervals() or [step_s])
         self._step_times_s.append(step_s)
         if self._coordinator.is_leader and step_s - usual_s > max(MIN_STALL_S, usual_s / 2):
             message = f"Training stalled for {format_duration(step_s - usual_s)} at step {record.step}."

@@ -48,11 +48,12 @@ function drawChart(id, points, { labelsX, formatY, tickCount, series = [] }) {
   setContent(id, createAxis("axis-y", ticks.map(formatY)), svg, createAxis("axis-x", labelsX));
 }
 
-// The window is centered, and narrows at the start, where the loss falls fastest.
+// The window ends at its step, so that the line shows no change before the loss does.
+// It narrows at the start, where the loss falls fastest.
 function computeTrend(values) {
   return values.map((_, index) => {
-    const radius = Math.min(index >> 1, Math.floor(TREND_WINDOW_SHARE * values.length));
-    const window = values.slice(index - radius, index + radius + 1);
+    const earlierCount = Math.min(index >> 1, Math.floor(TREND_WINDOW_SHARE * values.length));
+    const window = values.slice(index - earlierCount, index + 1);
     return window.reduce((sum, value) => sum + value) / window.length;
   });
 }

@@ -108,6 +108,7 @@ async function refreshStatus() {
   } catch (error) {
     lines = [`No status${status ? ` since ${formatDateTime(status.unix_time)}` : ""}`, ...error.message.split("\n")];
     document.title = "no status · livestage";
+    setContent("coordinators", "No leader answers");
   }
   if (status) renderCommitAge();
   setContent("connection", ...lines.map((line) => createElement("p", {}, ...createMessage(line))));

@@ -71,7 +71,9 @@ class DrainForecast:
         self._spare_hosts = {
             s.host for s in servers if s.member.role is Role.SPARE and s.is_staying and not s.is_refused
         }
-        measured_mbps = [s.member.link_mbps for s in servers if s.member.link_mbps]
+        measured_mbps = [
+            s.member.link_mbps for s in servers if s.member.link_mbps and s.member.is_link_measured
+        ]
         self._link_mbps = min(measured_mbps, default=ASSUMED_LINK_BYTES_PER_S * 8e-6)
         self._has_measured_link = bool(measured_mbps)
 

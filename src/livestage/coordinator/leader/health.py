@@ -77,6 +77,8 @@ class Health:
         pause_step = self._state.settings.pause_step
         if halt is not None:
             return JobState.HALTED
+        if self._state.head and not all(stage.get_live_holders() for stage in self._fleet.stages):
+            return JobState.UNRESPONSIVE
         if self._fleet.get_short_stages():
             return JobState.DEGRADED if self._state.head else JobState.STARTING
         is_paused = pause_step is not None and pause_step <= self._state.head + 1

@@ -200,8 +200,8 @@ class Membership:
             if server.is_refused and not roster.is_replaying_for_proposal(server):
                 roster.retire_member(server, "learner_refused")
                 continue
-            if server.is_verified and (heartbeat.link_mbps or 0.0) > 1.5 * (server.member.link_mbps or 0.0):
-                roster.update_member(server, None, link_mbps=heartbeat.link_mbps)
+            if server.is_verified:
+                observation.record_link_rate(roster, server, heartbeat, self._context.manifest)
             has_failed = self._migrations.get_phase(name) is MigrationPhase.FAILED
             is_stage_lost = roster.is_stage_lost(roster.get_stage(server))
             if has_failed and not (server.member.has_unconfirmed_exit or is_stage_lost):

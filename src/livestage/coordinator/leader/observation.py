@@ -8,7 +8,12 @@ from livestage.coordinator.leader.fleet import WorkerState
 from livestage.coordinator.leader.migrations import MigrationPhase, Migrations
 from livestage.coordinator.members import DrainKind, Member
 from livestage.coordinator.placement.roster import Roster, Server
+from livestage.protocol.job import JobManifest
 from livestage.protocol.messages import NO_VERSION, Heartbeat, Role
+
+LINK_SAMPLE_BYTES = 256 << 20
+"""A copy of this size reaches the rate of its link."""
+MIN_RATE_INCREASE_FACTOR = 1.5
 
 
 def observe_worker(worker: WorkerState, migrations: Migrations, stage_count: int, now: float) -> Server:
@@ -38,6 +43,17 @@ def observe_learner(server: Server, report: Heartbeat, stage: int, committer: Co
         server.is_verified = is_reachable and report.durable_digest == committer.get_state_digest(
             stage, server.version
         )
+
+
+def record_link_rate(roster: Roster, learner: Server, heartbeat: Heartbeat, manifest: JobManifest) -> None:
+    """Store the rate of the learner's last copy, unless that was too small to predict a copy of any stage."""
+    min_bytes = min(LINK_SAMPLE_BYTES, max(stage.state_bytes for stage in manifest.stages) / 2)
+    member, rate_mbps = learner.member, heartbeat.link_mbps
+    if rate_mbps is None or heartbeat.progress is None or heartbeat.progress.chunk_bytes < min_bytes:
+        return
+    stored_mbps = (member.link_mbps or 0.0) if member.is_link_measured else 0.0
+    if not stored_mbps <= rate_mbps <= MIN_RATE_INCREASE_FACTOR * stored_mbps:
+        roster.update_member(learner, None, link_mbps=rate_mbps, is_link_measured=True)
 
 
 def observe_shards(roster: Roster, stage: int, holders: list[WorkerState], assignments: Assignments) -> None:
@@ -86,6 +102,8 @@ def register_worker(roster: Roster, name: str, heartbeat: Heartbeat) -> None:
 
 def _has_restart_ended_drain(member: Member, start_unix_time: float) -> bool:
     """A process that started before the release or the deadline is drained too, however late it registers."""
+    if member.drain is DrainKind.QUARANTINE:
+        return False
     end_unix_time = member.migration_time if member.role is Role.RELEASED else member.drain_deadline
     return member.drain is DrainKind.SIGNAL or (
         end_unix_time is not None and start_unix_time >= end_unix_time

@@ -191,6 +191,8 @@ class Sequencer:
             if not self._is_on_majority(batch):
                 return
             draft.counters[schema.TAIL_KEY] = step
+            if step == self._state.head + 1:
+                draft.puts[schema.BACKLOG_TIME_KEY] = encode_value(self._context.environment.get_unix_time())
             value = encode_value(batch.record)
             draft.puts[get_step_key(schema.BATCH_PREFIX, step)] = value
             draft.puts[schema.get_producer_key(batch.record.producer)] = value

@@ -1,9 +1,11 @@
 """Reads the facts for the status from the leader's parts. `coordinator.health` judges them."""
 
 import math
+from collections.abc import Sequence
 
 from msgspec.structs import asdict, replace
 
+from livestage.coordinator.health import find_feed_period, find_longest_recurring_interval
 from livestage.coordinator.leader.bottlenecks import find_slowest_link, find_slowest_stage
 from livestage.coordinator.leader.committer import MAX_UNARCHIVED_STEPS
 from livestage.coordinator.leader.controls import get_learning_rate_scale
@@ -26,7 +28,7 @@ from livestage.protocol.status import (
 
 
 def collect_facts(
-    leader: Leader, common: CoordinatorFacts, step_wait_s: float, longest_commit_interval_s: float
+    leader: Leader, common: CoordinatorFacts, step_wait_s: float, commit_times: Sequence[float]
 ) -> ClusterFacts:
     context, state, fleet = leader.context, leader.state, leader.fleet
     halt = _find_halt(leader)
@@ -59,7 +61,9 @@ def collect_facts(
         step_time_s=leader.clock.step_time_s,
         step_wait_s=step_wait_s,
         last_commit_time=None if head_record is None else head_record.committed_unix_s,
-        longest_commit_interval_s=longest_commit_interval_s,
+        longest_commit_interval_s=find_longest_recurring_interval(commit_times),
+        feed_period_s=find_feed_period(commit_times),
+        ready_time=_find_ready_time(leader),
         backlog_limit=context.config.max_pending_batches,
         slow_stages=leader.list_slow_stages(),
         is_waiting_for_logs=state.head - state.archived_step >= MAX_UNARCHIVED_STEPS,
@@ -93,6 +97,16 @@ def collect_facts(
         migrations=tuple(_end_offline_migration(leader, item) for item in leader.migrations.get_statuses()),
         drains_at_risk=_list_drains_at_risk(leader, workers),
         incidents=tuple(context.incidents),
+    )
+
+
+def _find_ready_time(leader: Leader) -> float | None:
+    """The stored times of the assignments outlive a change of the leader."""
+    if leader.state.head or leader.fleet.get_short_stages():
+        return None
+    return max(
+        sorted(worker.member.migration_time for worker in stage.holders)[QUORUM_SIZE - 1]
+        for stage in leader.fleet.stages
     )
 
 

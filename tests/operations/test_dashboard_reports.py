@@ -1,4 +1,4 @@
-"""Open bugs: the dashboard and the event history show wrong durations, causes and figures."""
+"""The durations, causes and figures that the dashboard and the event history show."""
 
 import asyncio
 import json
@@ -36,9 +36,6 @@ def parse_duration_s(message):
     return float(re.search(r"([\d.]+) s\b", message)[1])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a coordinator times a stall from its own start"
-)
 def test_stall_across_coordinator_restart_has_full_duration():
     with create_simulation(settings=Settings(coordinator_count=1)) as simulation:
         cluster, (node,) = simulation.cluster, simulation.cluster.coordinators
@@ -57,7 +54,6 @@ def test_stall_across_coordinator_restart_has_full_duration():
         assert sum(map(parse_duration_s, messages)) == pytest.approx(STALL_S, abs=3), messages
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a condition is timed from its detection")
 def test_ended_event_has_full_duration():
     stuck = [
         create_facts(tail=101, step_wait_s=wait_s, unix_time=UNIX_TIME + wait_s, last_commit_time=UNIX_TIME)
@@ -71,9 +67,6 @@ def test_ended_event_has_full_duration():
     assert parse_duration_s(message) == pytest.approx(STALL_S, abs=1), message
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a stage without holders is first called degraded"
-)
 def test_stage_without_holders_is_never_degraded():
     with create_simulation() as simulation:
         cluster, summaries = simulation.cluster, []
@@ -91,9 +84,6 @@ def test_stage_without_holders_is_never_degraded():
         assert set(summaries) == set()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the advice for a stuck step ignores a rollback"
-)
 def test_waiting_rollback_is_not_blamed_on_links():
     with create_simulation() as simulation:
         cluster, advice = simulation.cluster, set()
@@ -114,7 +104,6 @@ def test_waiting_rollback_is_not_blamed_on_links():
 
 @needs_chromium
 @pytest.mark.cluster
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the header keeps the last status")
 def test_header_counts_no_coordinator_without_status():
     status = msgspec.json.encode(assess_cluster(create_facts())).decode()
     script = f"""
@@ -143,7 +132,6 @@ class RisingLossLog(SyntheticLog):
 
 @needs_chromium
 @pytest.mark.cluster
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the moving average includes later steps")
 def test_smoothed_loss_does_not_rise_early():
     rise_step = 1025
     points = asyncio.run(Curve(RisingLossLog(rise_step).read_commits).read_points(1, 1600))
