@@ -4,6 +4,7 @@ import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from livestage.protocol.api import RevisionRequest
 from livestage.protocol.job import COMPUTE_VERSION, LegacyRevision
 from livestage.protocol.revisions import apply_revision, describe_changes
 from tests.simulation.settings import Settings
@@ -52,6 +53,22 @@ def test_revision_waits_for_old_nodes_and_changes_nothing_else(monkeypatch, modu
         assert (revised.revision, revised.legacy_revision) == (1, LegacyRevision(0, {}))
         assert describe_changes(initial, revised) == [f"config.compute_version: null -> {COMPUTE_VERSION}"]
         simulation.finish()
+
+
+def test_update_is_refused_while_a_coordinator_cannot_read_it(monkeypatch):
+    with create_simulation() as simulation:
+        remove_compute_version(simulation)
+        monkeypatch.setattr("livestage.coordinator.node.COMPUTE_VERSION", 0)
+        simulation.warm_up()
+        manifest, results = simulation.cluster.manifest, []
+        config = replace(manifest.config, compute_version=COMPUTE_VERSION)
+        request = RevisionRequest(replace(manifest, config=config, revision=1), 1, should_apply=True)
+        for _ in range(10):
+            simulation.api.call(lambda machine, done: machine.propose_revision(request, done), results.append)
+            run_for(simulation, 0.5)
+        simulation.require_progress("a_refused_update")
+        assert get_last_revision(simulation) is None
+        assert "runs an earlier release: upgrade it before an update" in str(results[-1])
 
 
 def test_failed_trial_is_reported_and_training_continues(monkeypatch):

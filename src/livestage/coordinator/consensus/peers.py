@@ -1,6 +1,7 @@
 """What a coordinator has heard from the other coordinators, and how many workers it hears."""
 
 from livestage.coordinator.context import Context
+from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.replication import CoordinatorHeartbeat
 
 PEER_TIMEOUT_S = 0.8
@@ -51,6 +52,11 @@ class Peers:
 
     def discard_unlisted_peers(self) -> None:
         self.heartbeats = {name: item for name, item in self.heartbeats.items() if self.is_listed(name, item)}
+
+    def require_current_release(self, operation: str) -> None:
+        for name in self._context.peer_names:
+            if name in self.heartbeats and not self.heartbeats[name].compute_version:
+                raise InvalidInputError(f"{name} runs an earlier release: upgrade it before {operation}")
 
     def list_absent_peers(self) -> list[str]:
         return sorted(set(self._context.peer_names) - self.get_live_peers().keys())

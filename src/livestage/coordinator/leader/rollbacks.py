@@ -74,9 +74,7 @@ class Rollbacks:
                 return RollbackProgress(failure=_CANCELLED_BY_CLIENT)
             self._check_request(request)
             # As the leader, a coordinator of an earlier release would drop the batches to retrain.
-            for name in self._context.peer_names:
-                if name in peers.heartbeats and not peers.heartbeats[name].compute_version:
-                    raise InvalidInputError(f"{name} runs an earlier release: upgrade it before a rollback")
+            peers.require_current_release("a rollback")
             self._requested = (request, target)
             return RollbackProgress()
         if stored.is_cancelled:
