@@ -2,6 +2,7 @@ PYTHON ?= python3
 BIN := .venv/bin
 NATIVE_SOURCES := $(wildcard src/livestage/compute/numerics/native/*)
 CLUSTER_PROCESS_COUNT := $$(( ($$(nproc) + 4) / 5 ))
+SHARDED_PROCESS_COUNT := $$(( ($$(nproc) + 10) / 11 ))
 LOWEST_PYTEST := .venv/lowest/bin/python -m pytest --quiet
 
 .PHONY: demo test test-lowest lint system-packages
@@ -13,6 +14,7 @@ demo: .venv/.installed
 test: system-packages lint test-lowest
 	$(BIN)/pytest -m "not cluster" --numprocesses auto --dist worksteal
 	$(BIN)/pytest -m cluster --numprocesses $(CLUSTER_PROCESS_COUNT) --dist worksteal
+	$(BIN)/pytest tests/faults/test_crash_phases.py --sharded --numprocesses $(SHARDED_PROCESS_COUNT) --dist worksteal
 
 # The tests that use each dependency, with the lowest versions that pyproject.toml allows.
 # PatchTST is from transformers, which needs a newer safetensors.
