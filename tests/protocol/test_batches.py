@@ -124,3 +124,10 @@ def test_validation_imports_no_tensor_library():
     )
     payload = encode_batch({"y": VALID["y"]})
     assert subprocess.check_output([sys.executable, "-c", script], input=payload).strip() == b"2 set()"
+
+
+def test_array_with_masked_elements_is_refused():
+    values = np.array([1.0, -999.0])
+    assert encode_batch({"load": np.ma.masked_equal(values, 0)}) == encode_batch({"load": values})
+    with pytest.raises(InvalidInputError, match="'load' has masked elements"):
+        encode_batch({"load": np.ma.masked_equal(values, -999)})

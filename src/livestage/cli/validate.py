@@ -53,7 +53,7 @@ def validate_model(
     is_json: JsonOption = False,
 ) -> None:
     """Measure the loss and the model's metrics on held-out data, on the fleet, while training continues."""
-    from livestage.compute.sources import MODEL_CODE_PROBE
+    from livestage.feed.model_updates import check_model_code
     from livestage.feed.sources import Source, open_source
     from livestage.forecasting.batcher import create_batcher
 
@@ -72,11 +72,7 @@ def validate_model(
     def validate_once() -> None:
         nonlocal manifest, batches
         current = client.get_current_manifest()
-        if current.fingerprint[MODEL_CODE_PROBE] != manifest.fingerprint[MODEL_CODE_PROBE]:
-            raise InvalidInputError(
-                f"revision {current.revision} has other model code, which may build other batches; "
-                "start this command again, with that code installed"
-            )
+        check_model_code(current)
         if (current.config.model, current.config.options) != (manifest.config.model, manifest.config.options):
             manifest, batches = current, build_batches(current.config, open_source(source))
         result = client.validate_model(
@@ -96,5 +92,6 @@ def validate_model(
 
     with create_client(config) as client:
         manifest = client.get_current_manifest()
+        check_model_code(manifest)
         batches = build_batches(manifest.config, opened_source)
         run_periodically(validate_once, every_s)

@@ -158,9 +158,10 @@ class ApiClient:
         """Return the manifest with which the job started."""
         return self._call("GET", "/v1/manifest", JobManifest, coordinator=coordinator)
 
-    def get_current_manifest(self) -> JobManifest:
+    def get_current_manifest(self, timeout_s: float | None = None) -> JobManifest:
         """Return the manifest with the changes of `livestage update`."""
-        return self._call("GET", "/v1/revision", JobManifest)
+        deadline = None if timeout_s is None else compute_deadline(timeout_s)
+        return self._call("GET", "/v1/revision", JobManifest, deadline=deadline)
 
     def propose_revision(
         self, manifest: JobManifest, attempt_id: int, should_apply: bool

@@ -26,6 +26,12 @@ def encode_batch(arrays: "Mapping[str, NDArray[Any]]") -> bytes:
     import numpy
     import safetensors.numpy
 
+    for name, array in arrays.items():
+        if isinstance(array, numpy.ma.MaskedArray) and array.mask.any():
+            raise InvalidInputError(
+                f"batch tensor {name!r} has masked elements, and a batch stores no mask; pass "
+                "array.filled(value), and the mask as another tensor if the model needs it"
+            )
     # safetensors copies an array's memory as it is, which would scramble a transposed or sliced view.
     contiguous = {name: numpy.asarray(array, order="C") for name, array in arrays.items()}
     for name, array in contiguous.items():
