@@ -9,7 +9,7 @@ from torch import nn
 from livestage.compute.executor import TorchStageExecutor
 from livestage.compute.manifest import build_manifest
 from livestage.compute.model import PipelineModel, load_model, split_sequential
-from livestage.protocol.job import COMPUTE_VERSION, JobConfig
+from livestage.protocol.job import BUILD_VERSION, COMPUTE_VERSION, JobConfig
 from livestage.protocol.state import describe_state
 from livestage.storage.snapshots import SnapshotReader
 from tests.compute import components
@@ -63,6 +63,7 @@ class Composed(PipelineModel):
 def create_job(model=Composed, stage_count=3, microbatch_count=4, max_gradient_norm=None, **options):
     return JobConfig(
         compute_version=COMPUTE_VERSION,
+        build_version=BUILD_VERSION,
         name="test",
         model=f"{model.__module__}:{model.__name__}",
         stage_count=stage_count,

@@ -11,7 +11,7 @@ import torch
 from torch import nn
 
 from livestage.compute.model import PipelineModel, split_sequential
-from livestage.protocol.job import COMPUTE_VERSION, JobConfig
+from livestage.protocol.job import BUILD_VERSION, COMPUTE_VERSION, JobConfig
 
 WIDTH = 12
 
@@ -60,6 +60,7 @@ def create_job(
 ):
     return JobConfig(
         compute_version=COMPUTE_VERSION,
+        build_version=BUILD_VERSION,
         name="test",
         model=f"{__name__}:{model}",
         stage_count=stage_count,

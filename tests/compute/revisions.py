@@ -15,7 +15,7 @@ from tests.compute.settings_models import Configured
 
 def create_configured_job(model=Configured, stage_count=2, is_legacy=False, **options):
     job = create_job(model, stage_count, microbatch_count=1, **options)
-    return replace(job, compute_version=UNSET if is_legacy else COMPUTE_VERSION)
+    return replace(job, compute_version=UNSET, build_version=UNSET) if is_legacy else job
 
 
 def update_pipeline(pipeline, number=1, legacy_revision=UNSET, **options):

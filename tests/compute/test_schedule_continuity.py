@@ -9,7 +9,6 @@ import torch
 from torch.optim import lr_scheduler
 
 from livestage.compute.state.attribute_values import MAX_ATTRIBUTE_CHARACTERS
-from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import LegacyRevision
 from tests.compute.pipeline import LocalPipeline
 from tests.compute.revisions import create_configured_job, update_pipeline
@@ -162,7 +161,6 @@ def test_optimizer_need_not_initialize_its_base_class(tmp_path, is_legacy):
     assert_revisions_change_no_bit(tmp_path, optimizer="wrapper", is_legacy=is_legacy)
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="the image cannot store a named tuple")
 def test_upgrade_continues_an_optimizer_with_a_named_tuple(tmp_path):
     assert_revisions_change_no_bit(tmp_path, optimizer="named_tuple", is_legacy=True)
 

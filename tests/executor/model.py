@@ -13,7 +13,7 @@ from torch import nn
 
 from livestage.compute.model import PipelineModel, split_sequential
 from livestage.protocol.errors import check_invariant
-from livestage.protocol.job import COMPUTE_VERSION, JobConfig
+from livestage.protocol.job import BUILD_VERSION, COMPUTE_VERSION, JobConfig
 
 WIDTH = 512
 
@@ -104,6 +104,7 @@ def create_job(optimizer="adamw", **fields):
         stage_count=2,
         holders_per_stage=2,
         compute_version=COMPUTE_VERSION,
+        build_version=BUILD_VERSION,
         options=options,
         **fields,
     )

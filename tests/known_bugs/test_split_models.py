@@ -63,9 +63,7 @@ def create_case(name, reason, *values, raises=AssertionError):
             "a hook's value is lost in a branch that the example batch misses",
             create_job(module_class="HookedFeatures", threshold=5.0),
         ),
-        create_case(
-            "drawn_constant", "each stage draws its own constant", create_job(module_class="DrawnScale")
-        ),
+        pytest.param(create_job(module_class="DrawnScale"), id="drawn_constant"),
         create_case(
             "late_hook",
             "a later stage's hook gets a part of the gradient",
@@ -109,11 +107,7 @@ def test_model_trains_as_unsplit_or_is_refused(tmp_path, job):
     [
         pytest.param(create_job(), id="control"),
         pytest.param(create_job(models.Pruning, optimizer="adamw"), id="pruning_scheduler"),
-        create_case(
-            "seeded_constant",
-            "randn ignores the constructor's seed",
-            create_job(module_class="SeededConstant"),
-        ),
+        pytest.param(create_job(module_class="SeededConstant"), id="seeded_constant"),
         create_case(
             "module_method",
             "create_optimizer sees a plain Module",
@@ -204,8 +198,8 @@ def test_update_refuses_what_check_refuses():
     ("module_class", "are_equal"),
     [
         pytest.param("Pair", False, id="control"),
-        create_case("manual_seed", "other stages' layers draw nothing", "Seeded", False),
-        create_case("deepcopy", "each stage builds with its own seed", "Copied", True),
+        pytest.param("Seeded", False, id="manual_seed"),
+        pytest.param("Copied", True, id="deepcopy"),
     ],
 )
 def test_initial_weights_relate_as_unsplit(tmp_path, module_class, are_equal):
@@ -327,7 +321,6 @@ class ProjectingForecaster(WindowModel, ModuleModel):
         return nn.Sequential(DrawnProjection(), nn.Linear(24, 4))
 
 
-@mark_bug("forecast draws another constant than the stage did")
 def test_forecast_has_the_drawn_constant_of_a_module_model(tmp_path):
     save_config(job_path := tmp_path / "job.toml", job := create_job(ProjectingForecaster, split_point="1"))
     pipeline, windows = start_pipeline(job), np.random.default_rng(0).normal(size=(32, 28))

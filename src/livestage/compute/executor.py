@@ -13,7 +13,6 @@ from torch import nn
 from livestage.compute.guards.generators import (
     get_python_generator_states,
     seed_generators,
-    set_python_generator_states,
 )
 from livestage.compute.guards.global_flags import read_flags, use_flags
 from livestage.compute.guards.host_inputs import HostInputs, RecordedInputs, SubstitutedInputs
@@ -27,9 +26,9 @@ from livestage.compute.guards.torchscript import disable_script_optimization
 from livestage.compute.guards.uninitialized import UninitializedTensors, zero_new_arrays
 from livestage.compute.model import (
     PipelineModel,
-    generator_states_after_import,
-    isolate_from_host,
+    build_seeded_stage,
     load_model,
+    seed_build,
 )
 from livestage.compute.numerics import activate_profile, get_core_count
 from livestage.compute.partition.stage import ModuleStage
@@ -136,18 +135,15 @@ class TorchStageExecutor:
             self.built.state.attributes.graph.restore_initial()
         with (
             MODEL_CODE_LOCK,
-            seed_generators(seed),
-            isolate_from_host(config.model, seed),
             use_flags(read_flags()),
             disable_script_optimization() if config.has_compute_fixes else contextlib.nullcontext(),
+            seed_build(config, seed, self._uses_import_seeds),
         ):
-            if self._uses_import_seeds:
-                set_python_generator_states(generator_states_after_import[config.model.partition(":")[0]])
-            load_model(config)  # A constructor that seeds NumPy or `random` determines what the build draws.
-            torch.default_generator.manual_seed(seed)
             generator_states = get_python_generator_states()
             with _zero_allocations(config) as uninitialized:
-                module = self._model.build_stage(self._stage, config.stage_count)
+                module = build_seeded_stage(
+                    self._model, config, self._stage, derive_seed(config, Phase.BUILD)
+                )
             self._has_build_draws = generator_states != get_python_generator_states()
             if not isinstance(module, nn.Module):
                 raise InvalidInputError(f"build_stage returned {module!r}; expected an nn.Module")

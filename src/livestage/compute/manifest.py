@@ -22,6 +22,7 @@ from livestage.compute.sources import (
     find_libraries,
 )
 from livestage.compute.sources import compute_code_digest as compute_code_digest
+from livestage.compute.state.initial_weights import resolve_build_version
 from livestage.compute.step.losses import UnsplittableError
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.job import COMPUTE_VERSION, JobConfig, JobManifest
@@ -43,6 +44,10 @@ def build_manifest(config: JobConfig, on_stage: Callable[[int], None] | None = N
     result microbatches would falsify gets one microbatch. Holds one stage in memory at a time, and calls
     `on_stage` once for each.
     """
+    return _build_tested_manifest(resolve_build_version(config, config.initial_snapshot), on_stage)
+
+
+def _build_tested_manifest(config: JobConfig, on_stage: Callable[[int], None] | None) -> JobManifest:
     activate_profile(get_core_count())
     snapshot_checksum: bytes | msgspec.UnsetType = msgspec.UNSET
     if config.initial_snapshot is not None:
@@ -103,11 +108,13 @@ def build_revised_manifest(
         for key in (*FIXED_JOB_KEYS, "training_mode", "fused_recurrence")
         if getattr(config, key) is msgspec.UNSET
     ]
-    config = replace(config, **{key: getattr(old, key) for key in (*inherited, "initial_snapshot")})
+    config = replace(
+        config, **{key: getattr(old, key) for key in (*inherited, "initial_snapshot", "build_version")}
+    )
     config = replace(config, compute_version=COMPUTE_VERSION)
     check_fixed_values(old, config, FIXED_JOB_KEYS)
     trial_config = replace(config, initial_snapshot=None, training_mode=config.training_mode is True)
-    manifest = build_manifest(trial_config, on_stage)
+    manifest = _build_tested_manifest(trial_config, on_stage)
     has_same_code = (config.model, manifest.fingerprint) == (old.model, current.fingerprint)
     return replace(
         manifest,

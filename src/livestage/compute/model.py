@@ -8,6 +8,7 @@ import importlib
 import inspect
 from collections import OrderedDict
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextvars import ContextVar
 from typing import TYPE_CHECKING, Any, ClassVar
 
 import numpy.typing as npt
@@ -15,7 +16,11 @@ import torch
 from torch import nn
 
 from livestage.compute.columns import convert_column
-from livestage.compute.guards.generators import get_python_generator_states
+from livestage.compute.guards.generators import (
+    get_python_generator_states,
+    seed_generators,
+    set_python_generator_states,
+)
 from livestage.compute.guards.global_flags import lock_profile
 from livestage.compute.guards.host_inputs import LoadingInputs
 from livestage.compute.guards.interception import rebind_imported_functions
@@ -37,6 +42,8 @@ Scalar = float | torch.Tensor
 Metrics = Mapping[str, Scalar | tuple[Scalar, Scalar]]
 LayerFactory = Callable[[], nn.Module]
 Layers = nn.Sequential | Sequence[LayerFactory] | Mapping[str, LayerFactory]
+
+_build_seed: ContextVar[int | None] = ContextVar("build_seed", default=None)
 
 
 class PipelineModel(abc.ABC):
@@ -130,7 +137,7 @@ class ModuleModel(PipelineModel):
             raise InvalidInputError(
                 f"stage_layers has {len(layers)} stages, but stage_count is {stage_count}"
             )
-        return build_module_stage(self._build_untied_module, self._job_config.seed, layers, stage)
+        return build_module_stage(self._build_untied_module, self._job_config, layers, stage)
 
 
 class StageSequential(nn.Sequential):
@@ -173,6 +180,10 @@ def split_sequential(
             f"boundaries is {list(boundaries)}; expected {stage_count - 1} increasing indices "
             f"between 1 and {layer_count - 1}"
         )
+    if _build_seed.get() not in (None, torch.initial_seed()):  # Model code has seeded all stages alike.
+        for _, layer in named_layers[: starts[stage]]:
+            if not isinstance(layer, nn.Module):
+                layer()
     selected = named_layers[starts[stage] : starts[stage + 1]]
     modules = OrderedDict(
         (name, layer if isinstance(layer, nn.Module) else layer()) for name, layer in selected
@@ -190,6 +201,31 @@ def split_sequential(
     )
     tie_parameters(module, stage, uses)
     return module
+
+
+def build_seeded_stage(model: PipelineModel, config: JobConfig, stage: int, first_seed: int) -> nn.Module:
+    """Call `build_stage`. The generators must have the stage's seed, and `first_seed` is that of stage 0."""
+    token = _build_seed.set(torch.initial_seed() if config.has_build_fixes else None)
+    try:
+        module = model.build_stage(stage, config.stage_count)
+    finally:
+        _build_seed.reset(token)
+    is_whole_build = isinstance(module, StageSequential) and not module.unpacks_tuples
+    if is_whole_build and config.has_build_fixes and config.stage_count > 1:
+        del module  # Every stage builds the whole `nn.Sequential`, and all must get the same one.
+        with seed_build(config, first_seed):
+            return model.build_stage(stage, config.stage_count)
+    return module
+
+
+@contextlib.contextmanager
+def seed_build(config: JobConfig, seed: int, uses_import_seeds: bool = False) -> Iterator[None]:
+    with seed_generators(seed), isolate_from_host(config.model, seed):
+        if uses_import_seeds:
+            set_python_generator_states(generator_states_after_import[config.model.partition(":")[0]])
+        load_model(config)  # A constructor that seeds NumPy or `random` determines what the build draws.
+        torch.default_generator.manual_seed(seed)
+        yield
 
 
 def _check_no_shared_buffers(named_layers: list[tuple[str, Any]], modules: Mapping[str, nn.Module]) -> None:

@@ -97,7 +97,9 @@ def export_pretrained(
     """Write what `save_pretrained` does. `export_weights` writes a snapshot, and returns its step."""
     config, root, prefix = manifest.config, None, ""
     if isinstance(model := load_model(config), ModuleModel):
-        module = build_partial_module(model._build_untied_module, config.seed, lambda name: False)
+        module = build_partial_module(
+            model._build_untied_module, config.seed, lambda name: False, config.has_build_fixes
+        )
         root, prefix = _find_pretrained_module(module)
     if root is None:
         raise InvalidInputError(

@@ -13,6 +13,7 @@ MAX_SHARD_COUNT = 16
 MAX_HOLDER_COUNT = 3 * MAX_SHARD_COUNT
 MANIFEST_FORMAT_VERSION = 1
 COMPUTE_VERSION: Final = 2
+BUILD_VERSION: Final = 2
 
 MatmulPrecision = Literal["float32", "int8"]
 GradientBits = Literal[32, 8, 4, 2]
@@ -55,6 +56,11 @@ class JobConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 
     Earlier releases wrote none. Their steps keep their bits, including the wrong ones, so that they replay.
     """
+    build_version: Literal[2] | UnsetType = UNSET
+    """The rules by which a build draws random numbers. A new job gets it, and no revision changes it.
+
+    A job that an earlier release started has none, nor do its successors, so they keep their constants.
+    """
     holders_per_stage: Annotated[int, Meta(ge=2, le=MAX_HOLDER_COUNT)] = 5
     max_lag_steps: Annotated[int, Meta(ge=1, le=64)] = 4
     max_gradient_norm: Annotated[float, Meta(gt=0)] | None = None
@@ -92,6 +98,10 @@ class JobConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     @property
     def has_compute_fixes(self) -> bool:
         return self.compute_version is not UNSET
+
+    @property
+    def has_build_fixes(self) -> bool:
+        return self.build_version is not UNSET
 
     @property
     def leading_holder_count(self) -> int:

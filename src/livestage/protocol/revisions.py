@@ -25,6 +25,7 @@ _FIXED_MANIFEST_FIELDS = (
 FIXED_JOB_KEYS = (
     "stage_count",
     "seed",
+    "build_version",
     "initial_snapshot",
     "split_points",
     "stage_layers",

@@ -26,6 +26,7 @@ from livestage.protocol.errors import CorruptDataError, InvalidInputError, check
 from livestage.protocol.state import StateDescriptor, StateImage, choose_chunk_size, describe_state
 from livestage.storage.files import TEMPORARY_SUFFIX, LocalFileSystem, allocate_buffer, publish_file
 from livestage.storage.state_layout import (
+    BUILD_VERSION_KEY,
     DTYPE_SIZES,
     StateLayout,
     StateTrailer,
@@ -79,6 +80,8 @@ def plan_snapshot(
 ) -> tuple[bytes, list[tuple[int, slice]]]:
     """Return the start of the file, and each following tensor as its stage and its range in that image."""
     metadata = {"format": "pt", "step": str(step), _VERSION_KEY: str(SNAPSHOT_FORMAT_VERSION)}
+    if trailers and (build_version := trailers[0].find_build_version()):
+        metadata[BUILD_VERSION_KEY] = build_version
     if full_state:
         stages = [
             _StageMetadata(trailer.layout.entries, trailer.values, digest.hex())
@@ -161,6 +164,8 @@ class SnapshotReader:
                     metadata: dict[str, str] = validated.metadata() or {}
             self.step = int(metadata["step"]) if _VERSION_KEY in metadata else None
             """`None` for a file that another program wrote."""
+            self.has_legacy_build = self.step is not None and BUILD_VERSION_KEY not in metadata
+            """Whether it is an export of a job without `build_version`."""
             version = metadata.get(_VERSION_KEY, str(SNAPSHOT_FORMAT_VERSION))
             if version != str(SNAPSHOT_FORMAT_VERSION):
                 raise ValueError(f"format version is {version}, expected {SNAPSHOT_FORMAT_VERSION}")

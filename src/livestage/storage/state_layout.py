@@ -10,6 +10,7 @@ trailer. It is padded, so that the image size does not follow the number of digi
 import enum
 import functools
 import math
+import re
 import struct
 from collections.abc import Iterable
 from dataclasses import dataclass
@@ -22,6 +23,8 @@ from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import CorruptDataError
 
 STATE_FORMAT_VERSION = 1
+BUILD_VERSION_KEY = "livestage_build_version"
+"""In an image's values and a snapshot's metadata, if the job has a `build_version`."""
 TENSOR_ALIGNMENT = 64
 DTYPE_SIZES = {
     **dict.fromkeys(["F64", "I64", "U64"], 8),
@@ -95,6 +98,10 @@ class StateTrailer:
     layout: StateLayout
     values: str
     """JSON of the state that is not tensors: parameter groups, the scheduler and changed attributes."""
+
+    def find_build_version(self) -> str | None:
+        match = re.search(rf'\["{BUILD_VERSION_KEY}",(\d+)]', self.values)
+        return None if match is None else match[1]
 
 
 def read_trailer(image: Buffer) -> StateTrailer:

@@ -11,6 +11,7 @@ from torch.overrides import TorchFunctionMode
 from torch.utils.weak import WeakIdKeyDictionary
 
 from livestage.compute.guards.generators import seed_python_generators
+from livestage.compute.partition.draws import UnsplitDraws
 from livestage.protocol.errors import InvalidInputError
 
 _RANDOM_FACTORIES = (torch.rand, torch.randn, torch.randint, torch.randperm)
@@ -30,7 +31,7 @@ def replace_tensor(root: nn.Module, name: str, tensor: torch.Tensor) -> None:
 
 
 class _SharedDraws(TorchFunctionMode):
-    """A random constant, such as a permutation, must be equal in all stages, whatever each initializes."""
+    """Without `build_version`, only the constants from `_RANDOM_FACTORIES` are equal in all stages."""
 
     def __init__(self, seed: int) -> None:
         self._seeds = itertools.count(seed * 1_000_003 % 2**62)
@@ -43,7 +44,11 @@ class _SharedDraws(TorchFunctionMode):
 
 
 def _build_with_meta_parameters(
-    build_module: Callable[[], nn.Module], seed: int, is_omitted: Callable[[int], bool]
+    build_module: Callable[[], nn.Module],
+    seed: int,
+    has_build_fixes: bool,
+    is_omitted: Callable[[int], bool],
+    needs_values: bool = True,
 ) -> tuple[nn.Module, dict[str, int]]:
     """A parameter has no name yet when it is registered, so `is_omitted` gets its registration index.
 
@@ -51,12 +56,15 @@ def _build_with_meta_parameters(
     """
     replacements, indices, counter = WeakIdKeyDictionary(), WeakIdKeyDictionary(), itertools.count()
     meta_storages: Any = WeakIdKeyDictionary()
+    draws = UnsplitDraws(seed)
 
     def create_meta_tensor(tensor: torch.Tensor) -> torch.Tensor:
         """Tensors that share a storage get meta tensors that share one."""
         storage, meta = tensor.untyped_storage(), tensor.detach().to("meta")
         new_storage = meta.new_empty(storage.nbytes(), dtype=torch.uint8).untyped_storage()
         shared = meta_storages.setdefault(storage, new_storage)
+        if needs_values:
+            draws.omitted_storages[shared] = True
         return meta.set_(shared, tensor.storage_offset(), tensor.shape, tensor.stride())
 
     def replace_parameter(module: nn.Module, name: str, parameter: nn.Parameter) -> Any:
@@ -65,12 +73,14 @@ def _build_with_meta_parameters(
             if is_omitted(index := next(counter)):
                 replacements[parameter] = nn.Parameter(create_meta_tensor(parameter), parameter.requires_grad)
                 indices[replacements[parameter]] = index
+        elif parameter.is_meta and not draws.omitted_storages.get(parameter.untyped_storage(), True):
+            del draws.omitted_storages[parameter.untyped_storage()]  # `skip_init` draws nothing.
         return replacements.get(parameter)  # type: ignore[no-untyped-call]
 
     with (
         nn.modules.module.register_module_parameter_registration_hook(replace_parameter),
         seed_python_generators(seed),
-        _SharedDraws(seed),
+        draws.intercept_draws() if has_build_fixes else _SharedDraws(seed),
     ):
         root = build_module()
     if not isinstance(root, nn.Module):
@@ -79,20 +89,25 @@ def _build_with_meta_parameters(
 
 
 def build_partial_module(
-    build_module: Callable[[], nn.Module], seed: int, is_needed: Callable[[str], bool]
+    build_module: Callable[[], nn.Module],
+    seed: int,
+    is_needed: Callable[[str], bool],
+    has_build_fixes: bool = True,
 ) -> nn.Module:
     """Tensors whose names fail `is_needed` may be on the meta device.
 
     If the constructor computes a needed tensor from another parameter, the whole module is built.
     """
     with contextlib.suppress(Exception):  # The last build raises any error that is not due to meta tensors.
-        root, indices = _build_with_meta_parameters(build_module, seed, lambda index: True)
+        root, indices = _build_with_meta_parameters(
+            build_module, seed, has_build_fixes, lambda index: True, needs_values=False
+        )
         omitted = set(indices.values()) - {index for name, index in indices.items() if is_needed(name)}
-        if omitted != set(indices.values()):
-            root = _build_with_meta_parameters(build_module, seed, omitted.__contains__)[0]
+        if has_build_fixes or omitted != set(indices.values()):
+            root = _build_with_meta_parameters(build_module, seed, has_build_fixes, omitted.__contains__)[0]
         if not any(map(is_needed, _list_meta_tensors(root))):
             return root
-    return _build_with_meta_parameters(build_module, seed, lambda index: False)[0]
+    return _build_with_meta_parameters(build_module, seed, has_build_fixes, lambda index: False)[0]
 
 
 def _list_meta_tensors(root: nn.Module) -> list[str]:

@@ -66,7 +66,9 @@ def resolve_stage_layers(config: JobConfig) -> JobConfig:
 
 def _build_without_parameters(model: ModuleModel, config: JobConfig) -> nn.Module:
     with torch.random.fork_rng([]), seed_generators(0), isolate_from_host(config.model, 0):
-        root = build_partial_module(model._build_untied_module, config.seed, lambda name: False)
+        root = build_partial_module(
+            model._build_untied_module, config.seed, lambda name: False, config.has_build_fixes
+        )
         return set_training_mode(root) if config.training_mode is True else root
 
 

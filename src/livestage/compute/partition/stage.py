@@ -11,6 +11,7 @@ from livestage.compute.partition.building import build_partial_module, iterate_t
 from livestage.compute.partition.forward_run import ForwardRun, run_layer
 from livestage.compute.partition.tied_parameters import ParameterUse, tie_parameters
 from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.job import JobConfig
 
 
 def list_prefixes(name: str) -> list[str]:
@@ -112,8 +113,16 @@ class ModuleStage(nn.Module):
 
 
 def build_module_stage(
-    build_module: Callable[[], nn.Module], seed: int, stage_layers: Sequence[Sequence[str]], stage: int
+    build_module: Callable[[], nn.Module],
+    config: JobConfig,
+    stage_layers: Sequence[Sequence[str]],
+    stage: int,
 ) -> ModuleStage:
     stages = _index_layers(stage_layers, stage)
-    root = build_partial_module(build_module, seed, lambda name: _find_stage(stages, name) in (stage, None))
+    root = build_partial_module(
+        build_module,
+        config.seed,
+        lambda name: _find_stage(stages, name) in (stage, None),
+        config.has_build_fixes,
+    )
     return ModuleStage(root, stage_layers, stage)

@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Collection, Mapping
+from pathlib import Path
 
 import torch
 from msgspec.structs import replace
@@ -10,11 +11,21 @@ from torch import nn
 from livestage.compute.pretrained import convert_checkpoint
 from livestage.compute.tensors import TORCH_DTYPES, read_tensor_bytes, view_as_bytes
 from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.job import BUILD_VERSION, JobConfig
 from livestage.storage.snapshots import SnapshotReader
 from livestage.storage.state_layout import TensorEntry
 
 _EXACT_CONVERSIONS = {"F32": ("BF16", "F16"), "F64": ("BF16", "F16", "F32")}
 """The model's dtype, to the stored dtypes whose values it can represent."""
+
+
+def resolve_build_version(config: JobConfig, snapshot: Path | str | None) -> JobConfig:
+    """The weights of an export fit only the random constants with which they were trained."""
+    if snapshot is not None:
+        with SnapshotReader(Path(snapshot)) as reader:
+            if reader.has_legacy_build:
+                return config
+    return replace(config, build_version=BUILD_VERSION)
 
 
 def read_weights(

@@ -14,7 +14,7 @@ from livestage.compute.partition.outline import create_outline, unsplit_builders
 from livestage.compute.partition.stage import ModuleStage
 from livestage.compute.partition.tied_parameters import find_tied_parameters
 from livestage.compute.state.object_graph import ObjectGraph, get_user_package
-from livestage.compute.state.values import ExactValues, are_values_equal
+from livestage.compute.state.values import ExactValues, are_values_equal, encode_values
 from livestage.compute.tensors import get_dtype_name
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig
@@ -157,7 +157,14 @@ class StageOptimizer:
 
     def get_state_values(self) -> dict[str, Any]:
         values = {name: value for name, value in self._list_state() if not torch.is_tensor(value)}
-        return ExactValues(values) if self._config.has_compute_fixes else values
+        if not self._config.has_compute_fixes:
+            return values
+        if not self._config.has_build_fixes:
+            try:
+                encode_values(ExactValues(values))
+            except InvalidInputError:  # Earlier releases stored a container's subclass as its base class.
+                return values
+        return ExactValues(values)
 
     def get_type_names(self) -> list[str]:
         return [type(self.optimizer).__name__, type(self.scheduler).__name__]

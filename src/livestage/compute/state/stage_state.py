@@ -52,7 +52,13 @@ from livestage.protocol.job import JobConfig
 from livestage.protocol.records import LossMode, StepSpec
 from livestage.protocol.state import StateImage
 from livestage.storage.snapshots import SnapshotReader
-from livestage.storage.state_layout import StateLayout, TensorEntry, TensorKind, read_trailer
+from livestage.storage.state_layout import (
+    BUILD_VERSION_KEY,
+    StateLayout,
+    TensorEntry,
+    TensorKind,
+    read_trailer,
+)
 
 MODEL_ROOT = "model"
 """The start of the paths of the objects that the `PipelineModel` refers to."""
@@ -515,6 +521,8 @@ class StageState:
                 sorted(self._unscheduled_keys),
                 self._update_count,
             )
+        if self._config.has_build_fixes:
+            values[BUILD_VERSION_KEY] = self._config.build_version
         if self._revision_number:
             values[_REVISION_KEY] = self._revision_number
         return self._layout.encode_trailer(encode_values(values))
