@@ -44,13 +44,10 @@ def test_partial_build_has_the_values_of_the_whole_build(initializer, seeding):
         module.constant = torch.empty(3).normal_() + torch.rand(3)
         return module
 
-    job = create_job()
-    whole = (
-        build_partial_module(build_module, job, lambda name: True) if seeding == "none" else build_module()
-    )
+    whole = build_partial_module(build_module, 0, lambda name: True) if seeding == "none" else build_module()
     assert not torch.equal(whole[0].weight, whole[1].weight)
     for stage in range(3):
-        part = build_partial_module(build_module, job, {f"{stage}.weight", f"{stage}.bias"}.__contains__)
+        part = build_partial_module(build_module, 0, {f"{stage}.weight", f"{stage}.bias"}.__contains__)
         assert [layer.weight.is_meta for layer in part] == [index != stage for index in range(3)]
         assert torch.equal(part[stage].weight, whole[stage].weight)
         assert torch.equal(part.constant, whole.constant)

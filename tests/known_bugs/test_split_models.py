@@ -45,11 +45,7 @@ def create_case(name, reason, *values, raises=AssertionError):
     "job",
     [
         pytest.param(create_job(), id="control"),
-        create_case(
-            "frozen_stage",
-            "a stage that starts frozen has no optimizer",
-            create_job(module_class="FrozenStart"),
-        ),
+        pytest.param(create_job(module_class="FrozenStart"), id="frozen_stage"),
         create_case(
             "stage_layers",
             "stage_layers skips the comparison with the unsplit module",
@@ -108,22 +104,14 @@ def test_model_trains_as_unsplit_or_is_refused(tmp_path, job):
         pytest.param(create_job(), id="control"),
         pytest.param(create_job(models.Pruning, optimizer="adamw"), id="pruning_scheduler"),
         pytest.param(create_job(module_class="SeededConstant"), id="seeded_constant"),
-        create_case(
-            "module_method",
-            "create_optimizer sees a plain Module",
-            create_job(models.UndecayedGroup, module_class="DeclaredExclusions"),
+        pytest.param(
+            create_job(models.UndecayedGroup, module_class="DeclaredExclusions"), id="module_method"
         ),
-        create_case(
-            "hook_edits_copy",
-            "an optimizer hook edits a copy of the module",
-            create_job(models.AnnealingHook, module_class="WithFirst", layer="Gate"),
+        pytest.param(
+            create_job(models.AnnealingHook, module_class="WithFirst", layer="Gate"), id="hook_edits_copy"
         ),
-        create_case("hook_twice", "create_optimizer runs twice", create_job(models.GradientHooks)),
-        create_case(
-            "tied_name",
-            "a tied parameter has another name",
-            create_job(models.RateByName, module_class="ReversedTie"),
-        ),
+        pytest.param(create_job(models.GradientHooks), id="hook_twice"),
+        pytest.param(create_job(models.RateByName, module_class="ReversedTie"), id="tied_name"),
         create_case(
             "reassigned_buffer",
             "an assignment overwrites the old tensor",

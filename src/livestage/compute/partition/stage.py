@@ -1,7 +1,8 @@
 """One stage of an unmodified module."""
 
+import contextlib
 import functools
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any, NoReturn
 
 from torch import nn
@@ -99,17 +100,21 @@ class ModuleStage(nn.Module):
             )
 
     def forward(self, *inputs: Any) -> Any:
-        # Both the executor and the original `forward` may assign other tensors to buffers.
+        with self.share_buffers():
+            return ForwardRun(inputs, self._is_first, self._is_last).run_module(self.get_root())
+
+    @contextlib.contextmanager
+    def share_buffers(self) -> Iterator[None]:
+        """Both the executor and the original module's code may assign other tensors to buffers."""
         for original, source, name in self._outer_buffers:
             if isinstance(source, nn.Module):
                 original._buffers[name] = source._buffers[name]
             elif getattr(original._buffers[name], "shape", None) == source.shape:
                 original._buffers[name] = source  # Every stage keeps a resized cache, to branch alike.
-        output = ForwardRun(inputs, self._is_first, self._is_last).run_module(self.get_root())
+        yield
         for original, source, name in self._outer_buffers:
             if isinstance(source, nn.Module):
                 source._buffers[name] = original._buffers[name]
-        return output
 
 
 def build_module_stage(

@@ -1,6 +1,6 @@
 """A stage's optimizer and scheduler: their step, and their state as tensors and values."""
 
-import itertools
+import contextlib
 from collections.abc import Callable, Mapping
 from typing import Any
 
@@ -9,11 +9,11 @@ from torch import nn
 from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
 from livestage.compute.model import PipelineModel
-from livestage.compute.partition.building import replace_tensor
 from livestage.compute.partition.outline import create_outline, unsplit_builders
 from livestage.compute.partition.stage import ModuleStage
-from livestage.compute.partition.tied_parameters import find_tied_parameters
+from livestage.compute.partition.unsplit_view import UnsplitView
 from livestage.compute.state.object_graph import ObjectGraph, get_user_package
+from livestage.compute.state.optimizer_creation import STAGE_NOTE, OptimizerCreation, remove_meta_parameters
 from livestage.compute.state.values import ExactValues, are_values_equal, encode_values
 from livestage.compute.tensors import get_dtype_name
 from livestage.protocol.errors import InvalidInputError
@@ -22,7 +22,7 @@ from livestage.storage.state_layout import TensorEntry, TensorKind
 
 
 class StageOptimizer:
-    """`optimizer` is `None` for a stage without trainable parameters."""
+    """`optimizer` is `None` only for a stage without trainable parameters."""
 
     def __init__(
         self, model: PipelineModel, module: nn.Module, names: Mapping[nn.Parameter, str], config: JobConfig
@@ -34,13 +34,20 @@ class StageOptimizer:
         build_unsplit = (
             module.get_root if isinstance(module, ModuleStage) else unsplit_builders.pop(module, None)
         )
-        if any(parameter.requires_grad for parameter in names):
-            self.optimizer = self._create_optimizer(model, module, build_unsplit)
-            if not callable(getattr(self.optimizer, "step", None)):
-                raise InvalidInputError(
-                    f"create_optimizer returned {self.optimizer!r}; expected an optimizer"
-                )
-            self.scheduler = model.create_scheduler(self.optimizer)
+        self.starts_frozen = not any(parameter.requires_grad for parameter in names)
+        self._view: UnsplitView | None = None
+        if config.has_compute_fixes and (names or isinstance(module, ModuleStage)):
+            creation = OptimizerCreation(model, module, build_unsplit)
+            try:
+                self._set_optimizer(model, creation.create_optimizer(not config.has_build_fixes))
+            except Exception as error:
+                if not self.starts_frozen or isinstance(error, MemoryError):
+                    raise
+                creation.undo_calls()  # It selects the trainable parameters, so PyTorch omits these too.
+                self.optimizer = None
+            self._view = creation.view
+        elif not self.starts_frozen:
+            self._set_optimizer(model, self._create_optimizer(model, module, build_unsplit))
         for group in self.groups:
             if not all(parameter in names for parameter in group["params"]):
                 raise InvalidInputError(
@@ -57,27 +64,28 @@ class StageOptimizer:
         )
         """Whether the scheduler runs no code of the model, so that its values determine its steps."""
 
+    def _set_optimizer(self, model: PipelineModel, optimizer: torch.optim.Optimizer) -> None:
+        if not callable(getattr(optimizer, "step", None)):
+            raise InvalidInputError(f"create_optimizer returned {optimizer!r}; expected an optimizer")
+        self.optimizer, self.scheduler = optimizer, model.create_scheduler(optimizer)
+
+    def activate_view(self) -> contextlib.AbstractContextManager[None]:
+        """In the block, hooks find the module as `create_optimizer` did."""
+        return contextlib.nullcontext() if self._view is None else self._view.activate_placeholders()
+
     def _create_optimizer(
         self, model: PipelineModel, module: nn.Module, build_unsplit: Callable[[], nn.Module] | None
     ) -> torch.optim.Optimizer:
-        """The stage is tried first, because the groups in released jobs' states were created from it."""
+        """Without `compute_version`."""
         try:
             return model.create_optimizer(module)
         except (AttributeError, LookupError, TypeError, ValueError) as error:
             if build_unsplit is None:
-                error.add_note(
-                    "create_optimizer gets one stage; select groups from module.named_parameters()"
-                )
+                error.add_note(STAGE_NOTE)
                 raise
         outline = create_outline(build_unsplit(), self._names)
-        if self._config.has_compute_fixes:
-            for name, parameter in find_tied_parameters(module).aliases.items():
-                replace_tensor(outline, name, parameter)
         optimizer = model.create_optimizer(outline)
-        for group in getattr(optimizer, "param_groups", ()):
-            are_own = [not parameter.is_meta for parameter in group["params"]]
-            for key in group.keys() & {"params", "param_names"}:
-                group[key][:] = list(itertools.compress(group[key], are_own))
+        remove_meta_parameters(optimizer)
         return optimizer
 
     @property
@@ -109,10 +117,16 @@ class StageOptimizer:
         """Scale the change of the weights, which works however the optimizer chooses its rate."""
         parameters = [parameter for parameter in self._names if parameter.requires_grad and scale != 1]
         previous = [parameter.detach().clone() for parameter in parameters]
-        if self.optimizer is not None:
-            self.optimizer.step()
+        if self.optimizer is not None and not self._is_idle():
+            with self.activate_view():
+                self.optimizer.step()
         for parameter, weights in zip(parameters, previous, strict=True):
             parameter.detach().sub_(weights).mul_(scale).add_(weights)
+
+    def _is_idle(self) -> bool:
+        """A `step` may need at least one gradient. A hook may unfreeze the stage."""
+        hooks = (getattr(self.optimizer, f"_optimizer_step_{kind}_hooks", None) for kind in ("pre", "post"))
+        return self.starts_frozen and not any(hooks) and all(item.grad is None for item in self._names)
 
     def advance_scheduler(self, loss: float) -> None:
         if isinstance(self.scheduler, ReduceLROnPlateau):

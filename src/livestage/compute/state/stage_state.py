@@ -7,6 +7,7 @@ from collections.abc import Callable, Mapping
 from typing import Any
 
 import torch
+from msgspec.structs import replace
 from torch import nn
 
 from livestage.compute.guards.global_variables import GlobalVariables
@@ -22,7 +23,7 @@ from livestage.compute.state.adam import (
     is_plain_step,
 )
 from livestage.compute.state.attributes import AttributeState, StoredAttributes
-from livestage.compute.state.baseline import InitialValues
+from livestage.compute.state.baseline import Baseline, InitialValues
 from livestage.compute.state.conversion import (
     check_entries,
     convert_image,
@@ -156,6 +157,7 @@ class StageState:
         self._early_update: ImageUpdate | None = None
         if (
             (optimizer := self.optimizer.optimizer) is not None
+            and not self.optimizer.starts_frozen
             and is_blockwise_adam(optimizer)
             and self._is_plain_step()
             and not (config.has_compute_fixes and can_schedule_see_update(self.optimizer.scheduler))
@@ -258,6 +260,8 @@ class StageState:
         """Load the image of another revision or job. It stays the current version until the next update."""
         trailer = read_trailer(image.data)
         values, stored = decode_values(trailer.values), trailer.layout.entries
+        if values["types"][0] == "NoneType" and self.optimizer.optimizer is not None:
+            self._add_optimizer_values(values)
         self.optimizer.check_optimizer_class(values)
         names = self.module_state.parameter_names
         own_names = set(names.values())
@@ -292,6 +296,15 @@ class StageState:
         self._unscheduled_keys = self.merge.apply_differences(differences, values, self._update_count)
         self._set_version(buffer, image, self.attributes.capture())
         self._has_assumed_update_count = count is None
+
+    def _add_optimizer_values(self, values: dict[str, Any]) -> None:
+        """A frozen stage that had no optimizer starts one, at the position of the job's step."""
+        values.update(decode_values(settings := self.initial.create_baseline().settings))
+        values["types"] = [self.optimizer.get_type_names()[0], "NoneType"]
+        values["scheduler"] = None
+        values.pop(UPDATE_COUNT_KEY, None)
+        if BASELINE_KEY in values:
+            values[BASELINE_KEY] = replace(Baseline.decode(values[BASELINE_KEY]), settings=settings).encode()
 
     def initialize_successor(self, image: StateImage, step: int) -> None:
         """Make version 0 from a full-state export of `step`, in a job with `compute_version`."""
@@ -444,7 +457,9 @@ class StageState:
                 self._unscheduled_keys |= find_unscheduled_keys(
                     decode_values(self._version_settings), settings
                 )
-        self.optimizer.advance_scheduler(loss)
+        if self.optimizer.scheduler is not None:
+            with self.optimizer.activate_view():
+                self.optimizer.advance_scheduler(loss)
 
     def _check_none_unfrozen(self, adam: BlockwiseAdam) -> None:
         for group in self.optimizer.groups:

@@ -1,0 +1,98 @@
+"""The user's own module, as `create_optimizer` and the optimizer's hooks see it in one stage."""
+
+import contextlib
+import functools
+from collections.abc import Iterator
+from typing import Any
+
+import torch
+from torch import nn
+
+from livestage.compute.partition.stage import ModuleStage
+from livestage.compute.partition.tied_parameters import find_tied_parameters
+
+_LISTING_METHODS = ("named_parameters", "named_buffers", "named_modules", "named_children")
+
+
+class UnsplitView:
+    """While it is active, the other stages' tensors in `root` are on the meta device."""
+
+    def __init__(self, stage: nn.Module, root: nn.Module, lists_other_stages: bool) -> None:
+        """Without `lists_other_stages`, `root.parameters()`, `root.modules()` and the like omit those."""
+        self.root, self._stage = root, stage
+        self._members: dict[tuple[nn.Module, str | None, str], object] = {}
+        """By the module, the name of its dict or `None` for `vars`, and the key."""
+        own_ids = set(map(id, (*stage.parameters(), *stage.buffers())))
+        placeholders: dict[int, torch.Tensor] = {}
+        aliases = {
+            (root.get_submodule(name.rpartition(".")[0]), name.rpartition(".")[2]): parameter
+            for name, parameter in find_tied_parameters(stage).aliases.items()
+        }
+        for owner in root.modules():
+            # A tied parameter that an earlier stage stores is a plain attribute.
+            tied = {name: item for name, item in vars(owner).items() if type(item) is nn.Parameter}
+            for kind, tensors in (
+                ("_parameters", owner._parameters | tied),
+                ("_buffers", owner._buffers),
+                (None, tied),
+            ):
+                for name, tensor in tensors.items():
+                    if tensor is not None and id(tensor) not in own_ids:
+                        placeholder = _create_placeholder(tensor, is_parameter=kind != "_buffers")
+                        placeholder = placeholders.setdefault(id(tensor), placeholder)
+                        self._members[owner, kind, name] = aliases.get((owner, name), placeholder)
+        if not lists_other_stages:
+            self._omit_other_stages(frozenset(own_ids | set(map(id, stage.modules()))))
+
+    def _omit_other_stages(self, own_ids: frozenset[int]) -> None:
+        with self.activate_placeholders():
+            omitted_names = frozenset(
+                name
+                for name, module in self.root.named_modules(remove_duplicate=False)
+                if name
+                and (tensors := [*module.parameters(), *module.buffers()])
+                and own_ids.isdisjoint(map(id, (*tensors, *module.modules())))
+            )
+        for name in _LISTING_METHODS:
+            self._members[self.root, None, name] = functools.partial(
+                _list_own_members, self.root, name, omitted_names
+            )
+        self._members[self.root, None, "state_dict"] = functools.partial(_get_own_state_dict, self.root)
+
+    @contextlib.contextmanager
+    def activate_placeholders(self) -> Iterator[None]:
+        with contextlib.ExitStack() as stack:
+            if isinstance(self._stage, ModuleStage):
+                stack.enter_context(self._stage.share_buffers())
+            for (owner, kind, name), value in self._members.items():
+                members = vars(owner) if kind is None else vars(owner)[kind]
+                if name in members:
+                    stack.callback(members.__setitem__, name, members[name])
+                else:
+                    stack.callback(members.pop, name, None)
+                members[name] = value
+            yield
+
+
+def _create_placeholder(tensor: torch.Tensor, is_parameter: bool) -> torch.Tensor:
+    data = torch.empty(tensor.shape, dtype=tensor.dtype, device="meta")
+    return nn.Parameter(data, tensor.requires_grad) if is_parameter else data
+
+
+def _is_placeholder(value: object) -> bool:
+    return isinstance(value, torch.Tensor) and value.is_meta
+
+
+def _list_own_members(
+    root: nn.Module, method_name: str, omitted_names: frozenset[str], /, *arguments: Any, **options: Any
+) -> Iterator[tuple[str, Any]]:
+    members = getattr(type(root), method_name)(root, *arguments, **options)
+    return ((name, item) for name, item in members if name not in omitted_names and not _is_placeholder(item))
+
+
+def _get_own_state_dict(root: nn.Module, /, **options: Any) -> dict[str, Any]:
+    return {
+        name: item
+        for name, item in type(root).state_dict(root, **options).items()
+        if not _is_placeholder(item)
+    }
