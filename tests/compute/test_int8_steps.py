@@ -5,6 +5,7 @@ from contextvars import ContextVar
 
 import pytest
 import torch
+from msgspec import UNSET
 from msgspec.structs import replace
 from torch import nn
 from torch.utils.checkpoint import checkpoint
@@ -58,7 +59,9 @@ def create_pipeline(kind="plain", optimizer="adamw", precision="int8"):
     job = create_job(
         stage_count=2, microbatch_count=1 if kind == "written" else 3, kind=kind, optimizer=optimizer
     )
-    return LocalPipeline(replace(job, model=f"{__name__}:WideRegressor", matmul_precision=precision))
+    return LocalPipeline(
+        replace(job, model=f"{__name__}:WideRegressor", matmul_precision=precision, build_version=UNSET)
+    )
 
 
 def load_version(pipeline, source):

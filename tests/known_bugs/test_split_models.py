@@ -112,12 +112,10 @@ def test_model_trains_as_unsplit_or_is_refused(tmp_path, job):
         ),
         pytest.param(create_job(models.GradientHooks), id="hook_twice"),
         pytest.param(create_job(models.RateByName, module_class="ReversedTie"), id="tied_name"),
-        create_case(
-            "reassigned_buffer",
-            "an assignment overwrites the old tensor",
-            create_job(module_class="WithFirst", layer="ReassignedFrequency"),
+        pytest.param(
+            create_job(module_class="WithFirst", layer="ReassignedFrequency"), id="reassigned_buffer"
         ),
-        create_case("aliased_list", "two references to a list get copies", create_job(models.AliasedHistory)),
+        pytest.param(create_job(models.AliasedHistory), id="aliased_list"),
         create_case(
             "train_override", "train() is not called", create_job(module_class="FrozenNormalization")
         ),
@@ -198,18 +196,10 @@ def test_initial_weights_relate_as_unsplit(tmp_path, module_class, are_equal):
 @pytest.mark.parametrize(
     ("job", "name"),
     [
-        create_case(
-            "assigned_buffer",
-            "a buffer that was None is an attribute",
-            create_job(module_class="WithFirst", layer="LazyMean"),
-            "first.mean",
+        pytest.param(
+            create_job(module_class="WithFirst", layer="LazyMean"), "first.mean", id="assigned_buffer"
         ),
-        create_case(
-            "extra_state",
-            "the root's state_dict is ignored",
-            create_job(module_class="ExtraState"),
-            "_extra_state",
-        ),
+        pytest.param(create_job(module_class="ExtraState"), "_extra_state", id="extra_state"),
     ],
 )
 def test_export_has_every_key_or_the_model_is_refused(tmp_path, job, name):
@@ -218,7 +208,6 @@ def test_export_has_every_key_or_the_model_is_refused(tmp_path, job, name):
         assert name in pipeline.load_weights(tmp_path)
 
 
-@mark_bug("a buffer that was None is not checked for NaN")
 def test_non_finite_assigned_buffer_skips_its_step():
     pipeline, batch = start_pipeline(create_job(module_class="WithFirst", layer="LazyMean")), create_batch(0)
     batch["features"][0, 0, 0] = math.nan

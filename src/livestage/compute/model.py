@@ -21,7 +21,7 @@ from livestage.compute.guards.generators import (
     seed_generators,
     set_python_generator_states,
 )
-from livestage.compute.guards.global_flags import lock_profile
+from livestage.compute.guards.global_flags import lock_profile, read_flags, write_flags
 from livestage.compute.guards.host_inputs import LoadingInputs
 from livestage.compute.guards.interception import rebind_imported_functions
 from livestage.compute.partition.outline import unsplit_builders
@@ -100,7 +100,7 @@ class PipelineModel(abc.ABC):
         return {}
 
     def create_optimizer(self, module: nn.Module) -> torch.optim.Optimizer:
-        """Return the optimizer of one stage. Not called for a stage without trainable parameters."""
+        """Return the optimizer of one stage. A stage without trainable parameters has none if this raises."""
         return torch.optim.AdamW(module.parameters(), lr=1e-3)
 
     def create_scheduler(
@@ -205,6 +205,7 @@ def split_sequential(
 
 def build_seeded_stage(model: PipelineModel, config: JobConfig, stage: int, first_seed: int) -> nn.Module:
     """Call `build_stage`. The generators must have the stage's seed, and `first_seed` is that of stage 0."""
+    flags = read_flags()
     token = _build_seed.set(torch.initial_seed() if config.has_build_fixes else None)
     try:
         module = model.build_stage(stage, config.stage_count)
@@ -213,6 +214,7 @@ def build_seeded_stage(model: PipelineModel, config: JobConfig, stage: int, firs
     is_whole_build = isinstance(module, StageSequential) and not module.unpacks_tuples
     if is_whole_build and config.has_build_fixes and config.stage_count > 1:
         del module  # Every stage builds the whole `nn.Sequential`, and all must get the same one.
+        write_flags(flags)
         with seed_build(config, first_seed):
             return model.build_stage(stage, config.stage_count)
     return module

@@ -42,6 +42,7 @@ MAX_HEADER_BYTES = 100_000_000
 """The limit of the safetensors library."""
 _VERSION_KEY = "livestage_format_version"
 _STAGES_KEY = "livestage_stages"
+_ASSIGNED_KEY = "livestage_assigned_buffers"
 _LENGTH_SIZE = 8
 _CHECKSUM_BLOCK_BYTES = 1 << 20
 
@@ -95,6 +96,17 @@ def plan_snapshot(
         if full_state or entry.kind is TensorKind.WEIGHT
         for name in _get_tensor_names(entry)
     ]
+    # Every stage runs a module's code outside its layers, but only the last runs all of it.
+    assigned = {
+        name: (stage, entry, name)
+        for stage, trailer in enumerate(trailers)
+        for entry in trailer.layout.entries
+        if entry.kind is TensorKind.ATTRIBUTE
+        for name in entry.aliases
+    }
+    if assigned:
+        metadata[_ASSIGNED_KEY] = msgspec.json.encode(list(assigned)).decode()
+        tensors += assigned.values()
     # Descending element size aligns every tensor, because safetensors allows no padding.
     tensors.sort(key=lambda tensor: -DTYPE_SIZES[tensor[1].dtype])
     header: dict[str, Any] = {"__metadata__": metadata}
@@ -169,6 +181,8 @@ class SnapshotReader:
             version = metadata.get(_VERSION_KEY, str(SNAPSHOT_FORMAT_VERSION))
             if version != str(SNAPSHOT_FORMAT_VERSION):
                 raise ValueError(f"format version is {version}, expected {SNAPSHOT_FORMAT_VERSION}")
+            self.assigned_names = msgspec.json.decode(metadata.get(_ASSIGNED_KEY, "[]"), type=list[str])
+            """The keys of the buffers that steps have created."""
             self._stages_text = metadata.get(_STAGES_KEY, "[]")
             self._stages = msgspec.json.decode(self._stages_text, type=list[_StageMetadata])
             self._files = [file_path.open("rb") for file_path in self.paths]
@@ -218,8 +232,9 @@ class SnapshotReader:
         return list(self._tensors)
 
     def list_weight_names(self) -> list[str]:
-        """Return the keys of the stored `state_dict`."""
-        return [name for name in self._tensors if not (self.is_full_state and name.startswith("livestage/"))]
+        """Return the keys of the stored `state_dict` that a newly built model has."""
+        names = (name for name in self._tensors if name not in self.assigned_names)
+        return [name for name in names if not (self.is_full_state and name.startswith("livestage/"))]
 
     def get_state_digests(self) -> list[bytes]:
         """Return the state digest that the metadata records for each stage. `read_image` checks it."""

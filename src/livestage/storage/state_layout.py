@@ -49,7 +49,10 @@ class TensorKind(enum.Enum):
     OPTIMIZER = "optimizer"
     """Named `key/parameter`, such as `exp_avg/0.weight`."""
     ATTRIBUTE = "attribute"
-    """The bytes of an array in a plain attribute. Its name is the index by which the values refer to it."""
+    """The bytes of an array in a plain attribute. Its name is the index by which the values refer to it.
+
+    With an alias, it is instead an export's copy of a `state_dict` buffer that a step has created.
+    """
 
 
 class TensorEntry(Struct, frozen=True, array_like=True):

@@ -52,7 +52,7 @@ def read_flags() -> Flags:
     return tuple(map(operator.call, _FLAG_GETTERS))
 
 
-def _write_flags(flags: Flags) -> Flags:
+def write_flags(flags: Flags) -> Flags:
     """Return the previous values."""
     previous = read_flags()
     if previous != flags:
@@ -65,11 +65,11 @@ def _write_flags(flags: Flags) -> Flags:
 @contextlib.contextmanager
 def use_flags(flags: Flags) -> Iterator[None]:
     """Run the block with `flags`, and then restore the process's own."""
-    previous = _write_flags(flags)
+    previous = write_flags(flags)
     try:
         yield
     finally:
-        _write_flags(previous)
+        write_flags(previous)
 
 
 @contextlib.contextmanager
@@ -87,12 +87,12 @@ def lock_profile() -> Iterator[None]:
 def refuse_flag_changes(flags: Flags) -> Iterator[None]:
     """Like `use_flags` and `lock_profile` together, but the block must also end with `flags`."""
     _intercept_setters()
-    previous, token = _write_flags(flags), _scope.set("step")
+    previous, token = write_flags(flags), _scope.set("step")
     try:
         yield
     finally:
         _scope.reset(token)
-        final = _write_flags(previous)
+        final = write_flags(previous)
     for name, expected, value in zip(_ACCESSORS, flags, final, strict=True):
         if value != expected:
             raise InvalidInputError(

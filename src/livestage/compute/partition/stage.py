@@ -130,4 +130,17 @@ def build_module_stage(
         lambda name: _find_stage(stages, name) in (stage, None),
         config.has_build_fixes,
     )
+    if config.has_build_fixes:
+        _check_state_dict(root)
     return ModuleStage(root, stage_layers, stage)
+
+
+def _check_state_dict(root: nn.Module) -> None:
+    """A stage's `state_dict` runs no code of the modules that span stages."""
+    tensor_ids = {id(tensor) for _, tensor in iterate_tensors(root)}
+    for name, value in root.state_dict(keep_vars=True).items():
+        if id(value) not in tensor_ids:
+            raise InvalidInputError(
+                f"state_dict entry {name!r} is not a parameter or buffer, so an export would lack it; "
+                "use buffers for extra state and state_dict hooks"
+            )

@@ -5,8 +5,8 @@ A scalar stands for itself. Any other value is a list that starts with a type ta
 
 import datetime
 from collections import Counter, OrderedDict, deque
-from collections.abc import Sequence
-from typing import Any, NoReturn
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any, NamedTuple, NoReturn
 
 import numpy as np
 import torch
@@ -23,6 +23,7 @@ DISCARDED: Any = object()
 
 _MUTABLE_TYPES = {kind.__name__: kind for kind in (list, set, dict, OrderedDict, Counter)}
 _IMMUTABLE_TYPES = {kind.__name__: kind for kind in (tuple, frozenset, torch.Size)}
+_SHAREABLE_TYPES = frozenset({*_MUTABLE_TYPES.values(), deque, torch.Tensor, np.ndarray})
 
 
 class UnsupportedValueError(Exception):
@@ -52,10 +53,54 @@ def create_growth_error(path: str) -> InvalidInputError:
     )
 
 
+class Identities(NamedTuple):
+    """Which values must be one object after a restore. The keys are results of `id`."""
+
+    paths: Mapping[int, str | None] = {}
+    """These replace the graph's."""
+    labels: Mapping[int, int] = {}
+    """Of the new objects with several references."""
+
+
+def label_shared_objects(
+    values: Iterable[Any], graph: ObjectGraph, paths: Mapping[int, str | None]
+) -> Identities:
+    queue, counts = deque(values), Counter[int]()
+    while queue:
+        kind = type(value := queue.popleft())
+        if kind is tuple:
+            queue.extend(value)
+        elif kind in _SHAREABLE_TYPES and paths.get(id(value), graph.paths.get(id(value))) is None:
+            counts[id(value)] += 1
+            if counts[id(value)] == 1 and kind not in (torch.Tensor, np.ndarray):
+                queue.extend(list_items(value))
+    shared_ids = (key for key, count in counts.items() if count > 1)
+    return Identities(paths, {key: label for label, key in enumerate(shared_ids)})
+
+
+_NO_IDENTITIES = Identities()
+
+
 def encode_attribute(
-    value: Any, graph: ObjectGraph, tensors: list[torch.Tensor], has_canonical_nans: bool = False
+    value: Any,
+    graph: ObjectGraph,
+    tensors: list[torch.Tensor],
+    has_canonical_nans: bool = False,
+    identities: Identities = _NO_IDENTITIES,
 ) -> Any:
     """Return the data of `value`, and append the bytes of its arrays to `tensors`."""
+    data = _encode_content(value, graph, tensors, has_canonical_nans, identities)
+    # Each reference has the whole content, because a revision may keep only some attributes.
+    return ["shared", identities.labels[id(value)], data] if id(value) in identities.labels else data
+
+
+def _encode_content(
+    value: Any,
+    graph: ObjectGraph,
+    tensors: list[torch.Tensor],
+    has_canonical_nans: bool,
+    identities: Identities,
+) -> Any:
     kind: type = type(value)
     if kind in (type(None), bool, int, float, str) or isinstance(value, np.floating | np.integer | np.bool_):
         return value
@@ -65,8 +110,8 @@ def encode_attribute(
         return ["missing" if value is MISSING else "discarded"]
     if kind in (torch.dtype, torch.device):
         return [kind.__name__, str(value).removeprefix("torch.")]
-    if id(value) in graph.paths:
-        return ["object", graph.paths[id(value)]]
+    if (path := identities.paths.get(id(value), graph.paths.get(id(value)))) is not None:
+        return ["object", path]
     if kind is WriteOnlyList:
         return ["write_only", value.path]
     if kind is datetime.datetime and isinstance(value.tzinfo, datetime.timezone | None):
@@ -84,14 +129,24 @@ def encode_attribute(
         tensors.append(torch.from_numpy(np.frombuffer(value.tobytes(), np.uint8).copy()))
         return ["array", len(tensors) - 1, value.dtype.str, list(value.shape)]
     if kind is deque or kind in (*_MUTABLE_TYPES.values(), *_IMMUTABLE_TYPES.values()):
-        items = [encode_attribute(item, graph, tensors, has_canonical_nans) for item in list_items(value)]
+        items = [
+            encode_attribute(item, graph, tensors, has_canonical_nans, identities)
+            for item in list_items(value)
+        ]
         return ["deque", items, value.maxlen] if kind is deque else [kind.__name__, items]
     raise UnsupportedValueError(kind.__name__)
 
 
-def decode_attribute(data: Any, graph: ObjectGraph, tensors: Sequence[torch.Tensor]) -> Any:
+def decode_attribute(
+    data: Any, graph: ObjectGraph, tensors: Sequence[torch.Tensor], shared: dict[int, Any] | None = None
+) -> Any:
     """The inverse of `encode_attribute`. The result shares no memory with `tensors`."""
+    shared = {} if shared is None else shared
     match data:
+        case ["shared", label, content]:
+            if label not in shared:
+                shared[label] = decode_attribute(content, graph, tensors, shared)
+            return shared[label]
         case ["missing"]:
             return MISSING
         case ["discarded"]:
@@ -117,7 +172,7 @@ def decode_attribute(data: Any, graph: ObjectGraph, tensors: Sequence[torch.Tens
         case ["array", index, dtype, shape]:
             return np.frombuffer(tensors[index].numpy().tobytes(), dtype).reshape(shape).copy()
         case [name, encoded_items, *options]:
-            items = [decode_attribute(item, graph, tensors) for item in encoded_items]
+            items = [decode_attribute(item, graph, tensors, shared) for item in encoded_items]
             if name in _IMMUTABLE_TYPES:
                 return _IMMUTABLE_TYPES[name](items)
             container: Any = deque(maxlen=options[0]) if name == "deque" else _MUTABLE_TYPES[name]()

@@ -17,17 +17,22 @@ import torch
 from livestage.compute.state.attribute_values import (
     DISCARDED,
     MAX_ATTRIBUTE_CHARACTERS,
+    Identities,
     UnsupportedValueError,
     WriteOnlyList,
     create_growth_error,
     decode_attribute,
     encode_attribute,
+    label_shared_objects,
 )
+from livestage.compute.state.module_state import ModuleState
 from livestage.compute.state.object_graph import (
     MISSING,
     SCHEDULE_ROOTS,
     SCHEDULER_ROOT,
+    BufferNode,
     Change,
+    ContainerNode,
     NamespaceNode,
     Node,
     ObjectGraph,
@@ -69,8 +74,20 @@ class StoredAttributes:
 
 
 class AttributeState:
-    def __init__(self, graph: ObjectGraph) -> None:
+    def __init__(self, graph: ObjectGraph, module_state: ModuleState | None = None) -> None:
+        """With `module_state`, references to one object stay so, also if that object is or was a buffer."""
         self.graph = graph
+        self._module_state = module_state
+        buffer_ids = set(map(id, module_state.buffers.values())) if module_state else set()
+        self._buffer_references = [
+            (node, name)
+            for node in graph.nodes.values()
+            if not isinstance(node, BufferNode)
+            for name, value in (
+                node.initial if isinstance(node, NamespaceNode) else {None: node.initial}
+            ).items()
+            if _refers_to_any(node, value, buffer_ids)
+        ]
         self._carried: set[tuple[str, str | None]] = set()
         self._tracked: dict[int, _TrackedObject] = {}
         for node in graph.nodes.values():
@@ -130,19 +147,39 @@ class AttributeState:
         return compute_stream_digest([text.encode(), *map(read_tensor_bytes, tensors)])
 
     def capture(self, has_canonical_nans: bool = False) -> StoredAttributes:
-        changes = self.graph.find_changes()
+        changes, identities = self.graph.find_changes(), Identities()
         schedule_paths = {change.path for change in changes if change.path.startswith(SCHEDULE_ROOTS)}
         input_paths = {change.path for change in changes if self._is_step_input(change)} - schedule_paths
+        moved: list[Change] = []
+        if self._module_state is not None:
+            # The built buffer takes the assigned tensor's values, so the references to the two swap too.
+            pairs = self._module_state.list_replaced_buffers()
+            paths: dict[int, str | None] = {id(old): None for old, _ in pairs}
+            changes += (moved := self._list_unchanged_references(set(paths), changes))
+            paths |= {
+                id(new): self.graph.paths.get(id(old))
+                for old, new in pairs
+                if id(new) in paths or id(new) not in self.graph.paths
+            }
+            identities = label_shared_objects((change.value for change in changes), self.graph, paths)
         values = []
         tensors: list[torch.Tensor] = []
         for change in changes:
-            is_input = change.path in input_paths or change.path in schedule_paths
+            is_input = (
+                change.path in input_paths
+                or change.path in schedule_paths
+                or any(change is item for item in moved)
+            )
             # A cache is written before it is read, but a carried length or flag vouches for it.
             is_kept = is_input or ((input_paths or self._was_read(change)) and not change.holds_graph)
             tensor_count = len(tensors)
             try:
                 data = encode_attribute(
-                    change.value if is_kept else DISCARDED, self.graph, tensors, has_canonical_nans
+                    change.value if is_kept else DISCARDED,
+                    self.graph,
+                    tensors,
+                    has_canonical_nans,
+                    identities,
                 )
             except UnsupportedValueError as error:
                 if is_input:
@@ -159,6 +196,17 @@ class AttributeState:
                 data = encode_attribute(WriteOnlyList(change.path), self.graph, tensors)
                 values += [[path, name, data] for path, name in self._find_list_references(change)]
         return StoredAttributes(values, tensors, frozenset(input_paths))
+
+    def _list_unchanged_references(self, buffer_ids: set[int], changes: list[Change]) -> list[Change]:
+        changed = {(change.node, change.name) for change in changes}
+        return [
+            Change(node, name, value, value)
+            for node, name in self._buffer_references
+            if (node, name) not in changed
+            and _refers_to_any(
+                node, value := node.initial if name is None else node.initial[name], buffer_ids
+            )
+        ]
 
     def _find_list_references(self, change: Change) -> list[tuple[str, str]]:
         """Return the attributes whose value is the changed list. Refuse any other value or reference."""
@@ -195,14 +243,22 @@ class AttributeState:
         self.graph.restore_initial()
         self._carried.clear()
         for stored in parts:
+            shared: dict[int, Any] = {}
             for path, name, data in stored.values:
-                value = decode_attribute(data, self.graph, stored.tensors)
+                value = decode_attribute(data, self.graph, stored.tensors, shared)
                 self.graph.nodes[path].write_value(name, value)
                 if value is not DISCARDED:
                     self._carried.add((path, name))
         for tracked in self._tracked.values():
             tracked.reads.clear()
             tracked.overwritten_names.clear()
+
+
+def _refers_to_any(node: Node, value: Any, object_ids: set[int]) -> bool:
+    """`value` is part of the initial content of `node`. Only a tuple has no node of its own."""
+    if type(value) is tuple or (isinstance(node, ContainerNode) and value is node.initial):
+        return any(_refers_to_any(node, item, object_ids) for item in value)
+    return id(value) in object_ids
 
 
 def _create_object_error(change: Change, action: str) -> InvalidInputError:

@@ -108,6 +108,17 @@ class ModuleState:
                 values[entry] = value.detach()
         return values
 
+    def list_replaced_buffers(self) -> list[tuple[torch.Tensor, torch.Tensor]]:
+        """Return each buffer to which `set_buffers` will copy an assigned tensor, with that tensor."""
+        return [
+            (self.buffers[entry], value)
+            for owner, name, entry in self._attributes
+            if entry is not None
+            and (value := owner._buffers.get(name)) is not None
+            and value is not self.buffers[entry]
+            and not self._is_attribute(value, entry)
+        ]
+
     def has_overflowed_buffer(self, previous: ImageBuffer) -> bool:
         """Return whether an element of a buffer is no longer finite, such as a running variance."""
         return any(

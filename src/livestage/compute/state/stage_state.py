@@ -22,6 +22,7 @@ from livestage.compute.state.adam import (
     is_blockwise_adam,
     is_plain_step,
 )
+from livestage.compute.state.assigned_buffers import AssignedBuffers
 from livestage.compute.state.attributes import AttributeState, StoredAttributes
 from livestage.compute.state.baseline import Baseline, InitialValues
 from livestage.compute.state.conversion import (
@@ -117,7 +118,8 @@ class StageState:
         if config.has_compute_fixes:
             self._add_schedule(graph)
         graph.add_namespace("optimizer.state", self.optimizer.state)
-        self.attributes = AttributeState(graph)
+        self.attributes = AttributeState(graph, self.module_state if config.has_compute_fixes else None)
+        self._assigned_buffers = AssignedBuffers(module if config.has_compute_fixes else nn.Module())
         self._update_count = 0
         self._has_assumed_update_count = False
         self._unscheduled_keys: set[str] = set()
@@ -213,6 +215,8 @@ class StageState:
     def initialize(self, weights: SnapshotReader | None) -> None:
         """Make the newly built module the current version, with its `state_dict` read from `weights`."""
         attributes = StoredAttributes()
+        if weights is not None and self._assigned_buffers.read_snapshot(weights):
+            attributes = self.attributes.capture()
         target = self._write_tensors(
             self.module_state.get_tensors(), self.optimizer.get_tensors(), attributes
         )
@@ -352,7 +356,9 @@ class StageState:
         return [*digests, encode_values(self.optimizer.get_values())]
 
     def has_overflowed_buffer(self) -> bool:
-        return self.module_state.has_overflowed_buffer(self._buffer)
+        return (
+            self.module_state.has_overflowed_buffer(self._buffer) or self._assigned_buffers.has_overflowed()
+        )
 
     def find_changed_buffers(self) -> dict[TensorEntry, torch.Tensor]:
         return {
@@ -508,6 +514,7 @@ class StageState:
             TensorEntry(TensorKind.ATTRIBUTE, str(index), "U8", tuple(tensor.shape)): tensor
             for index, tensor in enumerate(attributes.tensors)
         }
+        variable_tensors |= self._assigned_buffers.get_exported_tensors()
         if (entries := (*self._fixed_entries, *variable_tensors)) != self._layout.entries:
             self._layout = StateLayout(entries)
         trailer = self._encode_trailer(attributes)
@@ -550,6 +557,7 @@ class StageState:
         if not is_quantized:
             self.quantized_weights.invalidate_entries()
         self.restore_version()
+        self._assigned_buffers.record_version()
         self.quantized_weights.bind_parameters(self._entries)
         self._has_assumed_update_count = False
         if self._config.has_compute_fixes:
@@ -562,6 +570,8 @@ class StageState:
 
 def _read_attributes(buffer: ImageBuffer, values: Mapping[str, Any]) -> StoredAttributes:
     tensors = [
-        buffer.get_tensor(entry) for entry in buffer.layout.entries if entry.kind is TensorKind.ATTRIBUTE
+        buffer.get_tensor(entry)
+        for entry in buffer.layout.entries
+        if entry.kind is TensorKind.ATTRIBUTE and not entry.aliases
     ]
     return StoredAttributes(values.get(ATTRIBUTES_KEY, []), tensors)

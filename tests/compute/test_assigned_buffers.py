@@ -1,0 +1,55 @@
+"""Buffers and attributes to which steps assign other objects."""
+
+import pytest
+import torch
+from msgspec.structs import replace
+from torch import nn
+
+from tests.compute.components import Dense
+from tests.compute.composed import assert_equals_unsplit, assert_restarts_keep_the_bits, start_pipeline
+from tests.known_bugs import split_models as models
+from tests.known_bugs.test_split_models import BATCHES, create_job
+
+
+class PreviousBuffer(Dense):
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("scale", torch.ones(()))
+        self.initial, self.previous = [(self.scale,)], self.scale
+
+    def forward(self, values):
+        scale = self.initial[0][0] + self.previous - self.scale
+        self.previous, self.scale = self.scale, self.scale * 0.5
+        return super().forward(values * scale)
+
+
+class Shifting(models.Sequence):
+    def build_unsplit(self):
+        return nn.Sequential(PreviousBuffer(), Dense())
+
+
+@pytest.mark.parametrize(
+    "job",
+    [
+        create_job(Shifting),
+        create_job(models.AliasedHistory),
+        create_job(module_class="WithFirst", layer="ReassignedFrequency"),
+    ],
+)
+def test_references_keep_their_objects_across_restarts(tmp_path, job):
+    assert_equals_unsplit(pipeline := start_pipeline(job), BATCHES, tmp_path)
+    assert_restarts_keep_the_bits(pipeline.job, BATCHES[:4], tmp_path)
+
+
+@pytest.mark.parametrize("is_full_state", [False, True])
+def test_successor_continues_a_buffer_that_was_none(tmp_path, is_full_state):
+    pipeline = start_pipeline(job := create_job(module_class="WithFirst", layer="LazyMean"))
+    assert_restarts_keep_the_bits(pipeline.job, BATCHES[:3], tmp_path)
+    pipeline.run_step(BATCHES[0])
+    assert pipeline.load_weights(tmp_path)["first.mean"].item() == pytest.approx(
+        BATCHES[0]["features"].mean() / 10, rel=1e-4
+    )
+    path = pipeline.export(tmp_path / "export", is_full_state)
+    successor = start_pipeline(replace(job, initial_snapshot=str(path)))
+    assert successor.run_step(BATCHES[1]) == pipeline.run_step(BATCHES[1])
+    assert successor.load_weights(tmp_path)["first.mean"] == pipeline.load_weights(tmp_path)["first.mean"]
