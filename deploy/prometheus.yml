@@ -1,4 +1,4 @@
-# Scrape every coordinator with an operator certificate of its own: add "prometheus" to `operators`.
+# Scrape every coordinator with a certificate of its own: add "prometheus" to `monitors`.
 rule_files:
   - alerts.yml
 scrape_configs:

@@ -41,10 +41,10 @@ from tests.simulation.scenarios import stop_feed
 from tests.simulation.simulation import create_simulation
 
 
-def add_operator(cluster, name):
-    """List `name` in the fleet file as the deployment guide does, and return its client.toml."""
+def add_operator(cluster, name, field="operators"):
+    """Add `name` to `field` of the fleet file, and return its client.toml."""
     fleet = load_config(cluster.directory / FLEET_NAME, FleetConfig)
-    update_fleet(cluster.directory, replace(fleet, operators=(*fleet.operators, name)))
+    update_fleet(cluster.directory, replace(fleet, **{field: (*getattr(fleet, field), name)}))
     return cluster.directory / name / "client.toml"
 
 
@@ -56,7 +56,6 @@ def cut_off_node(simulation, node, peers):
 
 
 @pytest.mark.cluster
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every operator certificate has all rights")
 def test_monitoring_certificate_runs_no_program(tmp_path):
     marker_path, program_path = tmp_path / "program-started", tmp_path / "interpreter"
     program_path.write_text(f'#!/bin/sh\ntouch {marker_path}\nexec {sys.executable} "$@"\n')
@@ -64,7 +63,9 @@ def test_monitoring_certificate_runs_no_program(tmp_path):
     save_config(job_path := tmp_path / "revised.toml", replace(create_job(), python=str(program_path)))
     with LocalCluster(tmp_path / "cluster", create_job(), 2) as cluster:
         commit_batches(cluster.client, 1)
-        command = build_command("update", job_path, "--config", add_operator(cluster, "prometheus"))
+        command = build_command(
+            "update", job_path, "--config", add_operator(cluster, "prometheus", "monitors")
+        )
         with subprocess.Popen(command, cwd=ROOT) as process:
             try:
                 cluster.wait_until(lambda: marker_path.exists() or process.poll() is not None, 180)
@@ -189,7 +190,6 @@ def test_coordinator_key_can_be_revoked():
         assert call_method(simulation, "revoke_names", [follower.name]) is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="init --update ignores a certificate's role")
 def test_former_coordinator_gets_worker_certificate(tmp_path):
     hosts = tuple(FleetCoordinator(name=f"c{index}", host=f"127.0.0.{index}") for index in (1, 2, 3))
     workers = tuple(FleetWorker(name=f"w{index}", host=f"127.0.1.{index}") for index in (1, 2))
@@ -205,7 +205,6 @@ def test_former_coordinator_gets_worker_certificate(tmp_path):
 
 
 @pytest.mark.cluster
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the API port has no handshake limits")
 def test_api_port_closes_silent_connection(tmp_path):
     with LocalCluster(tmp_path, create_job(), 2, stopped_nodes=["server-0", "server-1"]) as cluster:
         (endpoint,) = cluster.client.config.coordinators

@@ -2,11 +2,7 @@
 
 import asyncio
 import contextlib
-import datetime
-import random
 import shutil
-import socket
-import subprocess
 
 import pytest
 from msgspec.structs import replace
@@ -15,21 +11,16 @@ from livestage.client import Client
 from livestage.client.histories import collect_summaries
 from livestage.coordinator.stores.etcd_members import EtcdMemberProber
 from livestage.protocol.config_files import load_config
-from livestage.protocol.errors import InvalidInputError, LivestageError
+from livestage.protocol.errors import LivestageError
 from livestage.protocol.nodes import CoordinatorConfig
 from livestage.provisioning.etcd_config import ETCD_JOIN_CONFIG_NAME, ETCD_NEW_CONFIG_NAME, write_etcd_config
 from livestage.provisioning.etcd_membership import EtcdMembership
-from livestage.provisioning.fleet import FLEET_NAME, FleetConfig, FleetCoordinator, FleetWorker, create_fleet
-from livestage.provisioning.renewal import Renewal
+from livestage.provisioning.fleet import FLEET_NAME, FleetConfig
 from livestage.testbed.cluster import LocalCluster
 from livestage.testbed.etcd import LocalEtcd, query_member, wait_until_ready
 from livestage.testbed.namespaces import run_isolated
 from livestage.testbed.network import find_network_problem
-from livestage.transport import certificates
-from livestage.transport.certificates import AUTHORITY_CERTIFICATE_NAME, CertificateAuthority, get_tls_paths
-from livestage.transport.identity import CertificateRole, create_server_context
 from tests.operations.helpers import commit_batches, create_job
-from tests.operations.test_fleet import MANIFEST
 from tests.provisioning.test_coordinator_change import change_coordinators, edit_fleet, wait_for_coordinators
 from tests.provisioning.test_etcd_membership import read_host, repeat_until
 
@@ -145,52 +136,3 @@ def test_history_lists_coordinators_that_client_file_lacks(tmp_path):
         change_coordinators(cluster)
         with Client(old_config) as client:
             assert sorted(summary.coordinator for summary in collect_summaries(client)) == remaining_names
-
-
-@needs_etcd
-@pytest.mark.cluster
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="renew waits for etcd, which has no majority")
-def test_renewal_continues_after_expiry(tmp_path, monkeypatch):
-    network = "127.{}.{}".format(*random.SystemRandom().sample(range(1, 255), 2))
-    ports = {"port": 17000, "api_port": 17001, "etcd_client_port": 17002, "etcd_peer_port": 17003}
-    hosts = tuple(
-        FleetCoordinator(name=f"c{index}", host=f"{network}.{index}", **ports) for index in (1, 2, 3)
-    )
-    workers = tuple(FleetWorker(name=f"w{index}", host=f"{network}.{index}", port=17100) for index in (4, 5))
-    with monkeypatch.context() as patch:
-        patch.setattr(certificates, "VALIDITY", datetime.timedelta(hours=-1))
-        patch.setattr(CertificateAuthority, "has_expired", lambda _: False)
-        create_fleet(tmp_path, MANIFEST, FleetConfig(coordinators=hosts, workers=workers))
-    Renewal(tmp_path).run_next_step([], False)
-
-    async def connect_to_member(host):
-        socket.create_connection((host.host, host.etcd_client_port), 5).close()
-
-    with contextlib.ExitStack() as stack:
-        for host in hosts:
-            command = ["etcd", "--config-file", ETCD_NEW_CONFIG_NAME]
-            process = subprocess.Popen(command, cwd=tmp_path / "nodes" / host.name, stderr=subprocess.DEVNULL)
-            stack.enter_context(process)
-            stack.callback(process.kill)
-        for host in hosts:
-            asyncio.run(repeat_until(lambda host=host: connect_to_member(host)))
-        blocking = Renewal(tmp_path).run_next_step([], False).blocking
-    assert [
-        item.description for item in blocking if item.credential.role is CertificateRole.STORE_SERVER
-    ] == []
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a reload does not check the certificate's issuer"
-)
-def test_reload_keeps_authority_of_own_certificate(tmp_path):
-    CertificateAuthority.create(tmp_path / "own").issue_certificate(
-        "w1", CertificateRole.WORKER, tmp_path / "w1"
-    )
-    CertificateAuthority.create(tmp_path / "other")
-    context = create_server_context(tls := get_tls_paths(tmp_path / "w1"))
-    expected_names = context.authority_names
-    shutil.copy(tmp_path / "other" / AUTHORITY_CERTIFICATE_NAME, tls.authority)
-    with contextlib.suppress(InvalidInputError):
-        context.reload_files()
-    assert context.authority_names == expected_names

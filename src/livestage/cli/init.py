@@ -7,6 +7,7 @@ import typer
 
 from livestage.cli.output import show_progress
 from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.revocations import OBSOLETE_KEYS_FILE
 from livestage.protocol.text import format_names
 
 app = typer.Typer()
@@ -32,11 +33,14 @@ def initialize_fleet(
     """Write certificates and configuration: one directory for each node and one for each operator."""
     from livestage.protocol.config_files import load_config
     from livestage.protocol.job import JobConfig
+    from livestage.provisioning.credentials import AUTHORITY_DIRECTORY, list_removed_credentials
     from livestage.provisioning.fleet import (
+        APPLIED_FLEET_PATH,
         FLEET_NAME,
         FleetConfig,
         check_new_fleet,
         create_fleet,
+        load_applied_fleet,
         update_fleet,
     )
 
@@ -47,12 +51,25 @@ def initialize_fleet(
     if is_update or reissued_names:
         if job_file is not None:
             raise InvalidInputError(f"JOB.toml = {str(job_file)!r}: omit it, since an update keeps the job")
-        previous = load_config(output_directory / FLEET_NAME, FleetConfig)
+        previous = load_applied_fleet(output_directory)
+        if not (output_directory / APPLIED_FLEET_PATH).exists() and fleet_file.samefile(
+            output_directory / FLEET_NAME
+        ):
+            raise InvalidInputError(
+                f"--fleet = {str(fleet_file)!r}: it is the only record of the previous fleet. Copy it out of "
+                f"{output_directory}, undo your changes in the original, and pass the copy"
+            )
         if names := update_fleet(output_directory, fleet, reissued_names or ()):
             print(f"Wrote {format_names(names)}. Copy each directory to its machine.")
+        removed = list_removed_credentials(output_directory, previous, fleet)
+        if obsolete_names := sorted({item.name for item in removed}.union(reissued_names or ())):
+            print(
+                f"To revoke the old keys of {format_names(obsolete_names)}, copy {OBSOLETE_KEYS_FILE} from "
+                f"{output_directory / AUTHORITY_DIRECTORY} to each coordinator, beside its node.crt."
+            )
         if set(fleet.coordinators) != set(previous.coordinators):
             print(f"To change the job's coordinators, run: livestage change-coordinators {output_directory}")
-        elif not names:
+        elif not (names or obsolete_names):
             print("No change.")
         return
     if job_file is None:

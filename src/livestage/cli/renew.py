@@ -52,9 +52,11 @@ def renew_certificates(
         print(_describe_problem(problem))
     print(f"Step {result.step} of {len(Step)}: {_STEP_SUMMARIES[result.step]}.")
     print(f"  Copy *.crt and *.key from {directory / 'nodes'}/NAME to each machine. Nodes reload them.")
-    print(f"  Do the same wherever these operators' files are in use: {', '.join(renewal.fleet.operators)}.")
+    print(f"  Do the same wherever these clients' files are in use: {', '.join(renewal.fleet.client_names)}.")
     if renewal.fleet.has_own_etcd and result.step is not Step.ISSUE:
         print("  Restart etcd on one coordinator at a time, since it reads its authorities only at start.")
+        if renewal.has_expired_certificates(result.step):
+            print("  The certificates have expired, so no node answers `safe-to-stop`. Do not wait for it.")
     print("  Then run this command again.", flush=True)
     if result.blocking:
         raise LivestageError(f"step {result.step} is incomplete on the servers above")

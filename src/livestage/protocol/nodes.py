@@ -21,6 +21,9 @@ def split_address(address: str) -> tuple[str, int]:
 
 
 DEFAULT_RESTART_TIME_S = 30.0
+MAX_ZONE_LENGTH = 64
+"""In bytes of UTF-8."""
+MAX_BANDWIDTH_MBPS = 1e9
 
 
 class _Config(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -85,7 +88,7 @@ class WorkerConfig(NodeConfig, frozen=True, kw_only=True):
     """Threads for tensor math. By default, up to the usable cores divided by `host_worker_count`."""
     host_worker_count: Annotated[int, Meta(ge=1)] = 1
     """The workers that share this host."""
-    max_bandwidth_mbps: Annotated[float, Meta(gt=0)] | None = None
+    max_bandwidth_mbps: Annotated[float, Meta(gt=0, le=MAX_BANDWIDTH_MBPS)] | None = None
     max_disk_mb: Annotated[float, Meta(gt=0)] | None = None
     restart_time_s: Annotated[float, Meta(gt=0, le=3600)] = DEFAULT_RESTART_TIME_S
     """Checkpoints are spaced so that training resumes within this time after a whole stage has lost power.

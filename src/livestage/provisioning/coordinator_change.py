@@ -22,7 +22,7 @@ from livestage.protocol.coordinator_set import CoordinatorChangeProgress, Coordi
 from livestage.protocol.errors import InvalidInputError
 from livestage.provisioning.credentials import AUTHORITY_DIRECTORY, ETCD_AUTHORITY_DIRECTORY
 from livestage.provisioning.etcd_membership import EtcdMembership
-from livestage.provisioning.fleet import FLEET_NAME, MANIFEST_NAME, write_coordinator_list
+from livestage.provisioning.fleet import FLEET_NAME, MANIFEST_NAME, load_applied_fleet, write_coordinator_list
 from livestage.provisioning.fleet_config import FleetConfig
 from livestage.storage.files import lock_directory
 from livestage.transport.certificates import CertificateAuthority
@@ -39,6 +39,10 @@ class CoordinatorChange:
     def __init__(self, directory: Path, timeout_s: float, report: Callable[[str], None]) -> None:
         """`report` receives each step, and what the change waits for."""
         self.fleet = load_config(directory / FLEET_NAME, FleetConfig)
+        if self.fleet.coordinators != load_applied_fleet(directory).coordinators:
+            raise InvalidInputError(
+                f"{directory / FLEET_NAME}: coordinators was edited: run `livestage init --update` first"
+            )
         self._directory = directory
         self._job_id = load_manifest(directory / MANIFEST_NAME).job_id
         self._timeout_s = timeout_s

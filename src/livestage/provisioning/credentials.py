@@ -59,9 +59,25 @@ def list_credentials(fleet_directory: Path, fleet: FleetConfig) -> list[Credenti
     for worker in fleet.workers:
         directory, address = fleet_directory / "nodes" / worker.name, (worker.host, worker.port)
         credentials += [Credential(worker.name, CertificateRole.WORKER, directory, address)]
-    for name in fleet.operators:
-        credentials += [Credential(name, CertificateRole.OPERATOR, fleet_directory / name)]
+    for role, names in (
+        (CertificateRole.OPERATOR, fleet.operators),
+        (CertificateRole.PRODUCER, fleet.producers),
+        (CertificateRole.MONITOR, fleet.monitors),
+    ):
+        credentials += [Credential(name, role, fleet_directory / name) for name in names]
     return credentials
+
+
+def list_removed_credentials(
+    fleet_directory: Path, previous: FleetConfig, fleet: FleetConfig
+) -> list[Credential]:
+    """Return the credentials of `previous` whose name `fleet` lacks, or has with another role."""
+    identities = {(item.name, item.role) for item in list_credentials(fleet_directory, fleet)}
+    return [
+        item
+        for item in list_credentials(fleet_directory, previous)
+        if (item.name, item.role) not in identities
+    ]
 
 
 def list_etcd_credentials(directory: Path, member: FleetCoordinator) -> list[Credential]:

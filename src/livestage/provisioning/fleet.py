@@ -22,6 +22,7 @@ from livestage.provisioning.credentials import (
     ETCD_AUTHORITY_DIRECTORY,
     list_authority_names,
     list_credentials,
+    list_removed_credentials,
 )
 from livestage.provisioning.etcd_config import ETCD_CONFIG_NAME, write_etcd_config, write_etcd_member_list
 from livestage.provisioning.fleet_config import (
@@ -32,6 +33,7 @@ from livestage.provisioning.fleet_config import (
     join_address,
     validate_fleet,
 )
+from livestage.provisioning.obsolete_keys import copy_obsolete_keys, record_key_ids, withdraw_credentials
 from livestage.storage.files import LocalFileSystem, lock_directory, sync_paths
 from livestage.storage.initial_snapshot import check_initial_snapshot, has_initial_snapshot_digest
 from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE, SnapshotReader
@@ -45,6 +47,7 @@ __all__ = [
     "WorkerSettings",
     "check_new_fleet",
     "create_fleet",
+    "load_applied_fleet",
     "update_fleet",
     "write_coordinator_list",
     "write_worker_list",
@@ -52,6 +55,8 @@ __all__ = [
 
 MANIFEST_NAME = "manifest.json"
 FLEET_NAME = "fleet.toml"
+APPLIED_FLEET_PATH = f"{AUTHORITY_DIRECTORY}/applied-fleet.toml"
+"""A second copy, since users edit `FLEET_NAME` in place. The directory of an earlier release has none."""
 _RELATIVE_TLS = get_tls_paths(Path())
 
 
@@ -75,7 +80,7 @@ def check_new_fleet(directory: Path, fleet: FleetConfig) -> None:
         ETCD_AUTHORITY_DIRECTORY,
         MANIFEST_NAME,
         FLEET_NAME,
-        *fleet.operators,
+        *fleet.client_names,
     ):
         if (directory / name).exists():
             raise InvalidInputError(
@@ -100,7 +105,7 @@ def create_fleet(directory: Path, manifest: JobManifest, fleet: FleetConfig) -> 
         writer.write_coordinator(coordinator, None if initial_snapshot is None else Path(initial_snapshot))
     for worker in fleet.workers:
         writer.write_worker(worker)
-    for name in fleet.operators:
+    for name in fleet.client_names:
         writer.write_operator(name)
     credentials = list_credentials(directory, fleet)
     for credential in credentials:
@@ -110,28 +115,35 @@ def create_fleet(directory: Path, manifest: JobManifest, fleet: FleetConfig) -> 
     return _get_paths(directory, fleet)
 
 
+def load_applied_fleet(directory: Path) -> FleetConfig:
+    """Return the fleet for which the files in `directory` were written."""
+    path = directory / APPLIED_FLEET_PATH
+    return load_config(path if path.exists() else directory / FLEET_NAME, FleetConfig)
+
+
 def update_fleet(directory: Path, fleet: FleetConfig, reissued_names: Sequence[str] = ()) -> list[str]:
     """Write the nodes and operators that `fleet` adds or changes, and return their names.
 
-    The coordinators get the new list of workers. Only `reissued_names` have their keys replaced.
+    The coordinators get the new lists of workers and of obsolete keys. Only `reissued_names`, and names
+    with a new role, have their keys replaced.
     A change of the coordinators reaches the job only through `CoordinatorChange`.
     """
     directory = directory.absolute()
     validate_fleet(fleet)
-    previous = load_config(directory / FLEET_NAME, FleetConfig)
+    previous, previous_name = load_applied_fleet(directory), f"the fleet in {directory}"
     for field in ("store", "external_store", "data_root", "max_pending_batches"):
         if getattr(fleet, field) != getattr(previous, field):
             raise InvalidInputError(
-                f"{field} differs from {directory / FLEET_NAME}: an update changes only nodes and operators"
+                f"{field} differs from {previous_name}: an update changes only nodes and operators"
             )
     changed_names = sorted({item.name for item in set(fleet.coordinators) ^ set(previous.coordinators)})
     if len(changed_names) > 1:
         raise InvalidInputError(
-            f"coordinators differs from {directory / FLEET_NAME} in {changed_names}: change one at a time"
+            f"coordinators differs from {previous_name} in {changed_names}: change one at a time"
         )
     if set(fleet.coordinators).isdisjoint(previous.coordinators):
         raise InvalidInputError(
-            f"coordinators differs from {directory / FLEET_NAME} in its only entry: add another one first"
+            f"coordinators differs from {previous_name} in its only entry: add another one first"
         )
     credentials = list_credentials(directory, fleet)
     if unknown_names := set(reissued_names) - {credential.name for credential in credentials}:
@@ -140,14 +152,23 @@ def update_fleet(directory: Path, fleet: FleetConfig, reissued_names: Sequence[s
     writer = _NodeWriter(directory, manifest, fleet)
     unchanged_workers = set(previous.workers) if fleet.worker_defaults == previous.worker_defaults else set()
     names = {worker.name for worker in fleet.workers if worker not in unchanged_workers}
-    names |= set(fleet.operators) - set(previous.operators)
+    added_names = {item.name for item in list_removed_credentials(directory, fleet, previous)}
+    removed = list_removed_credentials(directory, previous, fleet)
+    replaced = [item for item in list_credentials(directory, previous) if item.name in reissued_names]
     added_coordinators = [item for item in fleet.coordinators if item not in previous.coordinators]
     initial_snapshot = _find_initial_snapshot(directory, manifest) if added_coordinators else None
-    reissued_names = [*reissued_names, *(item.name for item in added_coordinators)]  # They name the host.
+    added_names.update(item.name for item in added_coordinators)  # Their certificates name the host.
+    reissued_names = [*reissued_names, *added_names]
     names.update(reissued_names)
     credentials = [credential for credential in credentials if credential.name in names]
     with lock_directory(directory / AUTHORITY_DIRECTORY):  # Excludes a step of a renewal.
         load_authority = functools.cache(CertificateAuthority.load)
+        for credential in credentials:
+            if credential.name in reissued_names:
+                load_authority(directory / credential.authority_name).check_validity()
+        withdraw_credentials(directory, replaced, removed)
+        for name in added_names.intersection(worker.name for worker in fleet.workers):
+            _delete_coordinator_files(directory / "nodes" / name)
         for credential in credentials:
             authority = load_authority(directory / credential.authority_name)
             if credential.name in reissued_names:
@@ -159,13 +180,21 @@ def update_fleet(directory: Path, fleet: FleetConfig, reissued_names: Sequence[s
         for worker in fleet.workers:
             if worker.name in names:
                 writer.write_worker(worker)
-        for name in names.intersection(fleet.operators):
+        for name in names.intersection(fleet.client_names):
             writer.write_operator(name)
         worker_names = [worker.name for worker in fleet.workers]
         if worker_names != [worker.name for worker in previous.workers]:
             write_worker_list(_get_paths(directory, fleet), worker_names)
+        copy_obsolete_keys(directory, [directory / "nodes" / item.name for item in fleet.coordinators])
         _publish_fleet(directory, fleet, [credential.directory for credential in credentials])
     return list(dict.fromkeys(credential.name for credential in credentials))
+
+
+def _delete_coordinator_files(node_directory: Path) -> None:
+    """A worker can take the name, and so the directory, of a former coordinator."""
+    for pattern in ("etcd*.key", "etcd*.crt", "etcd*.yaml", "coordinator.toml", INITIAL_SNAPSHOT_FILE):
+        for path in node_directory.glob(pattern):
+            path.unlink()
 
 
 def _find_initial_snapshot(directory: Path, manifest: JobManifest) -> Path | None:
@@ -220,7 +249,7 @@ def write_coordinator_list(directory: Path, fleet: FleetConfig) -> None:
     """
     paths = _get_paths(directory, fleet)
     endpoints = [coordinator.get_endpoint() for coordinator in fleet.coordinators]
-    client_paths = [directory / name / "client.toml" for name in fleet.operators]
+    client_paths = [directory / name / "client.toml" for name in fleet.client_names]
     for path in (*client_paths, *paths.worker_config_paths.values()):
         _set_config_key(path, "coordinators", endpoints)
     etcd_directories = [path.parent for path in paths.etcd_config_paths.values() if path.exists()]
@@ -244,8 +273,10 @@ def _publish_fleet(directory: Path, fleet: FleetConfig, written_directories: Seq
     """Sync the written files, then the fleet file. A job cannot restart without its keys and manifest."""
     sync_directories(written_directories)
     sync_paths([directory / MANIFEST_NAME])
-    save_config(directory / FLEET_NAME, fleet)
-    sync_paths([directory / FLEET_NAME, directory])
+    record_key_ids(directory, list_credentials(directory, fleet))
+    for path in (directory / APPLIED_FLEET_PATH, directory / FLEET_NAME):
+        save_config(path, fleet)
+        sync_paths([path, path.parent])
 
 
 def _get_paths(directory: Path, fleet: FleetConfig) -> Fleet:

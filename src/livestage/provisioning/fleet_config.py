@@ -8,7 +8,13 @@ from msgspec import Meta, Struct
 
 from livestage.protocol.coordinator_set import MAX_COORDINATOR_COUNT
 from livestage.protocol.errors import InvalidInputError
-from livestage.protocol.nodes import CoordinatorEndpoint, NodeName, StoreConfig
+from livestage.protocol.nodes import (
+    MAX_BANDWIDTH_MBPS,
+    MAX_ZONE_LENGTH,
+    CoordinatorEndpoint,
+    NodeName,
+    StoreConfig,
+)
 
 MAX_WORKER_COUNT = 2000
 
@@ -82,6 +88,10 @@ class FleetConfig(_Table, frozen=True, kw_only=True):
     worker_defaults: WorkerSettings = WorkerSettings()
     operators: Annotated[tuple[NodeName, ...], Meta(min_length=1)] = ("operator",)
     """One client certificate each, so that each can be revoked alone."""
+    producers: tuple[NodeName, ...] = ()
+    """Clients that may only submit batches, and read what `monitors` may."""
+    monitors: tuple[NodeName, ...] = ()
+    """Clients that may only read the status, the metrics and the history."""
     store: Literal["etcd", "sqlite"] = "etcd"
     """`etcd` configures one member on each coordinator's host. `sqlite` needs them all on one host."""
     external_store: StoreConfig | None = None
@@ -91,6 +101,10 @@ class FleetConfig(_Table, frozen=True, kw_only=True):
     max_pending_batches: Annotated[int, Meta(ge=2)] = 1024
 
     @property
+    def client_names(self) -> tuple[str, ...]:
+        return self.operators + self.producers + self.monitors
+
+    @property
     def has_own_etcd(self) -> bool:
         return self.store == "etcd" and self.external_store is None
 
@@ -98,7 +112,7 @@ class FleetConfig(_Table, frozen=True, kw_only=True):
 def validate_fleet(fleet: FleetConfig) -> None:
     """Check the rules that span several tables."""
     nodes: list[FleetCoordinator | FleetWorker] = [*fleet.coordinators, *fleet.workers]
-    _check_unique("name", [*(node.name for node in nodes), *fleet.operators])
+    _check_unique("name", [*(node.name for node in nodes), *fleet.client_names])
     ports = [(node.host, node.port) for node in nodes]
     for member in fleet.coordinators:
         ports.append((member.host, member.api_port))
@@ -111,9 +125,27 @@ def validate_fleet(fleet: FleetConfig) -> None:
                 f"{node.name}: host = {node.host!r}: expected an address that other nodes can reach; "
                 "set listen_host to bind all interfaces"
             )
-    for name in fleet.operators:
-        if name in ("authority", "etcd-authority", "nodes"):
-            raise InvalidInputError(f"operators has {name!r}: the name is reserved")
+    for field in ("operators", "producers", "monitors"):
+        for name in getattr(fleet, field):
+            if name in ("authority", "etcd-authority", "nodes"):
+                raise InvalidInputError(f"{field} has {name!r}: the name is reserved")
+    _check_worker_settings("worker_defaults", fleet.worker_defaults)
+    for worker in fleet.workers:
+        _check_worker_settings(worker.name, worker)
+
+
+def _check_worker_settings(name: str, settings: WorkerSettings) -> None:
+    """These are not constraints of the type, since a release can have stored a fleet that violates them."""
+    if (byte_count := len((settings.zone or "").encode())) > MAX_ZONE_LENGTH:
+        raise InvalidInputError(
+            f"{name}: zone = {settings.zone!r}: it has {byte_count} bytes in UTF-8, "
+            f"and the limit is {MAX_ZONE_LENGTH}"
+        )
+    if (settings.max_bandwidth_mbps or 0) > MAX_BANDWIDTH_MBPS:
+        raise InvalidInputError(
+            f"{name}: max_bandwidth_mbps = {settings.max_bandwidth_mbps}: "
+            f"expected at most {MAX_BANDWIDTH_MBPS:g}; omit it for no cap"
+        )
 
 
 def _check_unique(field: str, values: Iterable[str]) -> None:

@@ -15,7 +15,6 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from livestage.protocol.config_files import load_config
 from livestage.protocol.errors import InvalidInputError
 from livestage.provisioning.credentials import (
     AUTHORITY_DIRECTORY,
@@ -23,8 +22,9 @@ from livestage.provisioning.credentials import (
     list_authority_names,
     list_credentials,
 )
-from livestage.provisioning.fleet import FLEET_NAME, FleetConfig, sync_directories
+from livestage.provisioning.fleet import load_applied_fleet, sync_directories
 from livestage.provisioning.fleet_config import join_address
+from livestage.provisioning.obsolete_keys import record_key_ids
 from livestage.provisioning.probe import create_probe_context, probe_server
 from livestage.storage.files import LocalFileSystem, lock_directory, write_file_atomically
 from livestage.transport.certificates import (
@@ -32,6 +32,7 @@ from livestage.transport.certificates import (
     AUTHORITY_KEY_NAME,
     CertificateAuthority,
 )
+from livestage.transport.identity import CertificateRole
 
 _STEP_PATH = f"{AUTHORITY_DIRECTORY}/renewal/step"
 _PROBE_THREAD_COUNT = 64
@@ -64,7 +65,7 @@ class RenewalResult:
 
 class Renewal:
     def __init__(self, directory: Path) -> None:
-        self.fleet = load_config(directory / FLEET_NAME, FleetConfig)
+        self.fleet = load_applied_fleet(directory)
         self._directory = directory
         self._file_system = LocalFileSystem(directory)
         self._credentials = list_credentials(directory, self.fleet)
@@ -95,6 +96,9 @@ class Renewal:
                 return RenewalResult(None, [], skipped)
             self._start_step(Step(step + 1))
             return RenewalResult(Step(step + 1), [], skipped)
+
+    def has_expired_certificates(self, step: Step) -> bool:
+        return step is Step.TRUST and self._load_authorities(AUTHORITY_DIRECTORY)[0].has_expired()
 
     def _read_step(self) -> Step | None:
         path = self._directory / _STEP_PATH
@@ -146,6 +150,7 @@ class Renewal:
                 if credential.authority_name == name:
                     write_files(credential, authority)
         sync_directories(credential.directory for credential in self._credentials)
+        record_key_ids(self._directory, self._credentials)
 
     def _probe_servers(self, step: Step) -> list[ServerProblem]:
         checks = {name: _ServerCheck(step, *self._load_authorities(name)) for name in self._authority_names}
@@ -161,6 +166,7 @@ class _ServerCheck:
     """Tests whether a running server behaves as the files of `step` prescribe."""
 
     def __init__(self, step: Step, old: CertificateAuthority, new: CertificateAuthority) -> None:
+        self._has_expired = step is Step.TRUST and old.has_expired()
         self._new_context = create_probe_context(new)
         self._expected_issuer = new.certificate.subject if step >= Step.ISSUE else None
         self._refused_context: ssl.SSLContext | None = None
@@ -178,6 +184,8 @@ class _ServerCheck:
             if self._refused_context and probe_server(address, credential.role, self._refused_context):
                 return ServerProblem(credential, "still trusts the old authority")
         except OSError as error:
+            if self._has_expired and credential.role is CertificateRole.STORE_SERVER:
+                return None  # A member answers only once it has joined a majority, which needs the next step.
             description = f"does not answer at {join_address(*address)}: {error}"
             return ServerProblem(credential, description, is_unreachable=True)
         return None

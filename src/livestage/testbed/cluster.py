@@ -32,6 +32,7 @@ from livestage.provisioning.etcd_config import ETCD_CONFIG_NAME, ETCD_JOIN_CONFI
 from livestage.provisioning.fleet import FleetConfig, FleetCoordinator, FleetWorker, WorkerSettings
 from livestage.storage.files import LocalFileSystem, lock_directory
 from livestage.storage.revision_file import read_revision
+from livestage.storage.store_copy_file import read_store_copy
 from livestage.testbed import disks, linux
 from livestage.testbed.etcd import find_etcd
 from livestage.testbed.fork_server import ProcessKind, SpawnRequest
@@ -176,10 +177,21 @@ class LocalCluster:
                     f"{field} = {value!r}: the cluster in {self.directory} has {previous_value!r}; "
                     "use another directory for a new job"
                 )
-        fleet = self._describe_fleet(previous.coordinators[0].host)
+        fleet = replace(
+            self._describe_fleet(previous.coordinators[0].host),
+            operators=previous.operators,
+            producers=previous.producers,
+            monitors=previous.monitors,
+        )
         fleet_files.update_fleet(self.directory, fleet)
         if self.store == "sqlite":
             fleet_files.write_sqlite_path(self.directory, fleet)
+        elif not any(map(self._has_store_copy, self.coordinator_names)):
+            # The first start was interrupted. A member that already has data ignores the bootstrap settings.
+            self._new_etcd_members = set(self.coordinator_names)
+
+    def _has_store_copy(self, name: str) -> bool:
+        return bool(read_store_copy(LocalFileSystem(self.get_data_directory(name)))[0].values)
 
     def _describe_fleet(self, loopback_host: str) -> FleetConfig:
         def get_host(name: str) -> str:

@@ -20,7 +20,12 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 from livestage.protocol.config_files import replace_file
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.nodes import CoordinatorConfig, NodeName, TlsConfig
-from livestage.transport.identity import CertificateRole, get_server_hostname
+from livestage.transport.identity import (
+    AUTHORITY_NAME_PREFIX,
+    CLIENT_ROLES,
+    CertificateRole,
+    get_server_hostname,
+)
 
 VALIDITY = datetime.timedelta(days=3650)
 MAX_CLOCK_SKEW = datetime.timedelta(days=1)
@@ -28,7 +33,7 @@ AUTHORITY_CERTIFICATE_NAME = "authority.crt"
 AUTHORITY_KEY_NAME = "authority.key"
 
 _KEY_MODE = 0o600
-_CLIENT_ONLY_ROLES = (CertificateRole.OPERATOR, CertificateRole.STORE_CLIENT)
+_CLIENT_ONLY_ROLES = (*CLIENT_ROLES, CertificateRole.STORE_CLIENT)
 
 
 @dataclass(frozen=True)
@@ -49,7 +54,9 @@ class CertificateAuthority:
         if key_path.exists():
             raise InvalidInputError(f"directory = {str(directory)!r}: it already has an authority")
         key = ec.generate_private_key(ec.SECP256R1())
-        name = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, f"livestage {secrets.token_hex(8)}")])
+        name = x509.Name(
+            [x509.NameAttribute(NameOID.COMMON_NAME, AUTHORITY_NAME_PREFIX + secrets.token_hex(8))]
+        )
         certificate = (
             _start_certificate(name, name, key, is_authority=True)
             .not_valid_after(datetime.datetime.now(datetime.UTC) + VALIDITY)
@@ -94,6 +101,11 @@ class CertificateAuthority:
     def has_expired(self) -> bool:
         return self.certificate.not_valid_after_utc <= datetime.datetime.now(datetime.UTC)
 
+    def check_validity(self) -> None:
+        if self.has_expired():
+            expiry = self.certificate.not_valid_after_utc
+            raise InvalidInputError(f"the authority expired on {expiry:%Y-%m-%d}: run `livestage renew`")
+
     def issue_certificate(
         self,
         name: str,
@@ -113,9 +125,7 @@ class CertificateAuthority:
             raise InvalidInputError(
                 f"name = {name!r}: expected 1 to 63 lowercase letters, digits and inner hyphens"
             ) from None
-        expiry = self.certificate.not_valid_after_utc
-        if self.has_expired():
-            raise InvalidInputError(f"the authority expired on {expiry:%Y-%m-%d}: run `livestage renew`")
+        self.check_validity()
         key = ec.generate_private_key(ec.SECP256R1())
         subject = x509.Name(
             [
@@ -130,7 +140,7 @@ class CertificateAuthority:
         authority_id = x509.AuthorityKeyIdentifier.from_issuer_public_key(self.key.public_key())
         certificate = (
             _start_certificate(subject, self.certificate.subject, key, is_authority=False)
-            .not_valid_after(expiry)
+            .not_valid_after(self.certificate.not_valid_after_utc)
             .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
             .add_extension(x509.SubjectAlternativeName(host_names), critical=False)
             .add_extension(authority_id, critical=False)

@@ -11,13 +11,21 @@ from typing import Any, NamedTuple
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.nodes import TlsConfig
 
+AUTHORITY_NAME_PREFIX = "livestage "
+
 
 class CertificateRole(enum.Enum):
     WORKER = "worker"
     COORDINATOR = "coordinator"
     OPERATOR = "operator"
+    PRODUCER = "producer"
+    MONITOR = "monitor"
     STORE_SERVER = "store-server"
     STORE_CLIENT = "store-client"
+
+
+CLIENT_ROLES = (CertificateRole.OPERATOR, CertificateRole.PRODUCER, CertificateRole.MONITOR)
+"""The roles that may use the HTTP API."""
 
 
 class Identity(NamedTuple):
@@ -62,7 +70,7 @@ class TlsContext(ssl.SSLContext):
         if file_versions == self._file_versions:
             return False
         context = _create_context(self.protocol, self._tls)
-        _check_same_subject(self._tls.certificate, self._first_certificate)
+        _check_reloaded_files(self._tls, self._first_certificate)
         self._context, self.authority_names = context, _list_authority_names(context)
         self._file_versions = file_versions
         return True
@@ -109,15 +117,24 @@ def _list_authority_names(context: ssl.SSLContext) -> list[object]:
     return [certificate["subject"] for certificate in context.get_ca_certs()]
 
 
-def _check_same_subject(path: str, first_certificate: bytes) -> None:
+def _check_reloaded_files(tls: TlsConfig, first_certificate: bytes) -> None:
     from cryptography import x509  # The import takes longer than a short command.
 
+    path = tls.certificate
     try:
-        subject = x509.load_pem_x509_certificate(Path(path).read_bytes()).subject.rfc4514_string()
+        certificate = x509.load_pem_x509_certificate(Path(path).read_bytes())
+        authorities = x509.load_pem_x509_certificates(Path(tls.authority).read_bytes())
     except (OSError, ValueError) as error:
-        raise InvalidInputError(f"tls.certificate = {path!r}: {error}") from None
+        raise InvalidInputError(
+            f"tls.certificate = {path!r}, tls.authority = {tls.authority!r}: {error}"
+        ) from None
+    subject = certificate.subject.rfc4514_string()
     if subject != (expected := x509.load_pem_x509_certificate(first_certificate).subject.rfc4514_string()):
         raise InvalidInputError(f"tls.certificate = {path!r}: subject = {subject!r}, expected {expected!r}")
+    # An `external_store` can have different authorities for its servers and its clients.
+    is_fleet_certificate = certificate.issuer.rfc4514_string().startswith(f"CN={AUTHORITY_NAME_PREFIX}")
+    if is_fleet_certificate and all(authority.subject != certificate.issuer for authority in authorities):
+        raise InvalidInputError(f"tls.authority = {tls.authority!r}: it lacks the issuer of {path!r}")
 
 
 def _create_context(protocol: int, tls: TlsConfig) -> ssl.SSLContext:

@@ -8,11 +8,13 @@ from typing import cast
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from livestage.coordinator.api.acceptor import accept_connections
 from livestage.coordinator.api.event_recorder import EventRecorder
 from livestage.coordinator.api.history_routes import HistoryRoutes
 from livestage.coordinator.api.http import ApiError, create_error_response
 from livestage.coordinator.api.log_routes import LogRoutes
 from livestage.coordinator.api.observers import ChangeNotifier
+from livestage.coordinator.api.permissions import is_request_permitted
 from livestage.coordinator.api.probes import Probes
 from livestage.coordinator.api.routes import ClusterRoutes
 from livestage.coordinator.api.start_routes import START_PATHS, StartRoutes
@@ -27,8 +29,8 @@ from livestage.protocol.config_files import format_value
 from livestage.protocol.errors import InvariantError, LivestageError
 from livestage.protocol.nodes import CoordinatorConfig
 from livestage.transport.event_log import abort_process
-from livestage.transport.identity import CertificateRole, TlsContext, create_server_context, parse_identity
-from livestage.transport.sockets import LISTEN_BACKLOG, create_listener
+from livestage.transport.identity import TlsContext, create_server_context, parse_identity
+from livestage.transport.sockets import create_listener
 
 MAX_CONCURRENT_REQUESTS = 512
 KEEPALIVE_TIMEOUT_S = 60.0
@@ -105,7 +107,7 @@ class _RequestGuard:
             request.protocol.force_close()
             raise UnavailableError("the certificate's authority was removed")
         name, role = parse_identity(certificate)
-        if role is not CertificateRole.OPERATOR:
+        if not is_request_permitted(role, request.method, request.path):
             raise ApiError(
                 ErrorCode.FORBIDDEN, f"certificate {name!r} has role {role.value}, expected operator"
             )
@@ -173,6 +175,7 @@ async def serve_api(
         await runner.setup()
         stack.push_async_callback(runner.cleanup)
         for coroutine in (
+            accept_connections(create_listener(address, config.listen_host), context, accept_connection),
             probes.repeat_probes(),
             recorder.record_events(),
             history_routes.record_curve(),
@@ -183,9 +186,4 @@ async def serve_api(
             task = asyncio.create_task(coroutine)
             task.add_done_callback(_check_task)
             stack.callback(task.cancel)
-        listener = create_listener(address, config.listen_host)
-        server = await loop.create_server(
-            accept_connection, sock=listener, ssl=context, backlog=LISTEN_BACKLOG
-        )
-        stack.callback(server.close)
         yield

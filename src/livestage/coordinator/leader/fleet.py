@@ -16,12 +16,12 @@ from livestage.coordinator.schema import StoredState
 from livestage.protocol.errors import check_invariant
 from livestage.protocol.heartbeats import IDLE_HEARTBEAT_INTERVAL_S, compute_heartbeat_interval
 from livestage.protocol.messages import NO_VERSION, Heartbeat, Role, Vote
+from livestage.protocol.nodes import MAX_ZONE_LENGTH
 from livestage.protocol.quorum import QUORUM_SIZE, get_host, has_hosts_for_quorums
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.storage import log_format
 
 MAX_ADDRESS_LENGTH = 260
-MAX_ZONE_LENGTH = 64
 MAX_REPLACED_INCARNATIONS = 8
 BUSY_SAMPLE_COUNT = 5
 MIN_COMPUTE_SHARE = 0.25

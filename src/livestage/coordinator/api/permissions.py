@@ -1,0 +1,31 @@
+"""Which requests each certificate role may send. A route that is not listed needs an operator."""
+
+from livestage.coordinator.dashboard import read_assets
+from livestage.transport.identity import CertificateRole
+
+_MONITOR_PATHS = frozenset(
+    {
+        "/metrics",
+        "/v1/commits",
+        "/v1/curve",
+        "/v1/events",
+        "/v1/leader",
+        "/v1/log",
+        "/v1/manifest",
+        "/v1/predecessors",
+        "/v1/producer",
+        "/v1/revision",
+        "/v1/status",
+        "/v1/validations",
+        *read_assets(),
+    }
+)
+"""They reveal no batch and no state."""
+
+
+def is_request_permitted(role: CertificateRole, method: str, path: str) -> bool:
+    if role not in (CertificateRole.PRODUCER, CertificateRole.MONITOR):
+        return role is CertificateRole.OPERATOR
+    if method in ("GET", "HEAD"):
+        return path in _MONITOR_PATHS
+    return role is CertificateRole.PRODUCER and (method, path) == ("POST", "/v1/batches")

@@ -1,0 +1,60 @@
+"""Records the certificates that an update of the fleet withdraws, for the coordinators to revoke."""
+
+from collections.abc import Collection
+from pathlib import Path
+
+from livestage.protocol.config_files import load_config, save_config
+from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.revocations import OBSOLETE_KEYS_FILE, ObsoleteKeys, format_key_id
+from livestage.provisioning.credentials import AUTHORITY_DIRECTORY, Credential
+from livestage.storage.files import sync_paths
+from livestage.transport.certificates import get_tls_paths, read_certificates
+
+_KEY_IDS_PATH = f"{AUTHORITY_DIRECTORY}/key-ids.toml"
+
+
+def withdraw_credentials(
+    directory: Path, replaced: Collection[Credential], removed: Collection[Credential]
+) -> None:
+    """Record the key ids durably. Call it before the certificates are overwritten."""
+    path = directory / AUTHORITY_DIRECTORY / OBSOLETE_KEYS_FILE
+    previous = load_config(path, ObsoleteKeys) if path.exists() else ObsoleteKeys()
+    keys = ObsoleteKeys(
+        _add_key_ids(directory, previous.replaced, replaced),
+        _add_key_ids(directory, previous.removed, removed),
+    )
+    if keys != previous:
+        save_config(path, keys)
+        sync_paths([path, path.parent])
+
+
+def copy_obsolete_keys(directory: Path, coordinator_directories: Collection[Path]) -> None:
+    if (path := directory / AUTHORITY_DIRECTORY / OBSOLETE_KEYS_FILE).exists():
+        for target in filter(Path.exists, coordinator_directories):
+            save_config(target / OBSOLETE_KEYS_FILE, load_config(path, ObsoleteKeys))
+            sync_paths([target / OBSOLETE_KEYS_FILE, target])
+
+
+def record_key_ids(directory: Path, credentials: Collection[Credential]) -> None:
+    """Keep the key ids with the authority, since a node's directory can be moved away or lost."""
+    save_config(path := directory / _KEY_IDS_PATH, _read_key_ids(directory, credentials))
+    sync_paths([path, path.parent])
+
+
+def _add_key_ids(
+    directory: Path, key_ids: tuple[str, ...], credentials: Collection[Credential]
+) -> tuple[str, ...]:
+    return tuple(dict.fromkeys([*key_ids, *_read_key_ids(directory, credentials).values()]))
+
+
+def _read_key_ids(directory: Path, credentials: Collection[Credential]) -> dict[str, str]:
+    path = directory / _KEY_IDS_PATH
+    recorded, key_ids = load_config(path, dict[str, str]) if path.exists() else {}, {}
+    for credential in (item for item in credentials if item.authority_name == AUTHORITY_DIRECTORY):
+        try:
+            certificate = read_certificates(get_tls_paths(credential.directory).certificate)[0]
+            key_ids[credential.name] = format_key_id(credential.name, certificate.serial_number)
+        except InvalidInputError:
+            if credential.name in recorded:
+                key_ids[credential.name] = recorded[credential.name]
+    return key_ids
