@@ -1,99 +1,19 @@
 """Open bugs: a certificate keeps or gets access that it should not have."""
 
 import contextlib
-import http
-import select
-import shutil
-import socket
-import subprocess
-import sys
 
 import pytest
-from cryptography import x509
-from msgspec.structs import replace
 
 from livestage.client import Client
 from livestage.client.errors import AccessDeniedError
-from livestage.coordinator.api.server import _RequestGuard
-from livestage.coordinator.errors import UnavailableError
-from livestage.protocol.config_files import load_config, save_config
-from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.messages import ObjectKind, ReadRequest, ReadResponse
-from livestage.protocol.nodes import split_address
-from livestage.provisioning.fleet import (
-    FLEET_NAME,
-    FleetConfig,
-    FleetCoordinator,
-    FleetWorker,
-    create_fleet,
-    update_fleet,
-    write_coordinator_list,
-)
 from livestage.testbed.cluster import LocalCluster
-from livestage.transport.network import HANDSHAKE_TIMEOUT_S
-from tests.commands import ROOT, build_command
 from tests.coordinator.calls import call_method, get_followers
-from tests.operations.helpers import commit_batches, create_batch, create_job, open_connection, send_request
-from tests.operations.test_fleet import MANIFEST
+from tests.operations.helpers import commit_batches, create_job
 from tests.operations.test_histories import wait_for_problem, wait_for_witnesses
-from tests.simulation.network import LinkFault
+from tests.provisioning.test_client_access import add_operator, cut_off_node
 from tests.simulation.scenarios import stop_feed
 from tests.simulation.simulation import create_simulation
-
-
-def add_operator(cluster, name, field="operators"):
-    """Add `name` to `field` of the fleet file, and return its client.toml."""
-    fleet = load_config(cluster.directory / FLEET_NAME, FleetConfig)
-    update_fleet(cluster.directory, replace(fleet, **{field: (*getattr(fleet, field), name)}))
-    return cluster.directory / name / "client.toml"
-
-
-def cut_off_node(simulation, node, peers):
-    groups = frozenset([node.name]), frozenset(peer.name for peer in peers)
-    for senders, receivers in (groups, groups[::-1]):
-        simulation.cluster.network.add_fault(LinkFault(senders, receivers, loss_probability=1.0))
-    simulation.cluster.store.unreachable_from.append(node.name)
-
-
-@pytest.mark.cluster
-def test_monitoring_certificate_runs_no_program(tmp_path):
-    marker_path, program_path = tmp_path / "program-started", tmp_path / "interpreter"
-    program_path.write_text(f'#!/bin/sh\ntouch {marker_path}\nexec {sys.executable} "$@"\n')
-    program_path.chmod(0o755)
-    save_config(job_path := tmp_path / "revised.toml", replace(create_job(), python=str(program_path)))
-    with LocalCluster(tmp_path / "cluster", create_job(), 2) as cluster:
-        commit_batches(cluster.client, 1)
-        command = build_command(
-            "update", job_path, "--config", add_operator(cluster, "prometheus", "monitors")
-        )
-        with subprocess.Popen(command, cwd=ROOT) as process:
-            try:
-                cluster.wait_until(lambda: marker_path.exists() or process.poll() is not None, 180)
-            finally:
-                process.kill()
-    assert not marker_path.exists()
-
-
-@pytest.mark.cluster
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a request is authorized only before its body")
-def test_revocation_ends_open_request(tmp_path):
-    with (
-        LocalCluster(tmp_path, create_job(), 2) as cluster,
-        Client.from_file(add_operator(cluster, "feed")) as feed,
-    ):
-        commit_batches(cluster.client, 1)
-        body = create_batch(2)
-        with contextlib.closing(open_connection(feed.config.tls, feed.config.coordinators[0])) as connection:
-            connection.putrequest("POST", "/v1/batches?producer=feed&sequence=1")
-            connection.putheader("Content-Length", len(body))
-            connection.putheader("Expect", "100-continue")
-            connection.endheaders()
-            select.select([connection.sock], [], [], 60)  # The interim response follows the headers.
-            cluster.client.revoke_certificate("feed")
-            with contextlib.suppress(OSError):
-                connection.send(body)
-                connection.getresponse()
-        assert cluster.client.get_last_sequence("feed") == 0
 
 
 @pytest.mark.cluster
@@ -122,25 +42,6 @@ def test_revoked_operator_chooses_no_history(tmp_path):
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a follower requires a leader only at its start"
-)
-def test_cut_off_follower_serves_no_revoked_operator():
-    with create_simulation() as simulation:
-        cluster = simulation.cluster
-        simulation.warm_up()
-        follower = get_followers(simulation)[0]
-        guard = _RequestGuard(follower.process.machine, None, None, lambda name: False)
-        guard._check_revocations_known()
-        cut_off_node(simulation, follower, cluster.coordinators + cluster.workers)
-        simulation.scheduler.run_for(8)
-        call_method(simulation, "revoke_names", ["feed"])
-        simulation.scheduler.run_for(45)
-        with contextlib.suppress(UnavailableError):
-            guard._check_revocations_known()
-            assert "feed" in follower.process.revoked
-
-
-@pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="only the leader passes a revocation to workers"
 )
 def test_worker_without_leader_serves_no_revoked_worker():
@@ -165,50 +66,9 @@ def test_worker_without_leader_serves_no_revoked_worker():
         assert revoked.name not in served_names
 
 
-@pytest.mark.cluster
-@pytest.mark.parametrize("change", ["reissued", "removed"])
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only revoke and renew invalidate a key")
-def test_obsolete_key_is_refused(tmp_path, change):
-    with LocalCluster(tmp_path / "cluster", create_job(), 2) as cluster:
-        cluster.wait_for_status()
-        shutil.copytree(add_operator(cluster, "feed").parent, tmp_path / "old")
-        fleet = load_config(cluster.directory / FLEET_NAME, FleetConfig)
-        if change == "reissued":
-            update_fleet(cluster.directory, fleet, ["feed"])
-        else:
-            update_fleet(cluster.directory, replace(fleet, operators=fleet.operators[:-1]))
-        with Client.from_file(tmp_path / "old" / "client.toml") as feed, contextlib.suppress(OSError):
-            http_status, _ = send_request(feed.config.tls, feed.config.coordinators[0], "GET", "/v1/leader")
-            assert http_status != http.HTTPStatus.OK
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a coordinator's key cannot be revoked")
 def test_coordinator_key_can_be_revoked():
     with create_simulation() as simulation:
         simulation.warm_up()
         simulation.cluster.kill_node(follower := get_followers(simulation)[0])
         assert call_method(simulation, "revoke_names", [follower.name]) is None
-
-
-def test_former_coordinator_gets_worker_certificate(tmp_path):
-    hosts = tuple(FleetCoordinator(name=f"c{index}", host=f"127.0.0.{index}") for index in (1, 2, 3))
-    workers = tuple(FleetWorker(name=f"w{index}", host=f"127.0.1.{index}") for index in (1, 2))
-    create_fleet(tmp_path, MANIFEST, fleet := FleetConfig(coordinators=hosts, workers=workers))
-    update_fleet(tmp_path, fleet := replace(fleet, coordinators=hosts[:2]))
-    write_coordinator_list(tmp_path, fleet)
-    with contextlib.suppress(InvalidInputError):
-        update_fleet(tmp_path, replace(fleet, workers=(*workers, FleetWorker(name="c3", host="127.0.0.3"))))
-        directory = tmp_path / "nodes" / "c3"
-        subject = x509.load_pem_x509_certificate((directory / "node.crt").read_bytes()).subject
-        key_names = [path.name for path in directory.glob("*.key")]
-        assert (subject.rfc4514_string(), key_names) == ("CN=c3,OU=worker", ["node.key"])
-
-
-@pytest.mark.cluster
-def test_api_port_closes_silent_connection(tmp_path):
-    with LocalCluster(tmp_path, create_job(), 2, stopped_nodes=["server-0", "server-1"]) as cluster:
-        (endpoint,) = cluster.client.config.coordinators
-        cluster.client.get_history_summary(endpoint.name)
-        with socket.create_connection(split_address(endpoint.api_address)) as connection:
-            closed_connections, _, _ = select.select([connection], [], [], 2 * HANDSHAKE_TIMEOUT_S)
-    assert closed_connections

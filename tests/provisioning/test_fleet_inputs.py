@@ -7,6 +7,7 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from livestage.cli import cluster as cluster_command
 from livestage.cli.init import initialize_fleet
 from livestage.coordinator.leader.fleet import MAX_ZONE_LENGTH
 from livestage.protocol.config_files import convert_document, load_config, save_config
@@ -15,7 +16,7 @@ from livestage.protocol.nodes import WorkerConfig
 from livestage.provisioning.fleet import FLEET_NAME, FleetConfig, FleetWorker, create_fleet
 from livestage.testbed.cluster import LocalCluster
 from livestage.transport.rate_limiter import RateLimiter
-from tests.operations.helpers import create_job
+from tests.operations.helpers import commit_batches, create_job
 from tests.operations.test_fleet import FLEET, MANIFEST
 
 
@@ -65,3 +66,27 @@ def test_cluster_up_with_etcd_starts_after_an_early_interrupt(tmp_path):
         pass
     with LocalCluster(tmp_path, create_job(), 2, store="etcd") as cluster:
         cluster.wait_for_holders()
+
+
+@pytest.mark.cluster
+def test_events_have_a_revocation(tmp_path):
+    def read_messages():
+        return " ".join(event.message.lower() for event in cluster.client.iterate_events())
+
+    with LocalCluster(tmp_path, create_job(), 2) as cluster:
+        commit_batches(cluster.client, 1)
+        cluster.client.revoke_certificate("former-operator")
+        cluster.client.pause_training()
+        cluster.wait_until(lambda: "paused" in read_messages(), description="the event of the later command")
+        assert "former-operator" in read_messages()
+
+
+@pytest.mark.cluster
+def test_cluster_up_is_ready_after_a_revocation(tmp_path, monkeypatch):
+    monkeypatch.setattr(cluster_command, "_STARTUP_TIMEOUT_S", 5)
+    with LocalCluster(tmp_path, create_job(), 3) as cluster:
+        spare = next(worker.name for worker in cluster.wait_for_holders().workers if worker.stage is None)
+        cluster.client.revoke_certificate(spare)
+    with LocalCluster(tmp_path, create_job(), 3) as cluster:
+        commit_batches(cluster.client, 1)
+        cluster_command._wait_until_ready(cluster)

@@ -83,7 +83,10 @@ def start_cluster(
 
 def _wait_until_ready(cluster: "LocalCluster") -> None:
     status = cluster.wait_for_status(
-        lambda status: sum(worker.is_live for worker in status.workers) >= len(cluster.worker_names),
+        lambda status: (
+            sum(worker.is_live for worker in status.workers)
+            >= len(set(cluster.worker_names) - cluster.revoked_names)
+        ),
         _STARTUP_TIMEOUT_S,
         "all workers",
     )

@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 REVOCATION_LEASE_S = 20.0
-"""A node serves batches and state for this long after it last knew that its list was current."""
+"""A coordinator serves batches and state for this long after it last knew that its list was current."""
 OBSOLETE_KEYS_FILE = "obsolete-keys.toml"
 """Beside a coordinator's certificate."""
 
@@ -14,14 +14,6 @@ class ObsoleteKeys(Struct, frozen=True):
     replaced: tuple[str, ...] = ()
     removed: tuple[str, ...] = ()
     """Each stays valid while its name is still a coordinator, or a member of a stage."""
-
-
-class RevocationReport(Struct, frozen=True, array_like=True):
-    """What a worker knows."""
-
-    tags: dict[str, bytes]
-    """By entry, a leader's keyed digest, so that a worker cannot revoke a certificate."""
-    has_leader: bool
 
 
 def format_key_id(name: str, serial_number: int) -> str:

@@ -21,6 +21,7 @@ import msgspec
 from msgspec.structs import replace
 
 from livestage.client import Client, UnavailableError
+from livestage.coordinator.schema import StoredState
 from livestage.protocol.config_files import load_config, load_manifest, save_config
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig, JobManifest
@@ -32,7 +33,7 @@ from livestage.provisioning.etcd_config import ETCD_CONFIG_NAME, ETCD_JOIN_CONFI
 from livestage.provisioning.fleet import FleetConfig, FleetCoordinator, FleetWorker, WorkerSettings
 from livestage.storage.files import LocalFileSystem, lock_directory
 from livestage.storage.revision_file import read_revision
-from livestage.storage.store_copy_file import read_store_copy
+from livestage.storage.store_copy_file import CopyContents, read_store_copy
 from livestage.testbed import disks, linux
 from livestage.testbed.etcd import find_etcd
 from livestage.testbed.fork_server import ProcessKind, SpawnRequest
@@ -105,6 +106,8 @@ class LocalCluster:
             worker_settings or WorkerSettings(), host_worker_count=max(1, worker_count)
         )
         self._stopped_nodes = set(stopped_nodes)
+        self.revoked_names: set[str] = set()
+        """As of the cluster's start."""
         self._new_etcd_members: set[str] = set()
         self._network: ShapedNetwork | None = None
         self._processes: dict[str, list[NodeProcess]] = {}
@@ -184,14 +187,16 @@ class LocalCluster:
             monitors=previous.monitors,
         )
         fleet_files.update_fleet(self.directory, fleet)
+        for name in self.coordinator_names:
+            self.revoked_names.update(StoredState.decode(self._read_store_copy(name).values).settings.revoked)
         if self.store == "sqlite":
             fleet_files.write_sqlite_path(self.directory, fleet)
-        elif not any(map(self._has_store_copy, self.coordinator_names)):
+        elif not any(self._read_store_copy(name).values for name in self.coordinator_names):
             # The first start was interrupted. A member that already has data ignores the bootstrap settings.
             self._new_etcd_members = set(self.coordinator_names)
 
-    def _has_store_copy(self, name: str) -> bool:
-        return bool(read_store_copy(LocalFileSystem(self.get_data_directory(name)))[0].values)
+    def _read_store_copy(self, name: str) -> CopyContents:
+        return read_store_copy(LocalFileSystem(self.get_data_directory(name)))[0]
 
     def _describe_fleet(self, loopback_host: str) -> FleetConfig:
         def get_host(name: str) -> str:

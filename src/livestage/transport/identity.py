@@ -10,6 +10,9 @@ from typing import Any, NamedTuple
 
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.nodes import TlsConfig
+from livestage.protocol.revocations import (
+    format_key_id,
+)
 
 AUTHORITY_NAME_PREFIX = "livestage "
 
@@ -47,6 +50,12 @@ def parse_identity(peer_certificate: Mapping[str, Any] | None) -> Identity:
         return Identity(subject["commonName"], CertificateRole(subject["organizationalUnitName"]))
     except (KeyError, ValueError):
         raise InvalidInputError(f"certificate subject = {subject!r}: expected a name and a role") from None
+
+
+def list_revocation_entries(peer_certificate: Mapping[str, Any]) -> tuple[str, str]:
+    """Return the entries of the revocation list that apply to a verified certificate."""
+    name = parse_identity(peer_certificate).name
+    return name, format_key_id(name, int(peer_certificate["serialNumber"], 16))
 
 
 class TlsContext(ssl.SSLContext):

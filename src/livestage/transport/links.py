@@ -47,6 +47,7 @@ class ConnectionState:
     """Set on the dialing side."""
     identity: Identity | None = None
     issuer: object = None
+    revocation_entries: tuple[str, ...] = ()
     permitted_types: frozenset[type[Message]] | None = None
     """Set once the connection is established."""
     connection_id: int = 0

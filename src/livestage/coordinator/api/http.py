@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Callable
+from contextvars import ContextVar
 from typing import TypeVar
 
 import msgspec
@@ -19,6 +20,14 @@ T = TypeVar("T")
 BODY_IDLE_TIMEOUT_S = 10.0
 OPERATION_TIMEOUT_S = 5.0
 """A request that waits longer for a quorum is answered as unavailable. The operation can still apply."""
+
+authorization_check: ContextVar[Callable[[], object]] = ContextVar("authorization_check")
+"""That of the current request."""
+
+
+def repeat_authorization() -> None:
+    """Raise if the certificate of the current request, if any, has been revoked since the request began."""
+    authorization_check.get(lambda: None)()
 
 
 class ApiError(LivestageError):
@@ -90,6 +99,7 @@ async def iterate_body(request: web.Request, max_bytes: int) -> AsyncIterator[by
                 block = await request.content.readany()
         except (OSError, web.RequestPayloadError) as error:
             raise errors.UnavailableError(f"the body stopped after {size} bytes: {error!r}") from None
+        repeat_authorization()
         if not block:
             return
         size += len(block)
@@ -113,6 +123,7 @@ async def parse_json_body(request: web.Request, body_type: type[T]) -> T:
 
 async def await_callback(start: Callable[[errors.ResultCallback[T]], None]) -> T:
     """Run a coordinator method that takes a callback, and return its result or raise its error."""
+    repeat_authorization()
     future: asyncio.Future[T | LivestageError] = asyncio.get_running_loop().create_future()
     start(lambda result: None if future.done() else future.set_result(result))
     try:

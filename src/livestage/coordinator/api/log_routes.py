@@ -16,13 +16,14 @@ from livestage.coordinator.api.http import (
     create_msgpack_response,
     iterate_body,
     parse_query,
+    repeat_authorization,
 )
 from livestage.coordinator.errors import UnavailableError
 from livestage.coordinator.log.base_snapshot import RESERVED_DISK_BYTES
 from livestage.coordinator.machine import Coordinator
 from livestage.coordinator.snapshots.keeper import SnapshotKeeper
 from livestage.protocol import api
-from livestage.protocol.errors import CorruptDataError, InvalidInputError
+from livestage.protocol.errors import CorruptDataError, InvalidInputError, LivestageError
 from livestage.protocol.nodes import CoordinatorConfig
 from livestage.protocol.records import CommitRecord
 from livestage.storage.files import open_private_file
@@ -143,5 +144,10 @@ async def _send_file(path: Path, request: web.Request) -> web.StreamResponse:
         response.content_length = os.fstat(file.fileno()).st_size
         await response.prepare(request)
         while block := await asyncio.to_thread(file.read, _BLOCK_BYTES):
+            try:
+                repeat_authorization()
+            except LivestageError:
+                request.protocol.force_close()
+                break
             await response.write(block)
     return response

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import AsyncIterator, Callable
-from typing import cast
+from typing import Any, cast
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
@@ -11,11 +11,12 @@ from aiohttp.typedefs import Handler
 from livestage.coordinator.api.acceptor import accept_connections
 from livestage.coordinator.api.event_recorder import EventRecorder
 from livestage.coordinator.api.history_routes import HistoryRoutes
-from livestage.coordinator.api.http import ApiError, create_error_response
+from livestage.coordinator.api.http import ApiError, authorization_check, create_error_response
 from livestage.coordinator.api.log_routes import LogRoutes
 from livestage.coordinator.api.observers import ChangeNotifier
 from livestage.coordinator.api.permissions import is_request_permitted
 from livestage.coordinator.api.probes import Probes
+from livestage.coordinator.api.revocation_watcher import RevocationWatcher
 from livestage.coordinator.api.routes import ClusterRoutes
 from livestage.coordinator.api.start_routes import START_PATHS, StartRoutes
 from livestage.coordinator.dashboard import read_assets
@@ -29,7 +30,12 @@ from livestage.protocol.config_files import format_value
 from livestage.protocol.errors import InvariantError, LivestageError
 from livestage.protocol.nodes import CoordinatorConfig
 from livestage.transport.event_log import abort_process
-from livestage.transport.identity import TlsContext, create_server_context, parse_identity
+from livestage.transport.identity import (
+    TlsContext,
+    create_server_context,
+    list_revocation_entries,
+    parse_identity,
+)
 from livestage.transport.sockets import create_listener
 
 MAX_CONCURRENT_REQUESTS = 512
@@ -60,7 +66,7 @@ class _RequestGuard:
         self._coordinator = coordinator
         self._has_revocations = False
         self._config = config
-        self._is_revoked = is_revoked
+        self.revocations = RevocationWatcher(coordinator, is_revoked)
         self._request_count = 0
 
     @web.middleware
@@ -68,15 +74,20 @@ class _RequestGuard:
         self._request_count += 1
         connection = cast(_Connection, request.protocol)
         request["sent_after"] = connection.sent_after
+        certificate = request.get_extra_info("peercert")
+        token = authorization_check.set(lambda: self._authorize_request(request, certificate))
         try:
-            request["operator"] = self._authorize_request(request)
+            request["operator"] = self._authorize_request(request, certificate)
             if self._request_count > MAX_CONCURRENT_REQUESTS:
                 raise UnavailableError(f"concurrent requests exceed the limit of {MAX_CONCURRENT_REQUESTS}")
             if request.match_info.http_exception is not None:
                 raise ApiError(ErrorCode.NOT_FOUND, f"no route {request.method} {format_value(request.path)}")
             if request.path not in _DISCOVERY_PATHS:
                 self._check_revocations_known()
-            return await handler(request)
+            response = await handler(request)
+            if request.method == "GET" and not response.prepared:  # A long poll can outlast a revocation.
+                self._authorize_request(request, certificate)
+            return response
         except LivestageError as error:
             return create_error_response(error, self._coordinator.coordinator_set)
         except InvariantError as error:
@@ -84,12 +95,18 @@ class _RequestGuard:
             asyncio.get_running_loop().call_exception_handler({"message": str(error), "exception": error})
             raise
         finally:
+            authorization_check.reset(token)
             self._request_count -= 1
             connection.sent_after = self._coordinator.get_last_ticket()
 
     def _check_revocations_known(self) -> None:
         """A new process learns the revoked names when its copy of the store catches up."""
+        is_current = self.revocations.renew_lease()
         if self._has_revocations:
+            if not is_current:
+                raise UnavailableError(
+                    f"{self._coordinator.context.name} is cut off or behind, and may have missed a revocation"
+                )
             return
         node, leader = self._coordinator.node, self._coordinator.get_leader()
         if not (
@@ -99,9 +116,8 @@ class _RequestGuard:
             raise UnavailableError(f"{self._config.name} has not heard from a leader since it started")
         self._has_revocations = True
 
-    def _authorize_request(self, request: web.Request) -> str:
+    def _authorize_request(self, request: web.Request, certificate: dict[str, Any]) -> str:
         """Checked on every request, so that a revocation also ends the use of an open connection."""
-        certificate = request.get_extra_info("peercert")
         if not self._context.is_trusted(certificate):
             # No response, so that a client reconnects with its renewed files and repeats the request.
             request.protocol.force_close()
@@ -111,7 +127,7 @@ class _RequestGuard:
             raise ApiError(
                 ErrorCode.FORBIDDEN, f"certificate {name!r} has role {role.value}, expected operator"
             )
-        if self._is_revoked(name):
+        if any(map(self.revocations.is_revoked, list_revocation_entries(certificate))):
             raise ApiError(ErrorCode.FORBIDDEN, f"certificate {name!r} is revoked")
         # A browser with an operator's certificate would otherwise send commands for any web page.
         if request.method not in ("GET", "HEAD") and "Origin" in request.headers:
@@ -146,9 +162,8 @@ async def serve_api(
     recorder = EventRecorder(coordinator, config.name, history, probes)
     keeper = SnapshotKeeper(coordinator)
     context = create_server_context(config.tls)
-    application = web.Application(
-        middlewares=[_RequestGuard(coordinator, config, context, is_revoked).handle_request]
-    )
+    guard = _RequestGuard(coordinator, config, context, is_revoked)
+    application = web.Application(middlewares=[guard.handle_request])
     application.add_routes(ClusterRoutes(coordinator, config, notifier, probes, validations).list_routes())
     application.add_routes(StartRoutes(coordinator).list_routes())
     application.add_routes(LogRoutes(coordinator, config, keeper).list_routes())
@@ -176,6 +191,7 @@ async def serve_api(
         stack.push_async_callback(runner.cleanup)
         for coroutine in (
             accept_connections(create_listener(address, config.listen_host), context, accept_connection),
+            guard.revocations.watch_revocations(),
             probes.repeat_probes(),
             recorder.record_events(),
             history_routes.record_curve(),

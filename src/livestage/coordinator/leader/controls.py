@@ -6,6 +6,7 @@ and a learning-rate change during a pending rollback, change a listed step. They
 """
 
 from collections.abc import Callable, Sequence
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -20,9 +21,13 @@ from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.job import JobManifest
 from livestage.protocol.messages import NO_VERSION
 from livestage.protocol.records import ControlKind, ControlRecord, StepSpec
+from livestage.protocol.revocations import (
+    is_key_id,
+)
 from livestage.protocol.schedule import plan_step
 from livestage.protocol.snapshots import find_discarding_rollback
 from livestage.protocol.status import SKIPPABLE_HALT_REASONS, Halt
+from livestage.protocol.text import format_names
 from livestage.storage import log_format
 
 PIPELINE_DEPTH = 2
@@ -147,11 +152,14 @@ class Controls:
         def add_revocation(draft: Draft) -> None:
             revoked = tuple(sorted({*self._state.settings.revoked, *names}))
             error: LivestageError | None = None
-            if len(revoked) > MAX_REVOKED_COUNT:
+            if (name_count := sum(not is_key_id(entry) for entry in revoked)) > MAX_REVOKED_COUNT:
                 error = InvalidInputError(
-                    f"{len(revoked)} revoked names exceed the limit of {MAX_REVOKED_COUNT}"
+                    f"{name_count} revoked names exceed the limit of {MAX_REVOKED_COUNT}"
                 )
             else:
+                if added := sorted(set(names).difference(self._state.settings.revoked)):
+                    message = f"An operator revoked {format_names(added)}"
+                    draft.on_applied.append(partial(self._context.report_incident, "control", message))
                 add_settings(draft, self._state, revoked=revoked)
             draft.on_applied.append(lambda: callback(error))
 
