@@ -80,8 +80,12 @@ def test_hour_that_local_time_repeats_makes_no_id_of_an_attribute(tmp_path):
 def test_calendar_column_is_no_id_even_if_times_repeat_without_it(tmp_path, name, interval, period):
     table = create_table(interval, cell="a", **{name: INDICES % period}, kbps=TRAFFIC)
     assert load_table(tmp_path, table) == {"a/kbps": TRAFFIC.tolist()}
-    with pytest.raises(InvalidInputError, match="--time-column"):
-        load_table(tmp_path, table.assign(time=table["time"].dt.strftime("%Y-%m-%d 00:00:00")))
+    dated_table = table.assign(time=table["time"].dt.strftime("%Y-%m-%d 00:00:00"))
+    if name == "HOUR_ID":
+        assert load_table(tmp_path, dated_table) == {"a/kbps": TRAFFIC.tolist()}
+    else:
+        with pytest.raises(InvalidInputError, match="--time-column"):
+            load_table(tmp_path, dated_table)
 
 
 @pytest.mark.parametrize("name", ["ip", "serving_cell_id", "vlan"])

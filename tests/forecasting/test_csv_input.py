@@ -92,6 +92,8 @@ EQUIVALENT_FILES = {
     "pandas_time_index": pd.DataFrame({"bytes": VALUES}, TIMES).to_csv(),
     "zabbix_clock": format_table("clock,bytes", time_format=format_unix_time),
     "time_range": format_table(time_format=lambda t: f"{t:%d.%m.%Y %H:%M} - {t + timedelta(hours=1):%H:%M}"),
+    "unspaced_time_range": format_table(time_format="%Y-%m-%d %H:00-%H:15"),
+    "unspaced_offset": format_table(time_format=lambda t: f"{t - timedelta(hours=5):%Y-%m-%d %H:%M}-05:00"),
     "prtg": format_table(time_format=lambda t: f"{t:%m/%d/%Y %r} - {t + timedelta(hours=1):%r}")
     + "Sums (of 72 values),9\nAverages (of 72 values),1\n",
     "cacti": "Vertical Label,bits\nStart Date,2024-01-11\nEnd Date,2024-01-14\nStep,3600\n\n" + CLEAN,
@@ -174,7 +176,6 @@ AMBIGUOUS_NUMBERS = format_table(delimiter=";", value=lambda number: f"{int(numb
         (format_table(value="{} Mb/s".format).replace("917.25 Mb", "917.25 MB"), "line 3.* another unit"),
         (format_table(value="{} Mb/s".format).replace("1003.5 Mb/s", "1003.5"), "line 8.* another unit"),
         (gzip.compress(CLEAN.encode(), mtime=0), "A compressed file needs the suffix"),
-        (format_table(time_format="%Y-%m-%d %H:00-%H:15"), "line 14.* a time range as"),
         (format_table(value=lambda n: f"({n})" if n < 1000 else n), "line 2.* is not a finite number"),
         ("time,bytes\n", "has no data rows"),
         ("".join(CLEAN.splitlines(True)[:3]), "has 2 observations, and 24 are needed"),

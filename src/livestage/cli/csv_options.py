@@ -42,6 +42,9 @@ def _create_csv_options(
     date_order: Annotated[
         DateOrder | None, typer.Option(help="How to read a date such as 01/02/2024.")
     ] = None,
+    ambiguous_zone: Annotated[
+        str | None, typer.Option(help="The zone that an abbreviation such as BST means, such as UTC+01:00.")
+    ] = None,
     decimal_mark: Annotated[
         DecimalMark | None, typer.Option(help="How to read a number such as 1,234.")
     ] = None,
@@ -55,6 +58,7 @@ def _create_csv_options(
         header_line=header_line,
         decimal_mark=decimal_mark,
         date_order=date_order,
+        ambiguous_zone=ambiguous_zone,
         time_column=time_column,
         id_columns=tuple(id_column or ()),
         value_columns=tuple(value_column or ()),

@@ -72,6 +72,18 @@ def get_default_state_directory() -> Path:
     return Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local" / "state") / "livestage" / "feed"
 
 
+def report_missing_leader(client: "Client", timeout_s: float | None) -> None:
+    """Say why the feed's first requests wait, which they do without a limit if `timeout_s` is `None`."""
+    from livestage.client.errors import UnavailableError
+    from livestage.feed.submission import SUBMIT_ATTEMPT_TIMEOUT_S
+
+    if timeout_s is None:
+        try:
+            client.get_status(SUBMIT_ATTEMPT_TIMEOUT_S)
+        except UnavailableError as error:
+            print_notice(f"waiting for a leader: {error}")
+
+
 def check_resubmission(
     client: "Client", manifest: "JobManifest", state_directory: Path, producer: str, is_producer_stated: bool
 ) -> None:
@@ -243,7 +255,8 @@ def feed_batches(
             job, client = load_config(dry_run, JobConfig), None
             receiver = digests = DigestReceiver()
         else:
-            receiver = client = resources.enter_context(create_client(config))
+            receiver = client = resources.enter_context(create_client(config, timeout))
+            report_missing_leader(client, timeout)
             manifest = client.get_current_manifest()
             job, revision = manifest.config, manifest.revision or 0
             root = state_directory or get_default_state_directory()

@@ -10,6 +10,7 @@ import enum
 import fnmatch
 import glob
 import shlex
+import sys
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import NamedTuple
@@ -107,8 +108,9 @@ class FileIdentifier:
             self._last_reader = self._create_reader(position, skip_count)
         return self._last_reader
 
-    def open_new_reader(self, name: str, skip_count: int = 0) -> FileReader:
-        return self.open_reader(Position(name, self.signatures[name]), skip_count)
+    def open_new_reader(self, name: str, skip_count: int = 0, legacy_row_count: int = 0) -> FileReader:
+        start = Position(name, self.signatures[name], legacy_row_count=legacy_row_count)
+        return self.open_reader(start, skip_count)
 
     def iterate_bytes(self, name: str) -> Iterator[bytes]:
         return self._source.iterate_bytes(name, self.signatures[name].inode)
@@ -161,6 +163,8 @@ class FileIdentifier:
         if start.content is None:
             return True
         candidate_ids = self._table.find_candidates(start.content.sample, start.first_row)
+        if self._table.legacy_ids:
+            candidate_ids |= self._table.find_candidates((), self._peek_first_row(name, is_legacy=True))
         if not (file_ids := [i for i in candidate_ids if _may_share_rows(start, positions[i])]):
             return True
         relations = {file_id: self._get_relation(name, positions[file_id]) for file_id in file_ids}
@@ -192,8 +196,11 @@ class FileIdentifier:
             raise StaleCursorError
         return True
 
+    def _skip_read_rows(self, name: str, position: Position) -> FileReader:
+        return self.open_new_reader(name, position.prefix.row_count, position.legacy_row_count)
+
     def _open_declared_file(self, name: str, position: Position) -> FileReader:
-        reader = self.open_new_reader(name, position.prefix.row_count)
+        reader = self._skip_read_rows(name, position)
         row_count = reader.position.prefix.row_count
         self._notices.report_once(f"--continue-file skips the first {row_count} rows of {name}")
         return reader
@@ -272,7 +279,7 @@ class FileIdentifier:
         ids_by_inode = {positions[i].signature.inode: i for i in displaced_ids}
         is_legacy = any(positions[i].content is None for i in displaced_ids)
         for name in sorted(names):
-            first_row = self._peek_first_row(name) if is_legacy else None
+            first_row = self._peek_first_row(name, is_legacy) if is_legacy else None
             file_ids = self._table.find_candidates(self._read_line_checksums(name), first_row)
             file_ids |= {
                 self._table.file_ids.get(name, -1),
@@ -353,13 +360,13 @@ class FileIdentifier:
     ) -> InvalidInputError | None:
         """Handle a position that no file continues, and whose name has unknown content."""
         position = self._table.positions[file_id]
-        name, row_count = position.name, position.prefix.row_count
+        name = position.name
         is_similar = self._is_similar(name, position)
         if self._has_inode(position) and not is_similar:
             # `copytruncate` loses the rows that are written between its copy and its truncation.
             for copy_name in related_names:
                 if self._is_incomplete_copy(copy_name, position):
-                    copy = self.open_new_reader(copy_name, row_count).position
+                    copy = self._skip_read_rows(copy_name, position).position
                     self._remove_file(file_id)
                     self._move_file(self._table.next_file_id, structs.replace(copy, earlier_names=(name,)))
                     return None
@@ -517,8 +524,7 @@ class FileIdentifier:
 
     def _is_incomplete_copy(self, name: str, position: Position) -> bool:
         if (content := position.content) is None:
-            reader = self.open_new_reader(name, position.prefix.row_count)
-            skipped = reader.position
+            skipped = self._skip_read_rows(name, position).position
             return skipped.prefix.row_count < position.prefix.row_count and (
                 skipped.head == position.head
                 or (
@@ -537,18 +543,19 @@ class FileIdentifier:
         if position.content and position.content.is_similar_to(self._read_line_checksums(name)):
             return True
         return (should_compare_first_row or not position.content) and (
-            self._peek_first_row(name) == position.first_row
+            self._peek_first_row(name, position.legacy_row_count > 0) == position.first_row
         )
 
     def _read_line_checksums(self, name: str) -> tuple[int, ...]:
         return compute_line_checksums(read_head(self.iterate_bytes(name)))
 
-    def _peek_first_row(self, name: str) -> RowPrefix | None:
-        try:
-            reader = self.open_new_reader(name)
-            return reader.position.first_row if reader.read_rows() else None
-        except InvalidInputError:
-            return None
+    def _peek_first_row(self, name: str, is_legacy: bool = False) -> RowPrefix | None:
+        # The later rows of the same read may be valid only by the legacy rules, or only by the current ones.
+        for legacy_row_count in (sys.maxsize, 1) if is_legacy else (0,):
+            with contextlib.suppress(InvalidInputError):
+                reader = self.open_new_reader(name, legacy_row_count=legacy_row_count)
+                return reader.position.first_row if reader.read_rows() else None
+        return None
 
     def _move_file(self, file_id: int, position: Position) -> None:
         if (replaced_id := self._table.file_ids.get(position.name, file_id)) != file_id:

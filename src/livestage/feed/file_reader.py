@@ -51,6 +51,8 @@ class Position(Struct, frozen=True, array_like=True):
     """The first with each stem. A copy or a later part of the file may be named after any of them."""
     has_partial_line: bool = False
     """The file ends with an unterminated line that was not read."""
+    legacy_row_count: int = 0
+    """The first rows, which a read log of a version up to 4 counted. They keep its parsing rules."""
 
     def list_names(self) -> tuple[str, ...]:
         return (*self.earlier_names, self.name)
@@ -108,7 +110,7 @@ class FileReader:
         self,
         source: Source,
         start: Position,
-        create_table_reader: Callable[[str, TableReaderState | None], TableReader],
+        create_table_reader: Callable[[str, TableReaderState | None, int], TableReader],
         notices: Notices,
         is_following: Callable[[], bool],
         is_last_line_complete: Callable[[Position], bool],
@@ -149,14 +151,18 @@ class FileReader:
         """Yield `None` as soon as the rows before `position` are verified, and then the later rows."""
         name, expected = self.position.name, self.position.prefix
         expected_count = self._skip_count or expected.row_count
-        table = self._create_table_reader(name, anchor.reader_state if anchor else None)
         skipped, is_verified = anchor.prefix if anchor else RowPrefix(), False
+        legacy_row_count = max(0, self.position.legacy_row_count - skipped.row_count)
+        table = self._create_table_reader(name, anchor.reader_state if anchor else None, legacy_row_count)
 
         def is_following() -> bool:
             return (is_verified or self._skip_count > 0) and self._is_following()
 
         cursor, recorder = anchor.cursor if anchor else None, None
         for extent in self._source.read_extents(name, self.position.signature.inode, cursor, is_following):
+            if extent.is_idle:
+                table.check_unambiguous()
+                continue
             recorder = recorder or self._create_recorder(anchor)
             is_line_omitted = extent.is_partial_line or (
                 extent.is_end
@@ -181,38 +187,45 @@ class FileReader:
                 self.position = structs.replace(self.position, has_partial_line=bool(extent.data))
                 break
             recorder.append_data(extent.data)
-            if rows:
-                recorder.start_sample(int(rows.line_numbers[0]))
+            parts = [part for part in (table.pop_legacy_rows(), rows) if part]
+            if parts:
+                recorder.start_sample(int(parts[0].line_numbers[0]))
+            elif table.ambiguity and not self._source.is_seekable:
+                self._notices.report_once(f"waiting for a row that decides the notation: {table.ambiguity}")
             if self._source.is_seekable:
                 self.position = structs.replace(self.position, content=recorder.content)
-            if not is_verified:
+            for rows in parts or (None,):
+                is_last_part = not parts or rows is parts[-1]
+                if not is_verified:
+                    if rows:
+                        skip_count = expected_count - skipped.row_count
+                        skipped_rows, rows = rows[:skip_count], rows[skip_count:]
+                        skipped = skipped.append_rows(skipped_rows)
+                        if self._skip_count:
+                            self.position = self.position.append_rows(skipped_rows)
+                    if skipped.row_count < expected_count:
+                        if is_last_part and is_line_omitted and expected.row_count:
+                            raise _LastLineNeededError
+                        continue
+                    if skipped != self.position.prefix:
+                        raise SourceChangedError(
+                            f"{name}: the first {expected.row_count} rows differ from those fed earlier"
+                        )
+                    is_verified = True
+                    yield None
+                position = self.position.append_rows(rows) if rows else self.position
+                if is_last_part and extent.end is not None and (state := table.get_state()) is not None:
+                    position = structs.replace(position, anchor=Anchor(extent.end, state, position.prefix))
+                has_partial_line = is_line_omitted or (
+                    position.has_partial_line and not (extent.data or extent.is_end)
+                )
+                self.position = structs.replace(
+                    position,
+                    is_complete=is_last_part and extent.is_end and not is_line_omitted,
+                    has_partial_line=has_partial_line,
+                )
                 if rows:
-                    skip_count = expected_count - skipped.row_count
-                    skipped_rows, rows = rows[:skip_count], rows[skip_count:]
-                    skipped = skipped.append_rows(skipped_rows)
-                    if self._skip_count:
-                        self.position = self.position.append_rows(skipped_rows)
-                if skipped.row_count < expected_count:
-                    if is_line_omitted and expected.row_count:
-                        raise _LastLineNeededError
-                    continue
-                if skipped != self.position.prefix:
-                    raise SourceChangedError(
-                        f"{name}: the first {expected.row_count} rows differ from those fed earlier"
-                    )
-                is_verified = True
-                yield None
-            position = self.position.append_rows(rows) if rows else self.position
-            if extent.end is not None and (state := table.get_state()) is not None:
-                position = structs.replace(position, anchor=Anchor(extent.end, state, position.prefix))
-            has_partial_line = is_line_omitted or (
-                position.has_partial_line and not (extent.data or extent.is_end)
-            )
-            self.position = structs.replace(
-                position, is_complete=extent.is_end and not is_line_omitted, has_partial_line=has_partial_line
-            )
-            if rows:
-                yield rows
+                    yield rows
         table.check_unambiguous()
         if not is_verified:
             if expected.row_count:

@@ -17,6 +17,8 @@ class PositionTable:
         self.file_ids: dict[str, int] = {}
         """Of the files that are not removed, by name."""
         self.next_file_id = 0
+        self.legacy_ids: set[int] = set()
+        """Of the files that only the values of their legacy rows identify."""
         self._removed_ids: dict[int, None] = {}
         """Oldest first."""
         self._ids_by_key: dict[Hashable, set[int]] = {}
@@ -29,6 +31,8 @@ class PositionTable:
             if position.prefix.row_count:
                 self.positions[file_id] = position
                 self._updated_ids.add(file_id)
+                if position.legacy_row_count and position.content is None:
+                    self.legacy_ids.add(file_id)
                 for key in _list_keys(position):
                     self._ids_by_key.setdefault(key, set()).add(file_id)
                 if position.is_removed:
@@ -62,6 +66,7 @@ class PositionTable:
             del self.file_ids[position.name]
         self._removed_ids.pop(file_id, None)
         self._updated_ids.discard(file_id)
+        self.legacy_ids.discard(file_id)
         for key in _list_keys(position):
             self._ids_by_key[key].remove(file_id)
             if not self._ids_by_key[key]:

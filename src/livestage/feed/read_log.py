@@ -25,7 +25,9 @@ from livestage.protocol.digests import compute_digest
 from livestage.protocol.errors import CorruptDataError, InvalidInputError
 from livestage.storage.files import TEMPORARY_SUFFIX, LocalFileSystem, publish_file
 
-READ_LOG_FORMAT_VERSION = 4
+READ_LOG_FORMAT_VERSION = 5
+MAX_LEGACY_VERSION = 4
+"""See `Position.legacy_row_count`."""
 MIN_UPDATE_BYTES = 1 << 20
 MAX_UPDATE_RATIO = 0.25
 """A checkpoint is due once the updates exceed both `MIN_UPDATE_BYTES` and this share of the last one."""

@@ -4,6 +4,7 @@ That log has one line per batch, with the file, the count and a digest of its ro
 values as release 0.1 parsed them, so this module parses them in that way too, as auxiliary columns.
 """
 
+import itertools
 import warnings
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
@@ -67,9 +68,14 @@ class Version1Replay:
         self._reader.identifier.scan_files()
         self._check_sequence(log, last_sequence)
         self._find_files(log, last_sequence)
+        row_counts = self._reader.legacy_row_counts
+        for logged in itertools.chain.from_iterable(_iterate_ranges(log, last_sequence)):
+            if name := self._current_names[logged.name]:
+                row_counts[name] = row_counts.get(name, 0) + logged.row_count
         for ranges in _iterate_ranges(log, last_sequence):
             yield [_drop_v1_columns(rows) for logged in ranges for rows in self._take_rows(logged)]
         self._reader.select_columns = self._select_current_columns
+        row_counts.clear()
 
     def list_remaining_entries(self) -> list[Entry]:
         """Return the rows that were read beyond the logged ones."""
@@ -78,7 +84,7 @@ class Version1Replay:
     def _select_columns(self, source_name: str, header: Header) -> list[Column]:
         return self._select_current_columns(source_name, header) + [
             Column(f"{role}:{column.name}", column.kind, column.indices, role, ANY_TEXT, _convert_v1_times)
-            for index, layout in enumerate(self._select_layouts(header))
+            for index, layout in enumerate(self._select_layouts(header) if header.is_legacy else ())
             for role in [f"{_ROLE_PREFIX}{index}"]
             for column in layout
         ]

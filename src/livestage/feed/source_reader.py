@@ -1,6 +1,7 @@
 """Reads each row of a source once, while its files appear, grow, are rotated and are deleted."""
 
 import contextlib
+import sys
 import time
 from collections.abc import Iterator
 from typing import NamedTuple
@@ -66,6 +67,8 @@ class SourceReader:
         self.notices = notices
         self.table = PositionTable()
         self.identifier = FileIdentifier(source, self.table, self._create_reader, notices)
+        self.legacy_row_counts: dict[str, int] = {}
+        """`Position.legacy_row_count` for the files of a read log of version 1, which has no positions."""
         self._parts = FileParts(self.identifier, self.table, options)
         self._exhausted: dict[str, tuple[Signature, bool, bool, int]] = {}
         """Files that have no more rows until the description of their visit changes."""
@@ -144,9 +147,10 @@ class SourceReader:
         return entry
 
     def peek_rows(self, name: str) -> Rows | None:
-        """Return the first rows of a file of the last scan, if they are valid. They remain unread."""
+        """Return the first rows of a file of the last scan, as legacy rows, if valid. They remain unread."""
+        start = Position(name, self.identifier.signatures[name], legacy_row_count=sys.maxsize)
         try:
-            return self._create_reader(Position(name, self.identifier.signatures[name])).read_rows()
+            return self._create_reader(start).read_rows()
         except (InvalidInputError, FileNotFoundError, StaleCursorError):
             return None
 
@@ -187,7 +191,7 @@ class SourceReader:
         return Entry(file_id, start, rows) if rows else None
 
     def _read_new_file(self, name: str) -> Entry | None:
-        reader = self.identifier.open_new_reader(name)
+        reader = self.identifier.open_new_reader(name, legacy_row_count=self.legacy_row_counts.get(name, 0))
         start = reader.position
         try:
             rows = reader.read_rows()
@@ -245,10 +249,18 @@ class SourceReader:
             position = start if start.anchor else self._parts.find_earlier_position(start.name)
             return position.get_header() if position else None
 
-        def create_table_reader(name: str, state: TableReaderState | None) -> TableReader:
+        def create_table_reader(
+            name: str, state: TableReaderState | None, legacy_row_count: int
+        ) -> TableReader:
             # The indirection applies a later assignment of `select_columns` to open readers too.
             return TableReader(
-                name, self.options, lambda *item: self.select_columns(*item), self.notices, state, find_header
+                name,
+                self.options,
+                lambda *item: self.select_columns(*item),
+                self.notices,
+                state,
+                find_header,
+                legacy_row_count,
             )
 
         def is_following() -> bool:

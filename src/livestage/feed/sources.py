@@ -4,6 +4,7 @@ import contextlib
 import errno
 import lzma
 import os
+import select
 import sys
 import time
 import zipfile
@@ -22,6 +23,8 @@ STANDARD_INPUT = Path("-")
 MAX_EXTENT_BYTES = 1 << 20
 SETTLE_TIME_S = 1.0
 """A file counts as complete once it has been unmodified for this long."""
+PIPE_IDLE_TIME_S = 2.0
+"""A pipe that is empty for this long has no more data for now, like a file at its end."""
 VERIFIED_BYTES = 1 << 20
 """Continuing a file rereads this much at its start and before the cursor, to detect a rewritten file."""
 _DECOMPRESSION_ERRORS = (EOFError, OSError, RuntimeError, lzma.LZMAError, zlib.error, zipfile.BadZipFile)
@@ -36,6 +39,11 @@ _FIRST_CHUNK_BYTES = 1 << 15
 
 def get_settle_delay_s(signature: Signature) -> float:
     return max(0.0, SETTLE_TIME_S - signature.get_age_s())
+
+
+def escape_name(name: str) -> str:
+    """Return a file name as valid text, with escapes for the bytes that are not UTF-8."""
+    return os.fsencode(name).decode(errors="backslashreplace")
 
 
 class Cursor(NamedTuple):
@@ -56,6 +64,8 @@ class Extent(NamedTuple):
     """The file ends here, so `data` is a last line without a terminator, or empty."""
     is_partial_line: bool = False
     """`data` is a last line without a terminator, which the file's writer may still extend."""
+    is_idle: bool = False
+    """The pipe has been empty for `PIPE_IDLE_TIME_S`."""
 
 
 class SourceChangedError(InvalidInputError):
@@ -115,6 +125,7 @@ class FileSource:
         self.is_directory = path.is_dir()
         self.is_seekable = True
         self._written_paths: set[str] | None = None
+        self._unescaped_names: dict[str, str] = {}
 
     def list_files(self, notices: Notices) -> dict[str, Signature]:
         """A file with several names, through links or a concurrent rename, is listed under one."""
@@ -126,7 +137,11 @@ class FileSource:
             else [(self.path.is_symlink(), self.path.name)]
         )
         files: dict[tuple[int, int, int], tuple[str, Signature]] = {}
-        for is_symbolic_link, name in sorted(names):
+        self._unescaped_names = {}
+        for is_symbolic_link, unescaped_name in sorted(names):
+            name = escape_name(unescaped_name)
+            if self._unescaped_names.setdefault(name, unescaped_name) != unescaped_name:
+                raise InvalidInputError(f"{self.path} has two files whose escaped name is {name}; rename one")
             with contextlib.suppress(FileNotFoundError):
                 signature, device = read_signature(self._get_path(name), is_symbolic_link)
                 if (
@@ -216,6 +231,7 @@ class FileSource:
                 skipped_names.append(prefix + entry.name)
 
     def _get_path(self, name: str) -> str:
+        name = self._unescaped_names.get(name, name)
         return os.path.join(self.path, name) if self.is_directory else str(self.path)
 
 
@@ -230,18 +246,21 @@ class StreamSource:
         self._signature = Signature(0, 0, time.time_ns())
 
     def list_files(self, notices: Notices) -> dict[str, Signature]:
-        return {self.path.name: self._signature}
+        return {escape_name(self.path.name): self._signature}
 
     def read_extents(
         self, name: str, inode: int, start: Cursor | None, is_following: Callable[[], bool]
     ) -> Iterator[Extent]:
-        data = b""
+        data, poller = b"", select.poll()
+        poller.register(self._descriptor, select.POLLIN)
         yield Extent(data, None)
         while part := os.read(self._descriptor, MAX_EXTENT_BYTES):
             data += part
             if size := _find_end_of_lines(data):
                 yield Extent(data[:size], None)
                 data = data[size:]
+            if not poller.poll(1000 * PIPE_IDLE_TIME_S):
+                yield Extent(b"", None, is_idle=True)
         yield Extent(data, None, is_end=True)
 
     def iterate_bytes(self, name: str, inode: int) -> Iterator[bytes]:

@@ -18,10 +18,10 @@ from msgspec import structs
 from livestage.feed.batchers import Batcher
 from livestage.feed.csv_reader.rows import Rows
 from livestage.feed.file_identity import Declarations
-from livestage.feed.read_log import Checkpoint, ReadLog, Update
+from livestage.feed.read_log import MAX_LEGACY_VERSION, Checkpoint, ReadLog, Update
 from livestage.feed.read_log_v1 import Version1Replay
 from livestage.feed.source_reader import Entry, SourceReader
-from livestage.feed.sources import Source, SourceChangedError, StaleCursorError
+from livestage.feed.sources import Source, SourceChangedError, StaleCursorError, escape_name
 from livestage.feed.submission import Submitter
 from livestage.protocol.errors import InvalidInputError
 
@@ -44,7 +44,7 @@ class StreamFeed:
         self._reader.identifier.declarations = declarations
         self._table = self._reader.table
         self._job_revision = job_revision
-        self._source_path = str(source.path.absolute())
+        self._source_path = escape_name(str(source.path.absolute()))
         self.batcher = batcher
         self._submitter = submitter
         self._progress = submitter.progress
@@ -176,8 +176,14 @@ class StreamFeed:
         checkpoint, updates = log.read_checkpoint()
         batcher, progress, is_own_log = self.batcher, self._progress, log is self._read_log
         self._check_checkpoint(checkpoint, log, last_sequence)
+        is_legacy = (log.read_version() or 0) <= MAX_LEGACY_VERSION
         for update in updates:
-            self._table.set_positions(update.positions)
+            positions = update.positions
+            if is_legacy:
+                positions = {
+                    i: structs.replace(p, legacy_row_count=p.prefix.row_count) for i, p in positions.items()
+                }
+            self._table.set_positions(positions)
             self._queue += update.decode_entries()
 
         rows_per_batch, batcher.rows_per_batch = batcher.rows_per_batch, checkpoint.rows_per_batch
@@ -211,6 +217,8 @@ class StreamFeed:
         is_new_path = not is_own_log and checkpoint.source_path != self._source_path
         is_old_release = version < _MIN_SAME_PARSER_VERSION
         self._reconcile_files(is_old_release or checkpoint.options != batcher.options, is_new_path)
+        if is_legacy and self._reader.source.is_seekable:
+            self._rewind_files(self._table.get_present_ids())
         if should_discard_removed:
             removed_ids = {entry.file_id for entry in self._queue} - self._table.get_present_ids()
             row_count = self._rewind_files(removed_ids & updates[-1].invalid_removed_ids or removed_ids)
@@ -293,6 +301,7 @@ class StreamFeed:
                         head=start.head,
                         anchor=anchor,
                         is_complete=False,
+                        legacy_row_count=min(end.legacy_row_count, start.prefix.row_count),
                     )
                 }
             )

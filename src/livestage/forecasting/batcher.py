@@ -37,7 +37,7 @@ class WindowBatcher(Batcher):
     its rows are submitted, and a gauge that rises in its first rows is not taken for a counter.
     """
 
-    min_rebuild_version = 3
+    min_rebuild_version = 5
 
     def __init__(
         self,

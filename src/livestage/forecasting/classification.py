@@ -33,6 +33,8 @@ class ColumnRoles(Struct):
     """By column. The alternative is an attribute, which is not used."""
     is_counter: dict[str, bool] = {}
     """By the result of `get_metric_name`. The alternative is a level."""
+    wrapping_keys: list[SeriesKey] = []
+    """The 32-bit counters that turned out to wrap in every poll while they were fed. They are not used."""
 
 
 class SeriesSample(NamedTuple):
@@ -111,13 +113,12 @@ class ColumnClassifier:
                 f"{min(problems.values())}. For cumulative counters, pass {with_problems}. "
                 f"For levels, pass {without_problems}"
             )
-        for sample in (sample for metric in samples if is_counter[metric] for sample in samples[metric]):
+        narrow_metrics = [
+            metric for metric in samples if is_counter[metric] and not counters.is_64_bit_name(metric)
+        ]
+        for sample in (sample for metric in narrow_metrics for sample in samples[metric]):
             if counters.may_wrap_repeatedly(sample.times, sample.values):
-                raise InvalidInputError(
-                    f"{_describe_series(sample, 'may wrap at 2^32 more than once between two polls')}, "
-                    "so its increases are unknown. Export a 64-bit counter such as ifHCInOctets, poll more "
-                    "often, or select the other columns with --value-column"
-                )
+                raise create_wrap_error(sample, "may wrap at 2^32 more than once between two polls")
 
     def _is_stated_counter(self, metric: str) -> bool:
         return not self._stated_counters.isdisjoint(metric.split("/"))
@@ -140,7 +141,7 @@ class ColumnClassifier:
             return True
         if any(self.roles.is_counter.values()):
             return True
-        if all((sample.values != 0).mean() < MAX_EVENT_SHARE for sample in samples):
+        if all((sample.values > 0).mean() < MAX_EVENT_SHARE for sample in samples):
             return False
         return _describe_series(samples[0], "may be an idle counter or a constant level")
 
@@ -155,7 +156,11 @@ class ColumnClassifier:
             key, times, values = sample
             if is_counter:
                 has_decrease = (values[1:] < values[:-1]).any()
-                if has_decrease and counters.classify_trend(times, values) is Trend.FLUCTUATING:
+                if (
+                    has_decrease
+                    and counters.classify_trend(times, values) is Trend.FLUCTUATING
+                    and counters.classify_trend(times[values != 0], values[values != 0]) is not Trend.RISING
+                ):
                     return _describe_series(sample, "is read as a counter, but often decreases")
             elif key not in self._confirmed_levels and (values[1:] > values[:-1]).any():
                 _, times, values = history = get_history(key)
@@ -182,6 +187,14 @@ def get_metric_name(key: SeriesKey, id_columns: list[str]) -> str:
     return "/".join([*(normalize_name(cell) for name, cell in cells if METRIC_NAME.fullmatch(name)), key[-1]])
 
 
+def create_wrap_error(sample: SeriesSample, problem: str) -> InvalidInputError:
+    return InvalidInputError(
+        f"{_describe_series(sample, problem)}, so its increases are unknown. Export a 64-bit counter such as "
+        "ifHCInOctets, poll more often, or select the other columns with --value-column, which needs a new "
+        "--producer if this one has submitted batches"
+    )
+
+
 def create_id_error(
     problem: str, id_columns: list[str], candidates: list[str], has_file_id: bool
 ) -> InvalidInputError:
@@ -200,7 +213,9 @@ def _count_changes(samples: list[SeriesSample]) -> int:
 def _may_be_period_totals(sample: SeriesSample) -> bool:
     """Totals of less than a day follow the daily cycle, so only those of longer periods can rise steadily."""
     _, times, values = sample
-    has_short_interval = times[0] >= MIN_UNIX_TIME and np.median(np.diff(times)) < MIN_CALENDAR_PERIOD_S
+    has_short_interval = (
+        np.median(times) >= MIN_UNIX_TIME and np.median(np.diff(times)) < MIN_CALENDAR_PERIOD_S
+    )
     return bool(values[0] > 0 and not has_short_interval)
 
 

@@ -12,6 +12,11 @@ COUNTER_MODULI = (2.0**32, 2.0**64)
 MAX_WRAP_RATE_RATIO = 2.0
 """A decrease is a wrap if it implies at most this multiple of the highest rate near it, and else a reset."""
 NEIGHBOR_COUNT = 8
+FAILED_POLL = -1
+"""Unlike 0, it is never a counter's value."""
+CLOCK_CHANGE_S = 3600
+MAX_REPEAT_DELAY = 0.05
+"""Polls within this share of an interval have almost the same value, unless the clock was changed."""
 MAX_FIRST_INCREASE_RATIO = 100
 """An increase from a leading 0 above this multiple of all later ones follows a failed poll."""
 MIN_INCREASE_COUNT = 12
@@ -59,8 +64,14 @@ def is_flow_name(metric: str) -> bool:
     return _matches_name(_FLOW_NAME, metric)
 
 
+def is_64_bit_name(metric: str) -> bool:
+    return re.search(r"if_?hc_?(in|out)", metric) is not None
+
+
 def compute_increases(times: FloatArray, values: FloatArray) -> FloatArray:
     """Return the increase from each value to the next, or NaN if unknown. `times` increase strictly."""
+    is_failed = values == FAILED_POLL
+    values = np.where(is_failed, 0, values)
     increases, durations = np.diff(values), np.diff(times)
     decreases = np.flatnonzero(increases < 0)
     modulus = next((modulus for modulus in COUNTER_MODULI if values.max() <= modulus), np.inf)
@@ -78,11 +89,36 @@ def compute_increases(times: FloatArray, values: FloatArray) -> FloatArray:
     if len(changes) and values[0] <= 0:
         highest_increase = np.nanmax(increases[changes[1:]], initial=1)
         if increases[changes[0]] > MAX_FIRST_INCREASE_RATIO * highest_increase:
-            increases[: changes[0] + 1] = np.nan
+            # A counter that is mostly idle afterwards was idle before, whether or not those polls failed.
+            is_idle = 2 * (len(changes) - 1) <= len(increases) - 1 - changes[0]
+            increases[changes[0] if is_idle else 0 : changes[0] + 1] = np.nan
+    increases[is_failed[1:] | is_failed[:-1]] = np.nan
     # Missed polls can hide a whole wrap.
     missed = np.flatnonzero(_mark_missed_polls(durations))
     increases[missed[_compute_highest_increases(times, values, missed) >= modulus]] = np.nan
     return increases
+
+
+def mark_repeated_slots(
+    times: FloatArray, values: FloatArray, starts: NDArray[np.intp], interval: float
+) -> NDArray[np.bool_]:
+    """Mark the slots with polls from different instants, as in the hour that local time repeats in autumn."""
+    lowest, highest = np.minimum.reduceat(values, starts), np.maximum.reduceat(values, starts)
+    is_instant = np.maximum.reduceat(times, starts) - times[starts] < MAX_REPEAT_DELAY * interval
+    is_repeated = is_instant & (4 * (highest - lowest) > np.abs(np.diff(lowest, append=np.inf)))
+    is_interleaved = (lowest[:-1] < lowest[1:]) & (lowest[1:] < highest[:-1]) & (highest[:-1] < highest[1:])
+    return np.asarray(
+        (is_repeated & (lowest > 0)) | np.append(is_interleaved, False) | np.append(False, is_interleaved)
+    )
+
+
+def mark_skipped_hours(
+    durations_s: FloatArray, increases: FloatArray, interval_s: float
+) -> NDArray[np.bool_]:
+    """Mark the steps that gain one interval's increase in an hour more, as local time does in spring."""
+    is_longer = np.abs(durations_s - interval_s - CLOCK_CHANGE_S) < min(interval_s, CLOCK_CHANGE_S) / 2
+    limits = np.roll(increases, 1) * np.sqrt(durations_s / interval_s)
+    return np.asarray(is_longer & (increases < limits) & (interval_s <= CLOCK_CHANGE_S))
 
 
 def classify_trend(times: FloatArray, values: FloatArray) -> Trend:
@@ -138,7 +174,9 @@ def may_wrap_repeatedly(times: FloatArray, values: FloatArray) -> bool:
     shares = np.where(_mark_missed_polls(np.diff(times)), np.nan, np.diff(values) / COUNTER_MODULI[0] % 1)
     lower, higher = np.minimum(shares[:-2], shares[2:]), np.maximum(shares[:-2], shares[2:])
     is_aliased = (shares[1:-1] > MIN_ALIASED_INCREASE) & (higher > 0.5) & (shares[1:-1] - lower > 0.5)
-    return bool(np.count_nonzero(is_aliased) >= MIN_ALIASING_COUNT)
+    # Between consecutive resets, the value is below the increase of one poll.
+    may_be_reset = values[1:-2] / COUNTER_MODULI[0] < MAX_WRAP_RATE_RATIO * lower
+    return bool(np.count_nonzero(is_aliased) >= MIN_ALIASING_COUNT and (is_aliased & ~may_be_reset).any())
 
 
 def _mark_missed_polls(durations: FloatArray) -> NDArray[np.bool_]:
@@ -162,8 +200,8 @@ def _matches_name(pattern: re.Pattern[str], metric: str) -> bool:
 
 
 def _select_valid_polls(times: FloatArray, values: FloatArray) -> tuple[FloatArray, FloatArray]:
-    """Omit repeated times, and the values 0 and -1 if they are few enough to be failed polls."""
-    is_valid, is_failed = np.diff(times, prepend=-np.inf) > 0, (values == 0) | (values == -1)
+    """Omit repeated times, the value -1, and the value 0 if it is rare enough to be a failed poll."""
+    is_valid, is_failed = (np.diff(times, prepend=-np.inf) > 0) & (values != FAILED_POLL), values == 0
     if is_failed.mean() < 1 / 3:
         is_valid &= ~is_failed
     return times[is_valid], values[is_valid]

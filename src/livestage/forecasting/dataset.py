@@ -9,25 +9,35 @@ import numpy as np
 from msgspec import Struct
 
 from livestage.feed.csv_reader.cells import Column
-from livestage.feed.csv_reader.options import CsvOptions
+from livestage.feed.csv_reader.options import FILE_COLUMN, CsvOptions, normalize_name
 from livestage.feed.csv_reader.records import Header
 from livestage.feed.csv_reader.rows import AUXILIARY_PREFIX, Rows
 from livestage.feed.notices import Notices
 from livestage.feed.source_reader import read_all_rows
 from livestage.feed.sources import Source, open_source
+from livestage.forecasting import counters, hidden_wraps
 from livestage.forecasting.classification import (
     ColumnClassifier,
     ColumnRoles,
     SeriesKey,
     SeriesSample,
     create_id_error,
+    create_wrap_error,
     get_metric_name,
 )
-from livestage.forecasting.hidden_ids import ColumnSample, compute_conflict_share, has_recurring_runs
+from livestage.forecasting.hidden_ids import (
+    STATE_NAME,
+    ColumnSample,
+    compute_conflict_share,
+    has_concurrent_files,
+    has_consecutive_series,
+    has_recurring_runs,
+)
 from livestage.forecasting.series import Series
 from livestage.forecasting.series_columns import Role, choose_series_columns
 from livestage.forecasting.series_store import Observations, SeriesStore, StoredObservations
 from livestage.forecasting.windows import MIN_OBSERVATION_COUNT
+from livestage.protocol.errors import InvalidInputError
 
 
 class StoredSeries(Struct, frozen=True):
@@ -48,7 +58,8 @@ class SeriesDataset:
         """All rows while no series is trainable. They are grouped again if an attribute becomes an id."""
 
     def select_columns(self, source_name: str, header: Header) -> list[Column]:
-        columns, unused_names = choose_series_columns(header, self._options)
+        attribute_names = {name for name, is_id in self._classifier.roles.is_id.items() if not is_id}
+        columns, unused_names = choose_series_columns(header, self._options, attribute_names)
         if unused_names:
             message = f"these columns are neither the time, an id nor a value: {', '.join(unused_names)}"
             self._notices.report_once(f"{source_name}: {message}", message)
@@ -61,7 +72,12 @@ class SeriesDataset:
         )
         store.check_trainable(str(source.path))
         store.report_unused_data()
-        return [store.get_series(key, self._classifier.roles) for key in store.trainable_keys]
+        all_series = [store.get_series(key, self._classifier.roles) for key in store.trainable_keys]
+        empty_names = [series.name for series in all_series if not series.slot_count]
+        self._notices.report_names("counters that are not used, because their polls failed", empty_names)
+        if len(empty_names) == len(all_series):
+            raise InvalidInputError(f"{source.path}: no counter has two consecutive successful polls")
+        return [series for series in all_series if series.slot_count]
 
     def inspect_rows(self, parts: Sequence[Rows]) -> SeriesStore:
         """Decide the roles of new columns, and check `parts` against all roles. Call it before `add_rows`.
@@ -79,6 +95,19 @@ class SeriesDataset:
         samples = {name: self.store.sample_column(preview, identifiers, name, is_first) for name in items}
         if not self._options.id_columns:
             _check_hidden_ids(samples, items, identifiers)
+            self._check_consecutive_series(preview, samples, items, identifiers)
+            if not self._options.merge_files and len(self.store.file_labels | preview.file_labels) > 1:
+                for name in (
+                    name for name in items if items[name].role == Role.VALUE and items[name].id_columns
+                ):
+                    files = self.store.sample_column(
+                        preview, identifiers, name, is_first, should_return_files=True
+                    )
+                    if has_concurrent_files(files, samples[name]):
+                        problem = (
+                            f"several files have different values of {name!r} for one id in the same period"
+                        )
+                        raise create_id_error(problem, items[name].id_columns, [FILE_COLUMN], False)
         metrics: dict[str, list[SeriesSample]] = {}
         for name in (name for name in items if items[name].role == Role.VALUE):
             id_indices, times, values = samples[name]
@@ -88,10 +117,15 @@ class SeriesDataset:
                     item = self.store.groups.get(identifier, {}).get(name) or preview.groups[identifier][name]
                     sample = SeriesSample((*identifier, name), times[start:stop], values[start:stop])
                     metrics.setdefault(get_metric_name(sample.key, item.id_columns), []).append(sample)
+        fed_metrics = set(self._classifier.roles.is_counter) if self.store.trainable_keys else set()
         self._classifier.classify_metrics(
             metrics,
             lambda key: SeriesSample(key, *self.store.sample_column(preview, [key[:-1]], key[-1], True)[1:]),
         )
+        for metric in metrics:
+            if self._classifier.roles.is_counter[metric] and not counters.is_64_bit_name(metric):
+                is_fed = metric in fed_metrics or (is_first and bool(self.store.trainable_keys))
+                self._check_hidden_wraps(metric, metrics, is_fed)
         if metrics:
             self._record_attributes(parts)
         self._classifier.report_roles()
@@ -101,7 +135,7 @@ class SeriesDataset:
         """Make an id of each undecided attribute without which slots repeat. Return a store of `parts`."""
         is_id = self._classifier.roles.is_id
         is_id |= {name: True for rows in parts for name in rows.list_names(Role.ID, Role.TAG)}
-        is_id |= {name: False for rows in parts for name in rows.list_names(Role.CALENDAR)}
+        is_id |= {name: False for rows in parts for name in rows.list_names(Role.CALENDAR, Role.UNUSED)}
         preview = self._create_preview(parts)
         names = {name for rows in parts for name in rows.list_names(Role.ATTRIBUTE)} - is_id.keys()
         shares = {
@@ -126,7 +160,13 @@ class SeriesDataset:
             self._initial_rows.append(rows)
 
     def get_series(self, key: SeriesKey) -> Series:
-        return self.store.get_series(key, self._classifier.roles)
+        series = self.store.get_series(key, self._classifier.roles)
+        if key not in self._classifier.roles.wrapping_keys:
+            return series
+        self._notices.report_names(
+            "32-bit counters that are not used, since they wrap in every poll", [series.name]
+        )
+        return series.select_prefix(0)
 
     def export_series(self) -> StoredSeries:
         return StoredSeries(self._classifier.roles, self.store.export_observations())
@@ -147,10 +187,61 @@ class SeriesDataset:
             self._classifier.roles.is_id.setdefault(name, False)
 
     def _create_preview(self, parts: Sequence[Rows]) -> SeriesStore:
-        preview = SeriesStore(self._options, self._notices)
+        preview = SeriesStore(self._options, self._notices, base=self.store)
         for rows in parts:
             preview.add_rows(self._classifier.apply_roles(rows))
         return preview
+
+    def _check_hidden_wraps(
+        self, metric: str, samples: Mapping[str, list[SeriesSample]], is_fed: bool
+    ) -> None:
+        """A running feed cannot drop a column by an option, so it omits the series instead of stopping."""
+        wrapping_keys = self._classifier.roles.wrapping_keys
+        evidence = [
+            (other, kind, {_omit_metric(sample.key, other): sample for sample in samples[other]})
+            for other in samples
+            if self._classifier.roles.is_counter[other]
+            and (kind := hidden_wraps.get_evidence_kind(metric, other))
+        ]
+        for sample in (sample for sample in samples[metric] if sample.key not in wrapping_keys):
+            sources = [
+                name
+                for name, kind, others in evidence
+                if (item := others.get(_omit_metric(sample.key, metric)))
+                and hidden_wraps.is_slower_than(sample, item, kind)
+            ]
+            if sources or hidden_wraps.gains_more_in_late_polls(sample.times, sample.values):
+                if not is_fed:
+                    source = sources[0] if sources else "its increase in late polls"
+                    raise create_wrap_error(
+                        sample, f"wraps at 2^32 more often than its values show, according to {source}"
+                    )
+                wrapping_keys.append(sample.key)
+
+    def _check_consecutive_series(
+        self,
+        preview: SeriesStore,
+        samples: Mapping[str, ColumnSample],
+        items: Mapping[str, Observations],
+        identifiers: list[SeriesKey],
+    ) -> None:
+        """Refuse a text column of unknown meaning whose values seem to be series that follow each other."""
+        values = [name for name in items if items[name].role == Role.VALUE]
+        for name in (name for name in items if items[name].role == Role.TEXT_LABEL):
+            title = name.removeprefix(AUXILIARY_PREFIX)
+            if (
+                title in values
+                or STATE_NAME.search(title)
+                or not has_consecutive_series(samples[name], [samples[v] for v in values])
+            ):
+                continue
+            labels, *measurements = (
+                self.store.sample_column(preview, identifiers, n, True) for n in (name, *values)
+            )
+            if has_consecutive_series(labels, measurements):
+                id_columns = items[name].id_columns
+                problem = f"column {title!r} is not read as an id, but the level of a series changes with it"
+                raise create_id_error(problem, id_columns, [title], len(identifiers[0]) > len(id_columns))
 
     def _check_new_ids(self, rows: Rows) -> None:
         """Refuse a column with the name of an id whose values are those of another id's attribute."""
@@ -175,6 +266,11 @@ def load_series(
 ) -> list[Series]:
     """Read a CSV file, a directory of them, or standard input if `path` is `-`. Short series are omitted."""
     return SeriesDataset(options or CsvOptions(), notices or Notices()).load_series(open_source(path))
+
+
+def _omit_metric(key: SeriesKey, metric: str) -> SeriesKey:
+    """Return the part of `key` that all metrics of one interface share."""
+    return tuple(part for part in key if normalize_name(part) not in metric.split("/"))
 
 
 def _check_hidden_ids(

@@ -24,7 +24,7 @@ from livestage.compute.partition.forward_run import call_module
 from livestage.forecasting.model import TrafficForecaster
 from livestage.forecasting.options import FORECASTER_MODEL
 from livestage.forecasting.series import FloatArray, IndexArray, Series
-from livestage.forecasting.series_store import SECONDS_PER_DAY
+from livestage.forecasting.time_scales import SECONDS_PER_DAY
 from livestage.forecasting.window_model import WindowModel, check_forecast
 from livestage.forecasting.windows import AnyWindowOptions, build_history_batch, compute_normalization
 from livestage.protocol.config_files import load_config

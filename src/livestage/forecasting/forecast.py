@@ -1,15 +1,15 @@
 """Forecasts the values that follow the end of each series."""
 
 from collections.abc import Iterator, Sequence
-from datetime import UTC, datetime, timedelta
+from datetime import timedelta
 from typing import NamedTuple
 
 import numpy as np
 
 from livestage.forecasting.evaluation import ORIGINS_PER_PASS, Forecaster
 from livestage.forecasting.series import Series
-
-_EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
+from livestage.forecasting.time_scales import EPOCH
+from livestage.protocol.errors import InvalidInputError
 
 
 class ForecastRow(NamedTuple):
@@ -42,5 +42,11 @@ def _format_time(series: Series, step: int) -> str:
         return f"{time:.15g}"
     # Fractions of a second are jitter, unless the interval is that short.
     digit_count = 0 if axis.interval * axis.scale.unit_s >= 10 else 6
-    unix_time = round(axis.scale.origin_time + time * axis.scale.unit_s, digit_count)
-    return (_EPOCH + timedelta(seconds=unix_time)).isoformat().replace("+00:00", "Z")
+    unit_s, origin_time, convert_time = axis.scale
+    unix_time = round(convert_time(time) if convert_time else origin_time + time * unit_s, digit_count)
+    try:
+        return (EPOCH + timedelta(seconds=unix_time)).isoformat().replace("+00:00", "Z")
+    except OverflowError as error:
+        raise InvalidInputError(
+            f"series {series.name}: Unix time {unix_time} is after the year 9999"
+        ) from error

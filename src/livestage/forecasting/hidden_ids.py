@@ -1,5 +1,6 @@
 """Finds the columns without which several series would share the slots of one grid."""
 
+import re
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -17,6 +18,13 @@ MIN_CALENDAR_OFFSET = 0.1
 MIN_CONFLICT_SHARE = 0.15
 MIN_ROTATION_SHARE = 0.6
 MIN_JUMP_RATIO = 3.0
+LEVEL_ROW_COUNT = 12
+"""The rows on each side of a label's change that give a measurement's range."""
+STATE_NAME = re.compile(
+    r"stat(e|us)|mod(e|ulation)|version|firmware|release|label|class|level|phase|profile|plan|tier|event|alarm|"
+    r"severity|quality|speed|weather|season|day|month|shift|peak|anomal|(^|_)(rat|is|has|flag)(_|$)"
+)
+"""Text columns that describe a series' state, with which its level may change."""
 
 
 class ColumnSample(NamedTuple):
@@ -68,6 +76,42 @@ def has_recurring_runs(column: ColumnSample) -> bool:
     run_count = 1 + np.count_nonzero((np.diff(id_indices) != 0) | (np.diff(labels) != 0))
     series_count = len(set(zip(id_indices.tolist(), labels.tolist(), strict=True)))
     return bool(series_count < run_count <= len(labels) / 4) and not compute_conflict_share(column, True)
+
+
+def has_concurrent_files(files: ColumnSample, measurement: ColumnSample) -> bool:
+    """Whether several files have different series of one id. `files` has each row's file, or 0."""
+    is_repeat = (np.diff(measurement.times) == 0) & (np.diff(measurement.values) == 0)
+    is_kept = (files.values > 0) & ~np.append(is_repeat, False) & ~np.append(False, is_repeat)
+    files, measurement = (
+        ColumnSample(i[is_kept], t[is_kept], v[is_kept]) for i, t, v in (files, measurement)
+    )
+    return len(files.times) > 0 and compute_conflict_share(files, False, [measurement]) > 0
+
+
+def has_consecutive_series(column: ColumnSample, measurements: Sequence[ColumnSample]) -> bool:
+    """Whether no value of `column` returns, and a measurement leaves its range at most changes."""
+    id_indices, times, labels = column
+    changes = np.flatnonzero((np.diff(id_indices) == 0) & (np.diff(labels) != 0)) + 1
+    if not 0 < len(changes) <= len(labels) / LEVEL_ROW_COUNT:
+        return False
+    starts = np.append(changes, np.flatnonzero(np.diff(id_indices, prepend=-1)))
+    if len(set(zip(id_indices[starts].tolist(), labels[starts].tolist(), strict=True))) < len(starts):
+        return False
+    return any(
+        2 * sum(_has_level_shift(item, id_indices[row], times[row]) for row in changes) >= len(changes)
+        for item in measurements
+    )
+
+
+def _has_level_shift(measurement: ColumnSample, id_index: int, time: float) -> bool:
+    """A constant on either side, such as a capacity or the 0 of an outage, is no evidence."""
+    start, stop = np.searchsorted(measurement.id_indices, [id_index, id_index + 1])
+    row = start + np.searchsorted(measurement.times[start:stop], time)
+    if not start + LEVEL_ROW_COUNT <= row <= stop - LEVEL_ROW_COUNT:
+        return False
+    sides = measurement.values[row - LEVEL_ROW_COUNT : row + LEVEL_ROW_COUNT].reshape(2, -1)
+    ranges = np.ptp(sides, axis=1)
+    return bool(ranges.all() and sides.min(axis=1).max() - sides.max(axis=1).min() > ranges.min())
 
 
 def _find_periodic_rows(column: ColumnSample) -> tuple[IndexArray, IndexArray]:

@@ -1,5 +1,6 @@
 """A time series on a regular grid of slots, stored sparsely so that a long gap costs no memory."""
 
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from typing import NamedTuple
 
@@ -11,6 +12,10 @@ from livestage.protocol.errors import InvalidInputError
 
 INTERVAL_BASELINE_ROWS = 64
 """The interval is measured across this many rows, which divides the effect of jitter by as much."""
+LATENESS_CYCLE_ROWS = 12
+"""A multiple of the short cycles in which polls are late."""
+MAX_REPEATED_POLL_INTERVAL_S = 23 * 3600
+"""With a longer period, groups of rows are more likely the busy hours of each day than repeats of a poll."""
 MAX_SLOT = 2**53
 MIN_CONFLICT_COUNT = 8
 MIN_UNIX_TIME = 1e8
@@ -25,6 +30,8 @@ class TimeScale(NamedTuple):
 
     unit_s: float
     origin_time: float
+    convert_time: Callable[[float], float] | None = None
+    """Returns the exact Unix time if the unit varies, as a month does."""
 
 
 class TimeAxis(NamedTuple):
@@ -79,7 +86,7 @@ def build_series(
     check_repeated_times(name, differences, values)
     if not differences.any():
         return Series(name, np.zeros(1, np.int64), np.array([values.mean()]), None, TimeAxis(float(times[0])))
-    offsets, interval = _compute_offsets(times, differences)
+    offsets, interval = _compute_offsets(times, differences, scale.unit_s if scale else None)
     if offsets[-1] > MAX_SLOT:
         raise InvalidInputError(
             f"series {name}: times run from {times[0]} to {times[-1]} with an interval of {interval}, "
@@ -88,36 +95,82 @@ def build_series(
     starts = np.flatnonzero(np.diff(offsets, prepend=-1))
     slots, slot_times = offsets[starts].astype(np.int64), times[starts]
     if is_counter:
-        increases = counters.compute_increases(slot_times, values[starts]) * (interval / np.diff(slot_times))
+        increases, durations = counters.compute_increases(slot_times, values[starts]), np.diff(slot_times)
+        if len(starts) < len(values):
+            is_repeated = counters.mark_repeated_slots(times, values, starts, interval)
+            increases[is_repeated[1:] | is_repeated[:-1]] = np.nan
+        if scale:
+            increases[
+                counters.mark_skipped_hours(durations * scale.unit_s, increases, interval * scale.unit_s)
+            ] = np.nan
+        increases *= interval / durations
         # After missed polls, the increase is the mean over the gap.
         known = np.flatnonzero(~np.isnan(increases))
-        if not len(known):
+        if not len(known) and values.min() > 0:
             raise InvalidInputError(
                 f"series {name} is read as a counter, but only decreases; see --counter-column"
             )
         slots, slot_times, values = (
-            slots[known + 1] - slots[known[0] + 1],
+            slots[known + 1] - slots[known[:1] + 1],
             slot_times[known + 1],
             increases[known],
         )
     elif len(starts) < len(values):
         values = np.add.reduceat(values, starts) / np.diff(starts, append=len(values))
-    axis = TimeAxis(float(slot_times[-1]), interval, scale)
+    axis = TimeAxis(float(slot_times[-1] if len(slots) else times[-1]), interval, scale)
     return Series(name, slots, values, interval * scale.unit_s if scale else None, axis, is_counter)
 
 
-def _compute_offsets(times: FloatArray, differences: FloatArray) -> tuple[FloatArray, float]:
+def _compute_offsets(
+    times: FloatArray, differences: FloatArray, unit_s: float | None
+) -> tuple[FloatArray, float]:
     """Return the slot of each of the sorted `times`, and the interval.
 
     Each row's slot is counted from the previous row, so neither jitter nor drift accumulates. Rows that
     follow more closely than half an interval are counted from the first of their run.
     """
     interval = _compute_median(differences[differences > 0])
-    offsets = _count_intervals(times, differences, interval)
     lag = max(1, min(INTERVAL_BASELINE_ROWS, len(times) // 4))
+    if unit_s and (np.abs(differences - interval) > 0.1 * interval).mean() > 0.15:
+        distinct_times = np.unique(times)
+        if (first_times := _find_first_polls(distinct_times, interval, unit_s)) is not None:
+            _, interval = _compute_offsets(first_times, np.diff(first_times), unit_s)
+            return _count_intervals(times, differences, interval), interval
+        if mean_interval := _find_interval_of_late_polls(distinct_times, interval, unit_s):
+            return _count_intervals(times, differences, mean_interval), mean_interval
+    offsets = _count_intervals(times, differences, interval)
     spans, durations = offsets[lag:] - offsets[:-lag], times[lag:] - times[:-lag]
     refined = _compute_median(durations[spans > 0] / spans[spans > 0])
     return offsets if refined == interval else _count_intervals(times, differences, refined), refined
+
+
+def _find_first_polls(times: FloatArray, median: float, unit_s: float) -> FloatArray | None:
+    """Return each poll's first time, if polls are so often repeated that `median` is a repeat's delay."""
+    differences = np.diff(times)
+    long_difference = np.quantile(differences, 0.85, method="lower")
+    first_times = times[np.append(True, differences > long_difference / 2)]
+    if 3 * median >= long_difference or len(first_times) <= MIN_CONFLICT_COUNT:
+        return None
+    periods = np.diff(first_times)
+    period = _compute_median(periods)
+    is_regular = (np.abs(periods - period) < 0.1 * period).mean() > 0.75 and 2 * long_difference > period
+    is_repeat = period * unit_s < MAX_REPEATED_POLL_INTERVAL_S or 100 * median < period
+    return first_times if is_regular and is_repeat else None
+
+
+def _find_interval_of_late_polls(times: FloatArray, median: float, unit_s: float) -> float | None:
+    """Return the interval, if polls are so often late that `median` includes a lateness."""
+    lag, differences = LATENESS_CYCLE_ROWS, np.diff(times)
+    if len(times) <= lag:
+        return None
+    interval = _compute_median(times[lag:] - times[:-lag]) / lag
+    # Missed polls give multiples of the interval. So does a lateness of a third, but not of whole minutes.
+    ratios = differences / median
+    are_multiples = (np.abs(ratios - np.maximum(np.rint(ratios), 1)) < 0.1).mean() > 0.85
+    is_round = round(interval * unit_s) % 60 == 0 < round(median * unit_s) % 60
+    is_cyclic = (np.abs(times[lag:] - times[:-lag] - lag * interval) < 0.05 * interval).mean() > 0.5
+    fits_grid = (np.abs(differences - interval) < interval / 2).mean() > 0.85
+    return interval if fits_grid and is_cyclic and (is_round or not are_multiples) else None
 
 
 def _count_intervals(times: FloatArray, differences: FloatArray, interval: float) -> FloatArray:

@@ -2,6 +2,7 @@
 
 import enum
 import re
+from collections.abc import Container
 from dataclasses import replace
 
 from livestage.feed.csv_reader import influx
@@ -12,13 +13,17 @@ from livestage.feed.csv_reader.records import Header
 from livestage.feed.csv_reader.rows import AUXILIARY_PREFIX
 from livestage.feed.csv_reader.tables import (
     COMMENT_NAME,
-    TIME_NAME,
     find_column,
     get_sample_cells,
     infer_columns,
 )
-from livestage.feed.csv_reader.time_columns import CALENDAR_NAME, UNIX_TIME, complete_time_column
-from livestage.feed.csv_reader.times import is_date
+from livestage.feed.csv_reader.time_columns import (
+    CALENDAR_NAME,
+    UNIX_TIME,
+    YEAR_AND_MONTH,
+    complete_time_column,
+)
+from livestage.feed.csv_reader.times import TIME_NAME, is_date
 from livestage.protocol.errors import InvalidInputError
 
 ID_NAME = re.compile(
@@ -61,6 +66,8 @@ class Role(enum.StrEnum):
     """A tag if slots repeat without it, and otherwise a property of one series that may change."""
     CALENDAR = enum.auto()
     """Named like an id, but describes the time. It is read because logged row checksums cover it."""
+    UNUSED = enum.auto()
+    """An InfluxDB string field, or an attribute that --id-column omits. It is read for the same reason."""
     VALUE = enum.auto()
     TEXT_LABEL = enum.auto()
     """An auxiliary column of unknown meaning, which is checked for being an id."""
@@ -68,8 +75,13 @@ class Role(enum.StrEnum):
     """The same for integers and comments, which need stronger evidence."""
 
 
-def choose_series_columns(header: Header, options: CsvOptions) -> tuple[list[Column], list[str]]:
-    """Return the columns to read, with their roles, and the names of the unused ones to report."""
+def choose_series_columns(
+    header: Header, options: CsvOptions, attribute_names: Container[str] = ()
+) -> tuple[list[Column], list[str]]:
+    """Return the columns to read, with their roles, and the names of the unused ones to report.
+
+    `attribute_names` are those of the feed's earlier rows. They are still read after --id-column is added.
+    """
     columns = infer_columns(header)
     # A port such as 1/2/10 has the form of a date.
     candidates = list_time_candidates(header, [c for c in columns if not _PORT_NAME.fullmatch(c.name)])
@@ -90,6 +102,8 @@ def choose_series_columns(header: Header, options: CsvOptions) -> tuple[list[Col
     is_influx, has_values = influx.is_influx_header(header.titles), False
     for column in others:
         role = stated.get(column) or _infer_role(header, column, options)
+        if role is None and options.id_columns and column.name in attribute_names:
+            role = Role.UNUSED
         if role is Role.VALUE:
             # InfluxDB has text fields in the same column as numeric ones.
             selected.append(
@@ -98,7 +112,7 @@ def choose_series_columns(header: Header, options: CsvOptions) -> tuple[list[Col
                 )
             )
             has_values = True
-        elif role in (Role.ID, Role.TAG, Role.ATTRIBUTE, Role.CALENDAR):
+        elif role in (Role.ID, Role.TAG, Role.ATTRIBUTE, Role.CALENDAR, Role.UNUSED):
             selected.append(Column(column.name, ColumnKind.TEXT, column.indices, role))
         else:
             if role is not None and not options.id_columns:
@@ -129,15 +143,17 @@ def list_time_candidates(header: Header, columns: list[Column]) -> list[Column]:
 
 
 def _list_implicit_times(header: Header) -> list[Column]:
-    """Return an unnamed column of dates, as pandas writes its index, and the columns of Unix times."""
-    columns = []
+    """Return an unnamed column of dates, as pandas writes its index, and Unix times, or else months."""
+    columns, months = [], []
     for index, name in enumerate(header.names):
         sample = get_sample_cells(header, index) or [""]
         if not name and all(map(is_date, sample)):
             columns.append(Column(f"column {index + 1}", ColumnKind.TIME, (index,)))
         elif _UNIX_TIME_NAME.fullmatch(name) and all(map(UNIX_TIME.fullmatch, sample)):
             columns.append(Column(name, ColumnKind.NUMBER, (index,)))
-    return columns
+        elif name and all(map(YEAR_AND_MONTH.fullmatch, sample)):
+            months.append(Column(name, ColumnKind.TIME, (index,)))
+    return columns or months
 
 
 def choose_time_column(columns: list[Column], candidates: list[Column], options: CsvOptions) -> Column:
@@ -170,6 +186,13 @@ def _infer_role(header: Header, column: Column, options: CsvOptions) -> Role | N
     if influx.is_influx_header(header.titles):
         if name in influx.QUERY_COLUMNS:
             return None
+        if not is_number and column.indices[0] in header.ungrouped_indices:
+            # If the group key has no tag, group() may have removed the tags from it.
+            has_tags = any(
+                title[:1].isalnum() and i not in header.ungrouped_indices
+                for i, title in enumerate(header.titles)
+            )
+            return None if options.id_columns else Role.UNUSED if has_tags else Role.ATTRIBUTE
         if name != "value" and ("_value" in header.titles or not is_number):
             return None if options.id_columns else Role.ID if name in ("field", "measurement") else Role.TAG
     if {"__name__", "value"} <= set(header.titles) and name != "value" and not TIME_NAME.fullmatch(name):

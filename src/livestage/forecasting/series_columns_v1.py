@@ -8,8 +8,8 @@ from msgspec import structs
 from livestage.feed.csv_reader.cells import Column, ColumnKind
 from livestage.feed.csv_reader.options import CsvOptions, normalize_name
 from livestage.feed.csv_reader.records import Header
-from livestage.feed.csv_reader.tables import COMMENT_NAME, TIME_NAME
-from livestage.feed.csv_reader.times import CLOCK_TIME
+from livestage.feed.csv_reader.tables import COMMENT_NAME
+from livestage.feed.csv_reader.times import CLOCK_TIME, TIME_NAME
 from livestage.feed.read_log_v1 import get_v1_sample_cells, infer_v1_columns
 from livestage.forecasting.series_columns import (
     ID_NAME,

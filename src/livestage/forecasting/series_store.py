@@ -3,6 +3,8 @@
 import array
 import bisect
 import itertools
+import operator
+import re
 import zlib
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
@@ -13,6 +15,7 @@ from numpy.typing import NDArray
 
 from livestage.feed.csv_reader.options import FILE_COLUMN, NO_COLUMN, CsvOptions, normalize_name
 from livestage.feed.csv_reader.rows import Rows
+from livestage.feed.csv_reader.units import are_units_compatible
 from livestage.feed.file_names import get_stem
 from livestage.feed.notices import Notices
 from livestage.forecasting.classification import (
@@ -23,6 +26,7 @@ from livestage.forecasting.classification import (
 from livestage.forecasting.hidden_ids import ColumnSample
 from livestage.forecasting.series import MIN_UNIX_TIME, FloatArray, Series, TimeScale, build_series
 from livestage.forecasting.series_columns import Role
+from livestage.forecasting.time_scales import TimeTable, infer_time_scale, mark_placeholder_times
 from livestage.forecasting.windows import MIN_OBSERVATION_COUNT
 from livestage.protocol.errors import InvalidInputError
 
@@ -30,9 +34,7 @@ MAX_SERIES_COUNT = 100_000
 MAX_MAGNITUDE = 1e100
 CONTEXT_ROW_COUNT = 48
 """New rows are checked together with this many earlier ones of their series."""
-SPREADSHEET_DAY_RANGE = (20_000, 80_000)
-SPREADSHEET_DAY_OF_1970 = 25_569
-SECONDS_PER_DAY = 86_400
+_NAME_TIMESTAMP = re.compile(r"(19|20)\d\d[-_]?\d\d[-_]?\d\d[-_T:\d]*|1\d{9}")
 
 
 class StoredObservations(NamedTuple):
@@ -44,6 +46,10 @@ class StoredObservations(NamedTuple):
     values: bytes
     is_counter: bool = False
     """Only read logs of version 2 set it. Their counters are decided again."""
+    unit: str | None = None
+    file_labels: bytes = b""
+    """Compressed with zlib."""
+    has_dates: bool = False
 
 
 @dataclass
@@ -53,6 +59,10 @@ class Observations:
     time_column: str
     times: "array.array[float]" = field(default_factory=lambda: array.array("d"))
     values: "array.array[float]" = field(default_factory=lambda: array.array("d"))
+    file_labels: "array.array[float]" = field(default_factory=lambda: array.array("f"))
+    """A checksum of each observation's file name, or 0 if the read log did not record it."""
+    unit: str | None = None
+    has_dates: bool = False
     series: Series | None = None
     """Cached until the next observation."""
 
@@ -61,9 +71,19 @@ class SeriesStore:
     """A series is one value column of one id. Without an id column, the file name is the id."""
 
     def __init__(
-        self, options: CsvOptions, notices: Notices, max_observation_count: int | None = None
+        self,
+        options: CsvOptions,
+        notices: Notices,
+        max_observation_count: int | None = None,
+        base: "SeriesStore | None" = None,
     ) -> None:
-        """With `max_observation_count`, each series keeps only that many of its latest rows."""
+        """With `max_observation_count`, each series keeps only that many of its latest rows.
+
+        `base` has the earlier rows, if this store is a preview of later ones.
+        """
+        self._base = base or self
+        self.file_labels: set[int] = set()
+        """Those of the first two files."""
         self.trainable_keys: list[SeriesKey] = []
         """Sorted keys of the series that have `MIN_OBSERVATION_COUNT` observations."""
         self._options = options
@@ -73,18 +93,20 @@ class SeriesStore:
         """By id and column name."""
         self._series_count = 0
         self._value_columns: set[str] = set()
-        self._index_scales: dict[str, TimeScale] = {}
+        self._time_tables: dict[str, TimeTable] = {}
+        self._id_kinds: set[tuple[str, ...]] = set()
 
     def add_rows(self, rows: Rows) -> None:
         (time_column,) = rows.list_names(Role.TIME)
         self._notices.report_names("time columns", [time_column])
         times = _convert_times(rows.columns[time_column])
+        stem = get_stem(rows.source_name)
         for name in rows.list_names(Role.TIME_INDEX):
-            index = rows.columns[name]
-            if index[-1] != index[0]:
-                unit_s = float((times[-1] - times[0]) / (index[-1] - index[0]))
-                self._index_scales.setdefault(name, TimeScale(unit_s, float(times[0] - index[0] * unit_s)))
+            if (table := self._time_tables.setdefault(name, TimeTable(stem))).file_stem == stem:
+                table.add_rows(rows.columns[name], times)
             return
+        has_dates = rows.columns[time_column].dtype.kind == "M"
+        file_label = 1 + zlib.crc32(_NAME_TIMESTAMP.sub("", stem).encode()) % 2**23
         names = rows.list_names(Role.VALUE, Role.ATTRIBUTE, Role.TEXT_LABEL, Role.OTHER_LABEL)
         is_value = [rows.roles[name] == Role.VALUE for name in names]
         matrix = np.array([_convert_labels(rows.columns[name]) for name in names])
@@ -101,17 +123,44 @@ class SeriesStore:
             (name, *_pack_column(times[order], values[order], bounds))
             for name, values in zip(names, matrix, strict=True)
         ]
-        for group_index, identifier in enumerate(groups):
+        has_other_ids = bool((self._id_kinds | self._base._id_kinds) - {_get_id_kind(id_columns)})
+        if len(self.file_labels) < 2:
+            self.file_labels.add(file_label)
+        label_data = array.array("f", [file_label]).tobytes()
+        for group_index, cells in enumerate(groups):
+            identifier = self._qualify_id(cells, id_columns, rows) if has_other_ids else cells
             group = self.groups.get(identifier, {})
             for name, time_data, value_data, offsets in columns:
                 start, stop = offsets[group_index], offsets[group_index + 1]
                 if start < stop:
                     key = (*identifier, name)
                     item = group.get(name) or self._add_series(key, rows.roles[name], id_columns, time_column)
+                    if (unit := rows.units.get(name, item.unit)) != item.unit:
+                        _set_unit(key, item, unit or "", rows.source_name)
+                    item.has_dates = has_dates
+                    item.file_labels.frombytes(label_data * ((stop - start) // item.times.itemsize))
                     self._extend_series(key, item, time_data[start:stop], value_data[start:stop])
+
+    def _qualify_id(self, cells: SeriesKey, id_columns: list[str], rows: Rows) -> SeriesKey:
+        """Put the names of `id_columns` before `cells` if those are also the id of another kind of series."""
+        for store, name in itertools.product((self._base, self), rows.list_names(Role.VALUE)):
+            item = store.groups.get(cells, {}).get(name)
+            if (
+                item
+                and len(item.id_columns) == len(id_columns)
+                and _get_id_kind(item.id_columns) != _get_id_kind(id_columns)
+            ):
+                return (",".join(_get_id_kind(id_columns)), *cells)
+        return cells
 
     def restore_series(self, stored: StoredObservations) -> None:
         observations = self._add_series(stored.key, stored.role, stored.id_columns, stored.time_column)
+        observations.unit = stored.unit
+        observations.file_labels.frombytes(
+            zlib.decompress(stored.file_labels) if stored.file_labels else bytes(len(stored.times) // 2)
+        )
+        if len(self.file_labels) < 2:
+            self.file_labels.update(map(int, set(observations.file_labels)))
         self._extend_series(stored.key, observations, stored.times, stored.values)
 
     def _add_series(self, key: SeriesKey, role: str, id_columns: list[str], time_column: str) -> Observations:
@@ -120,6 +169,7 @@ class SeriesStore:
             raise InvalidInputError(
                 f"series {'/'.join(key)} exceeds the limit of {MAX_SERIES_COUNT} series; see --id-column"
             )
+        self._id_kinds.add(_get_id_kind(id_columns))
         observations = Observations(role, id_columns, time_column)
         self.groups.setdefault(key[:-1], {})[key[-1]] = observations
         return observations
@@ -133,7 +183,7 @@ class SeriesStore:
             bisect.insort(self.trainable_keys, key)
         limit = self._max_observation_count
         if limit is not None and len(observations.values) > 2 * limit:
-            del observations.times[:-limit], observations.values[:-limit]
+            del observations.times[:-limit], observations.values[:-limit], observations.file_labels[:-limit]
 
     def list_columns(self, preview: "SeriesStore", identifiers: list[SeriesKey]) -> dict[str, Observations]:
         """Return one series of each column that the ids have."""
@@ -145,10 +195,16 @@ class SeriesStore:
         return items
 
     def sample_column(
-        self, preview: "SeriesStore", identifiers: Iterable[SeriesKey], name: str, is_complete: bool
+        self,
+        preview: "SeriesStore",
+        identifiers: Iterable[SeriesKey],
+        name: str,
+        is_complete: bool,
+        should_return_files: bool = False,
     ) -> ColumnSample:
         """Return the rows of `preview`, with all retained ones, or else the latest and concurrent ones."""
-        times, values, lengths = array.array("d"), array.array("d"), []
+        times, values, lengths = array.array("d"), array.array("f" if should_return_files else "d"), []
+        get_values = operator.attrgetter("file_labels" if should_return_files else "values")
         retained_count = self._max_observation_count or 0
         for identifier in identifiers:
             old, new = (store.groups.get(identifier, {}).get(name) for store in (self, preview))
@@ -156,18 +212,20 @@ class SeriesStore:
             if old is not None:
                 start = -(retained_count if is_complete else CONTEXT_ROW_COUNT)
                 if new is not None and not is_complete and (first_time := min(new.times)) < old.times[-1]:
-                    old_times, old_values = (part[:start] for part in self._get_retained(old))
+                    old_times, old_values = (
+                        np.asarray(part[-retained_count:start]) for part in (old.times, get_values(old))
+                    )
                     is_concurrent = (old_times >= first_time) & (old_times <= max(new.times))
                     times.frombytes(old_times[is_concurrent].tobytes())
                     values.frombytes(old_values[is_concurrent].tobytes())
                 times += old.times[start:]
-                values += old.values[start:]
+                values += get_values(old)[start:]
             if new is not None:
                 times += new.times
-                values += new.values
+                values += get_values(new)
             lengths.append(len(times) - old_length)
         id_indices = np.repeat(np.arange(len(lengths)), lengths)
-        sample = ColumnSample(id_indices, np.frombuffer(times), np.frombuffer(values))
+        sample = ColumnSample(id_indices, np.frombuffer(times), np.asarray(values, np.float64))
         if ((np.diff(sample.times) >= 0) | (np.diff(id_indices) > 0)).all():
             return sample
         order = np.lexsort((sample.times, id_indices))
@@ -178,9 +236,18 @@ class SeriesStore:
         if observations.series is None:
             is_counter = roles.is_counter[get_metric_name(key, observations.id_columns)]
             times, values = self._get_retained(observations)
-            scale = self._index_scales.get(observations.time_column) or _infer_time_scale(
-                observations.time_column, times
-            )
+            if (is_placeholder := mark_placeholder_times(times)).any():
+                self._notices.report_names(
+                    "rows with a placeholder time, such as 0 or 9999-12-31, are not used in", ["/".join(key)]
+                )
+                times, values = times[~is_placeholder], values[~is_placeholder]
+            name = observations.time_column
+            if (table := self._time_tables.get(name)) is None or table.scale is None:
+                times, scale = infer_time_scale(name, times, observations.has_dates)
+            elif is_counter:  # It also rises during the table's gaps.
+                times, scale = table.convert_indices(times), TimeScale(1.0, 0.0)
+            else:
+                scale = table.scale
             observations.series = build_series("/".join(key), times, values, scale, is_counter)
         return observations.series
 
@@ -215,7 +282,10 @@ class SeriesStore:
         for key, item in self._list_observations():
             times, values = self._get_retained(item)
             fields = (item.role, item.id_columns, item.time_column, times.tobytes(), values.tobytes())
-            stored.append(StoredObservations(key, *fields))
+            labels = zlib.compress(item.file_labels[-len(times) :], 1)
+            stored.append(
+                StoredObservations(key, *fields, unit=item.unit, file_labels=labels, has_dates=item.has_dates)
+            )
         return stored
 
     def _get_series_lengths(self) -> dict[SeriesKey, int]:
@@ -278,13 +348,21 @@ def _convert_labels(cells: NDArray[Any]) -> FloatArray:
     return np.where(checksums == 0, np.nan, checksums)  # The empty text has the checksum 0.
 
 
-def _infer_time_scale(time_column: str, times: FloatArray) -> TimeScale | None:
-    if times.min() >= MIN_UNIX_TIME:
-        return TimeScale(1.0, 0.0)
-    is_in_day_range = SPREADSHEET_DAY_RANGE[0] < times.min() and times.max() < SPREADSHEET_DAY_RANGE[1]
-    if is_in_day_range and ("date" in time_column or (times % 1 != 0).any()):
-        return TimeScale(SECONDS_PER_DAY, -SPREADSHEET_DAY_OF_1970 * SECONDS_PER_DAY)
-    return None
+def _get_id_kind(id_columns: list[str]) -> tuple[str, ...]:
+    """Return what the ids identify: `cell`, `cell_id` and `CellName` are the same kind."""
+    return tuple(
+        name.removeprefix("id_").removesuffix("id").removesuffix("name").rstrip("_") or name
+        for name in id_columns
+    )
+
+
+def _set_unit(key: SeriesKey, observations: Observations, unit: str, source_name: str) -> None:
+    if observations.unit is not None and not are_units_compatible(observations.unit, unit):
+        raise InvalidInputError(
+            f"{source_name}: series {'/'.join(key)} has the unit {unit or 'none'}, but earlier ones have "
+            f"{observations.unit or 'none'}. Convert the values to one unit, or give the column another name"
+        )
+    observations.unit = unit or observations.unit or ""
 
 
 def _check_rows(rows: Rows, is_invalid: NDArray[np.bool_], reason: str) -> None:

@@ -17,6 +17,8 @@ from livestage.protocol.errors import InvalidInputError
 
 MIN_OBSERVATION_COUNT = 24
 """A shorter series yields no windows."""
+MAX_REDRAW_COUNT = 64
+"""For a series that has only gaps, such as a counter whose polls all failed. Then the window has no loss."""
 MAX_NORMALIZED_VALUE = 20.0
 MIN_RELATIVE_SCALE = 1e-3
 MIN_SCALE = 1e-30
@@ -96,7 +98,13 @@ def sample_batch(
     is_observed = np.empty(windows.shape, bool)
     for row, series_index in enumerate(generator.integers(series_count, size=options.batch_rows)):
         series = get_series(int(series_index))
-        count = len(series.slots)
+        for _ in range(MAX_REDRAW_COUNT):
+            if len(series.slots):
+                break
+            series = get_series(int(generator.integers(series_count)))
+        if not (count := len(series.slots)):
+            windows[row], is_observed[row] = 0, False
+            continue
         split_index = int(series.slots.searchsorted(series.get_split_slot(skipped_fraction)))
         first_index = max(min(options.context_length, count // 2), min(split_index, count - 1))
         first_target = series.slots[generator.integers(first_index, count)]

@@ -151,7 +151,8 @@ class LogAccess:
         """
         recent = dict(self.records)
 
-        def search(writer: LogWriter) -> BatchRecord | LivestageError:
+        def search(writer: LogWriter) -> BatchRecord | int | LivestageError:
+            """Return the next step after `MAX_SEARCHED_RECORDS`, so that appends run in between."""
             step = start
             for _ in range(MAX_SEARCHED_RECORDS):
                 if step < 1:  # An earlier release did not store which sequence numbers it inherited.
@@ -159,16 +160,23 @@ class LogAccess:
                 if step not in recent and step > writer.last_step:
                     return UnavailableError(f"step {step} is not yet in the log of {self._context.name}")
                 if step not in recent and step < writer.first_step:
-                    break
+                    return InvalidInputError(
+                        f"sequence {sequence} of producer {producer!r} was accepted, "
+                        "too long ago to find its step"
+                    )
                 batch = (recent.get(step) or writer.segments.read_record(step)).batch
                 if batch.producer == producer and batch.sequence == sequence:
                     return batch
                 step -= max(1, count_later_steps(batch.sequence)) if batch.producer == producer else 1
-            return InvalidInputError(
-                f"sequence {sequence} of producer {producer!r} was accepted, too long ago to find its step"
-            )
+            return step
 
-        self.run_read(search, callback)
+        def handle_result(result: BatchRecord | int | LivestageError) -> None:
+            if isinstance(result, int):
+                self.find_batch_record(result, producer, sequence, count_later_steps, callback)
+            else:
+                callback(result)
+
+        self.run_read(search, handle_result)
 
     def _read(
         self,

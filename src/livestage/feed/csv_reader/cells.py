@@ -21,7 +21,7 @@ Notation = TypeVar("Notation")
 ANY_TEXT = re.compile(".*", re.DOTALL)
 _MISSING_CELL = re.compile(
     r"[-\u2013\u2014?]*|#?n/?a|n\.a\.?|n/d|-?nan|nat|nil|null|none|\\n|missing|undefined|no ?data|"
-    r"[(<](na|nil|null|none)>|#(div/0|value|ref|num|null)!",
+    r"[(<](na|nil|null|none)>|#(div/0|value|ref|num|null)!|/0",
     re.IGNORECASE,
 )
 
@@ -44,6 +44,10 @@ class Column:
     """In a numeric column, text that matches is a missing value. Other text is an error."""
     convert_times: Callable[[Sequence[str], DateOrder], FloatArray] | None = None
     """Replaces the standard conversion of a time column."""
+    join_cells: Callable[[Sequence[str]], str] | None = None
+    """Replaces the joining by spaces."""
+    is_legacy: bool = False
+    """See `Header.is_legacy`."""
 
 
 class CellError(Exception):
@@ -101,6 +105,8 @@ class CellParser(Generic[Notation]):
                     results[notation][column] = self._convert(column, cells[column], notation)
                 except CellError as error:
                     error.column = column
+                    if error.cell not in cells[column]:  # An earlier read had it.
+                        error.cell = cells[column][0]
                     errors.append(error)
                     del results[notation]
                     break

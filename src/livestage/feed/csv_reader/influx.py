@@ -22,3 +22,13 @@ def align_cells(cells: Sequence[str], block_titles: Sequence[str], titles: Seque
             return None
         row["_measurement"] += "".join(f",{title}={row[title]}" for title in extra_titles)
     return [row.get(title, "") for title in titles]
+
+
+def list_ungrouped_indices(preamble: Sequence[str], delimiter: str) -> list[int]:
+    """Return the columns outside the group key, if that is the series key, which has all tags."""
+    rows = [line.strip().split(delimiter) for line in preamble]
+    flags = next((row for row in rows if row[0] == "#group"), [])
+    titles = next(filter(is_influx_header, rows), [])
+    if "_value" in titles or ("_measurement", "true") not in zip(titles, flags, strict=False):
+        return []
+    return [index for index, flag in enumerate(flags) if flag == "false"]

@@ -6,6 +6,7 @@ import re
 
 from msgspec import Struct
 
+from livestage.feed.csv_reader.zones import find_zone
 from livestage.protocol.errors import InvalidInputError
 
 NO_COLUMN = "none"
@@ -30,6 +31,8 @@ class CsvOptions(Struct, frozen=True, kw_only=True):
     """Counted from 1."""
     decimal_mark: DecimalMark | None = None
     date_order: DateOrder | None = None
+    ambiguous_zone: str | None = None
+    """The zone that an abbreviation such as BST stands for."""
 
     time_column: str | None = None
     id_columns: tuple[str, ...] = ()
@@ -52,8 +55,17 @@ class CsvOptions(Struct, frozen=True, kw_only=True):
             raise InvalidInputError(f"--encoding is {self.encoding!r}, expected a text encoding") from error
         if self.header_line is not None and self.header_line < 1:
             raise InvalidInputError(f"--header-line is {self.header_line}, expected at least 1")
+        if self.ambiguous_zone is not None and find_zone(self.ambiguous_zone) is None:
+            raise InvalidInputError(
+                f"--ambiguous-zone is {self.ambiguous_zone!r}, expected a zone such as UTC+01:00"
+            )
 
 
 def normalize_name(name: str) -> str:
     """Return a column name in snake case: `Square ID` and `square_id` are the same column."""
     return re.sub(r"[\W_]+", "_", name.casefold()).strip("_")
+
+
+def normalize_percent_name(name: str) -> str:
+    """Return the name that tells `Drops (%)` from `Drops`."""
+    return normalize_name(name.replace("%", " percent "))

@@ -9,12 +9,13 @@ from collections import Counter
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from livestage.feed.csv_reader import influx
 from livestage.feed.csv_reader.cells import is_missing
 from livestage.feed.csv_reader.numbers import is_number
-from livestage.feed.csv_reader.options import CsvOptions, normalize_name
+from livestage.feed.csv_reader.options import CsvOptions, normalize_name, normalize_percent_name
+from livestage.feed.csv_reader.summaries import SUMMARY_LABEL, SummaryFinder, is_row_count
 from livestage.feed.csv_reader.times import is_date
 from livestage.feed.notices import Notices
 from livestage.protocol.errors import InvalidInputError
@@ -27,8 +28,6 @@ MAX_PREAMBLE_LINES = 100
 MAX_RECORD_CHARACTERS = 1 << 20
 MAX_PREAMBLE_CHARACTERS = 1 << 21
 """The header and its sample records count too."""
-
-_SUMMARY_LABEL = re.compile(r"(grand |sub)?(totals?|sums?|averages?|mean)( \(.*\))?:?", re.IGNORECASE)
 
 
 class Record(NamedTuple):
@@ -44,6 +43,12 @@ class Header(Struct, frozen=True, array_like=True):
     """Normalized. An unnamed column has the empty name."""
     sample: list[Record]
     """The first data records."""
+    units: list[str] = []
+    """The row below the titles, if it is one of units."""
+    ungrouped_indices: list[int] = []
+    """The columns that the annotations of an InfluxDB export show to be no tags."""
+    is_legacy: bool = False
+    """Selects the parsing rules of read log versions up to 4, whose checksums cover the parsed values."""
 
     def list_sample_cells(self, index: int) -> list[str]:
         return [record.cells[index] for record in self.sample if index < len(record.cells)]
@@ -72,7 +77,9 @@ class RecordReader:
         notices: Notices,
         state: RecordReaderState | None,
         find_earlier_header: HeaderFinder,
+        legacy_row_count: int = 0,
     ) -> None:
+        self._legacy_row_count = legacy_row_count
         self._find_earlier_header = find_earlier_header
         self.header: Header | None = None
         self._source_name = source_name
@@ -115,7 +122,21 @@ class RecordReader:
         if self.header is None:
             return []
         records = self._split_records(self.header.delimiter, is_end)
-        return [record for record in records if self._is_data_record(record, self.header)]
+        summaries, data_records = (
+            SummaryFinder(self.header.names, self.header.sample[0].cells),
+            list[Record](),
+        )
+        for record in records:
+            may_be_summary = len(data_records) >= self._legacy_row_count and self._block_titles is None
+            if may_be_summary and (label := summaries.find_label(record.cells)):
+                self._report_summary(label)
+            elif self._is_data_record(record, self.header):
+                data_records.append(record)
+        self._legacy_row_count -= len(data_records)
+        return data_records
+
+    def _report_summary(self, label: str) -> None:
+        self._notices.report_once(f"{self._source_name}: the summary row {label!r} is skipped", label)
 
     def _append_lines(self, data: bytes, is_end: bool) -> None:
         try:
@@ -156,6 +177,10 @@ class RecordReader:
             if sum(bool(line.strip()) for line in self._lines[: self._consumed_line_count]) > 1:
                 message = f"the data starts at line {self._consumed_line_count + 1}"
                 self._notices.report_once(f"{self._source_name}: {message}", message)
+            indices = influx.list_ungrouped_indices(
+                self._lines[: self._consumed_line_count], self.header.delimiter
+            )
+            self.header = structs.replace(self.header, ungrouped_indices=indices)
             del self._lines[: self._consumed_line_count]
             if repeated := [name for name, count in Counter(self.header.names).items() if name and count > 1]:
                 raise InvalidInputError(
@@ -204,7 +229,9 @@ class RecordReader:
             try:
                 for cells in reader:
                     record = Record(line_number, [cell.strip() for cell in cells])
-                    if line_number == header_line or not _is_filler(record.cells):
+                    if line_number == header_line or not (
+                        _is_filler(record.cells) or is_row_count(record.cells)
+                    ):
                         records.append(record)
                     line_number = first_index + reader.line_num + 1
             except csv.Error:
@@ -217,7 +244,8 @@ class RecordReader:
             preamble, sample = records[:-sample_count], records[-sample_count:]
             names = preamble[0].cells if header_line else _choose_header_cells(preamble, sample)
             if names is not None and (len(names) > 1 or not set(names[0]) & set(DELIMITERS)):
-                headers.append(_create_header(delimiter, names, sample))
+                units = [] if names is preamble[-1].cells else preamble[-1].cells
+                headers.append(structs.replace(_create_header(delimiter, names, sample), units=units))
         return max(headers, key=lambda header: len(header.names), default=None)
 
     def _split_records(self, delimiter: str, is_end: bool) -> list[Record]:
@@ -273,16 +301,16 @@ class RecordReader:
         label_index = next(index for index, cell in enumerate(cells) if cell)
         if not cells[label_index][0].isdigit():
             label = cells[label_index]
-            if _SUMMARY_LABEL.fullmatch(label) and any(
+            if SUMMARY_LABEL.fullmatch(label) and any(
                 map(_is_data, header.list_sample_cells(label_index)[:1])
             ):
-                self._notices.report_once(f"{self._source_name}: the summary row {label!r} is skipped", label)
+                self._report_summary(label)
                 return False
             if influx.is_influx_header(cells):
                 titles = _rename_labels(cells)
                 self._block_titles = None if titles == header.titles else titles
                 return False
-            if normalize_name(label) in names and list(map(normalize_name, _rename_labels(cells))) == names:
+            if normalize_name(label) in names and _normalize_titles(_rename_labels(cells)) == names:
                 return False
         names = self._block_titles or names
         if len(cells) != len(names):
@@ -308,7 +336,16 @@ class RecordReader:
 
 def _create_header(delimiter: str, titles: list[str], sample: list[Record]) -> Header:
     titles = _rename_labels(titles)
-    return Header(delimiter, titles, [normalize_name(title) for title in titles], sample)
+    return Header(delimiter, titles, _normalize_titles(titles), sample)
+
+
+def _normalize_titles(titles: list[str]) -> list[str]:
+    names = list(map(normalize_name, titles))
+    counts = Counter(filter(None, names))
+    return [
+        normalize_percent_name(title) if counts[name] > 1 else name
+        for title, name in zip(titles, names, strict=True)
+    ]
 
 
 def _rename_labels(titles: list[str]) -> list[str]:

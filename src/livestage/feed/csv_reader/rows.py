@@ -2,7 +2,7 @@
 
 import zlib
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
@@ -22,13 +22,15 @@ class Rows:
     columns: Mapping[str, NDArray[Any]]
     """Each has the dtype of its `ColumnKind`. Times are in UTC."""
     roles: Mapping[str, str]
+    units: dict[str, str] = field(default_factory=dict)
+    """Of the numeric columns, as far as the file has shown them. A plain number has the empty unit."""
 
     def __len__(self) -> int:
         return len(self.line_numbers)
 
     def __getitem__(self, indices: slice) -> "Rows":
         columns = {name: values[indices] for name, values in self.columns.items()}
-        return Rows(self.source_name, self.line_numbers[indices], columns, self.roles)
+        return Rows(self.source_name, self.line_numbers[indices], columns, self.roles, self.units)
 
     def list_names(self, *roles: str) -> list[str]:
         return [name for name in self.columns if self.roles[name] in roles]
@@ -45,11 +47,12 @@ class RowPrefix(Struct, frozen=True, array_like=True):
         if not len(rows):
             return self
         names = sorted(name for name in rows.columns if not name.startswith(AUXILIARY_PREFIX))
-        checksums = []
-        for name, checksum in zip(names, self.checksums or [0] * len(names), strict=True):
+        # A file's legacy rows may have another number of columns than its later rows.
+        checksums = [*self.checksums, *[0] * (len(names) - len(self.checksums))]
+        for index, name in enumerate(names):
             values = rows.columns[name]
             data = "\0".join([*values, ""]).encode() if values.dtype == object else values.tobytes()
-            checksums.append(zlib.crc32(data, checksum))
+            checksums[index] = zlib.crc32(data, checksums[index])
         return RowPrefix(self.row_count + len(rows), tuple(checksums))
 
 
@@ -64,6 +67,7 @@ class StoredRows(Struct, frozen=True, array_like=True):
     source_name: str
     line_numbers: bytes
     columns: list[_StoredColumn]
+    units: dict[str, str] = {}
 
 
 def encode_rows(rows: Rows) -> StoredRows:
@@ -72,7 +76,7 @@ def encode_rows(rows: Rows) -> StoredRows:
         kind = ColumnKind(values.dtype.name)
         stored_values = values.tolist() if kind is ColumnKind.TEXT else values.tobytes()
         columns.append(_StoredColumn(name, rows.roles[name], kind, stored_values))
-    return StoredRows(rows.source_name, rows.line_numbers.tobytes(), columns)
+    return StoredRows(rows.source_name, rows.line_numbers.tobytes(), columns, rows.units)
 
 
 def decode_rows(stored: StoredRows) -> Rows:
@@ -83,4 +87,6 @@ def decode_rows(stored: StoredRows) -> Rows:
         for column in stored.columns
     }
     roles = {column.name: column.role for column in stored.columns}
-    return Rows(stored.source_name, np.frombuffer(stored.line_numbers, np.int64), columns, roles)
+    return Rows(
+        stored.source_name, np.frombuffer(stored.line_numbers, np.int64), columns, roles, stored.units
+    )

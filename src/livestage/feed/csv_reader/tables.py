@@ -2,10 +2,11 @@
 
 import re
 from collections.abc import Callable, Sequence
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from livestage.feed.csv_reader import numbers, times
 from livestage.feed.csv_reader.cells import (
@@ -17,19 +18,22 @@ from livestage.feed.csv_reader.cells import (
     FloatArray,
     is_missing,
 )
-from livestage.feed.csv_reader.options import CsvOptions, DateOrder, DecimalMark, normalize_name
+from livestage.feed.csv_reader.options import (
+    CsvOptions,
+    DateOrder,
+    DecimalMark,
+    normalize_name,
+    normalize_percent_name,
+)
 from livestage.feed.csv_reader.records import Header, HeaderFinder, Record, RecordReader, RecordReaderState
 from livestage.feed.csv_reader.rows import AUXILIARY_PREFIX, Rows
+from livestage.feed.csv_reader.units import describe_header_unit
 from livestage.feed.notices import Notices
 from livestage.protocol.errors import InvalidInputError
 
 MAX_AMBIGUOUS_RECORDS = 500_000
 """Records that are held back while waiting for a cell that decides their notation."""
 
-TIME_NAME = re.compile(
-    r"((id|unix|epoch|start|end|utc|local)_?)?(time_?stamp|date_?time|time|date|ts|t|epoch|slot|step)"
-    r"(_?(id|index|interval|s|sec|seconds|ms|us|ns|utc|local))?"
-)
 COMMENT_NAME = re.compile(r"(.*_)?(note|comment|remark|description|annotation)s?")
 
 ColumnSelector = Callable[[str, Header], list[Column]]
@@ -46,7 +50,7 @@ def infer_columns(header: Header) -> list[Column]:
 
 
 def infer_kind(name: str, sample: Sequence[str], is_date: Callable[[str], bool]) -> ColumnKind:
-    is_compact_date = TIME_NAME.fullmatch(name) and any(map(times.COMPACT_DATE.fullmatch, sample))
+    is_compact_date = times.TIME_NAME.fullmatch(name) and any(map(times.COMPACT_DATE.fullmatch, sample))
     if is_compact_date or any(map(is_date, sample)):
         return ColumnKind.TIME
     if (any(map(numbers.is_number, sample)) or not sample) and not COMMENT_NAME.fullmatch(name):
@@ -59,9 +63,9 @@ def get_sample_cells(header: Header, index: int) -> list[str]:
 
 
 def find_column(columns: Sequence[Column], name: str, option: str) -> Column:
-    for column in columns:
-        if column.name == normalize_name(name):
-            return column
+    by_name = {column.name: column for column in columns}
+    if column := by_name.get(normalize_percent_name(name)) or by_name.get(normalize_name(name)):
+        return column
     raise InvalidInputError(
         f"{option} is {name!r}, but the columns are {[column.name for column in columns]}"
     )
@@ -74,6 +78,8 @@ class TableReaderState(Struct, frozen=True, array_like=True):
     decimal_marks: list[DecimalMark]
     date_orders: list[DateOrder]
     base_units: dict[str, str]
+    has_ranges: dict[str, bool] = {}
+    """By time column: whether `-05:00` is the end of a time range, or else a UTC offset."""
 
 
 class TableReader:
@@ -87,7 +93,10 @@ class TableReader:
         notices: Notices,
         state: TableReaderState | None = None,
         find_earlier_header: HeaderFinder = lambda: None,
+        legacy_row_count: int = 0,
     ) -> None:
+        """The next `legacy_row_count` rows are parsed with `Header.is_legacy`."""
+        self._legacy_row_count = legacy_row_count
         self._source_name = source_name
         self._options = options
         self._select_columns = select_columns
@@ -99,10 +108,12 @@ class TableReader:
             {},
         )
         self._record_reader = RecordReader(
-            source_name, options, notices, self._state.records, find_earlier_header
+            source_name, options, notices, self._state.records, find_earlier_header, legacy_row_count
         )
         self._records: list[Record] = []
-        self._ambiguity: InvalidInputError | None = None
+        self._legacy_rows: Rows | None = None
+        self.ambiguity: InvalidInputError | None = None
+        """Why rows are held back."""
 
     def read_rows(self, data: bytes, is_end: bool = False) -> Rows | None:
         """Return the rows that `data` completes, or `None` if there are none or they are still ambiguous."""
@@ -110,59 +121,100 @@ class TableReader:
         header = self._record_reader.header
         if header is None or not self._records:
             return None
-        rows = self._convert_records(header)
+        has_legacy_rows, parts = self._legacy_row_count > 0, self._convert_records(header)
         if is_end or len(self._records) > MAX_AMBIGUOUS_RECORDS:
             self.check_unambiguous()
+        if parts and has_legacy_rows:
+            self._legacy_rows = parts.pop(0)
+        return parts[0] if parts else None
+
+    def pop_legacy_rows(self) -> Rows | None:
+        """Return the legacy rows of the last `read_rows`, which precede its result."""
+        rows, self._legacy_rows = self._legacy_rows, None
         return rows
 
     def check_unambiguous(self) -> None:
         """Raise `InvalidInputError` if rows are held back. Call it when no more data is available."""
-        if self._ambiguity is not None:
-            raise self._ambiguity
+        if self.ambiguity is not None:
+            raise self.ambiguity
 
     def get_state(self) -> TableReaderState | None:
         """Return `None` while the header is unknown or rows are held back."""
         records, state = self._record_reader.get_state(), self._state
         if records is None or self._records:
             return None
-        return TableReaderState(records, state.decimal_marks, state.date_orders, state.base_units)
+        return structs.replace(state, records=records)
 
-    def _convert_records(self, header: Header) -> Rows | None:
-        try:
-            columns = self._select_columns(self._source_name, header)
-        except InvalidInputError as error:
-            raise InvalidInputError(f"{self._source_name}: {error}") from error
-        fields = list(zip(*(record.cells for record in self._records), strict=True))
-        self._report_unnamed_columns(header, columns, fields)
-        cells = {column: _join_fields([fields[index] for index in column.indices]) for column in columns}
+    def _convert_records(self, header: Header) -> list[Rows]:
+        count = self._legacy_row_count
+        records = {True: self._records[:count], False: self._records[count:]}
+        parts = [
+            (part, self._select_cells(header, part, is_legacy)) for is_legacy, part in records.items() if part
+        ]
+        cells = {column: texts for _, part_cells in parts for column, texts in part_cells.items()}
         try:
             values = self._parse_cells(header, cells)
         except CellError as error:
-            record = self._records[cells[error.column].index(error.cell)]
+            record = records[error.column.is_legacy][cells[error.column].index(error.cell)]
             located = InvalidInputError(
                 f"{self._source_name}, line {record.line_number}, "
                 f"column {error.column.name!r}: {error.cell[:80]!r} {error}"
             )
             if not isinstance(error, AmbiguousCellError):
                 raise located from error
-            self._ambiguity = located
-            return None
-        line_numbers = np.array([record.line_number for record in self._records], np.int64)
-        self._records, self._ambiguity = [], None
+            self.ambiguity = located
+            return []
+        self._legacy_row_count -= len(records[True])
+        self._records, self.ambiguity = [], None
+        return [self._create_rows(header, part, part_cells, values) for part, part_cells in parts]
+
+    def _select_cells(
+        self, header: Header, records: list[Record], is_legacy: bool
+    ) -> dict[Column, Sequence[str]]:
+        try:
+            columns = self._select_columns(self._source_name, structs.replace(header, is_legacy=is_legacy))
+        except InvalidInputError as error:
+            raise InvalidInputError(f"{self._source_name}: {error}") from error
+        fields = list(zip(*(record.cells for record in records), strict=True))
+        self._report_unnamed_columns(header, columns, fields)
+        return {
+            replace(column, is_legacy=is_legacy): _join_fields(column, fields.__getitem__)
+            for column in columns
+        }
+
+    def _create_rows(
+        self,
+        header: Header,
+        records: list[Record],
+        cells: dict[Column, Sequence[str]],
+        values: dict[Column, FloatArray],
+    ) -> Rows:
+        line_numbers = np.array([record.line_number for record in records], np.int64)
         arrays: dict[str, Any] = {
             column.name: values[column].astype(column.kind.value)
             if column in values
             else np.array(cells[column], object)
-            for column in columns
+            for column in cells
         }
-        return Rows(self._source_name, line_numbers, arrays, {column.name: column.role for column in columns})
+        base_units, unit_cells = self._state.base_units, dict(enumerate(header.units))
+        units = {
+            name: base_units[name] or describe_header_unit(header.titles[index], unit_cells.get(index, ""))
+            for index, name in enumerate(header.names)
+            if name in base_units
+        }
+        return Rows(self._source_name, line_numbers, arrays, {c.name: c.role for c in cells}, units)
 
     def _parse_cells(self, header: Header, cells: dict[Column, Sequence[str]]) -> dict[Column, FloatArray]:
         state = self._state
         # A program that writes decimal commas and groups digits with points does not delimit with commas.
         can_group_with_point = self._options.decimal_mark is not None or header.delimiter != ","
         number = numbers.NumberConverter(can_group_with_point, state.base_units, self._report_word)
-        time = times.TimeConverter(header.titles)
+        time = times.TimeConverter(
+            header.titles,
+            self._options,
+            state.has_ranges,
+            lambda c: _join_fields(c, header.list_sample_cells),
+        )
         number_parser = CellParser(
             state.decimal_marks, number.convert_cells, number.convert_integers, numbers.AMBIGUITY_REASON
         )
@@ -172,7 +224,7 @@ class TableReader:
         values = number_parser.parse_columns({c: cells[c] for c in cells if c.kind is ColumnKind.NUMBER})
         values |= time_parser.parse_columns({c: cells[c] for c in cells if c.kind is ColumnKind.TIME})
         self._state = TableReaderState(
-            None, number_parser.notations, time_parser.notations, number.base_units
+            None, number_parser.notations, time_parser.notations, number.base_units, time.has_ranges
         )
         return values
 
@@ -194,5 +246,8 @@ class TableReader:
                 self._notices.report_once(f"{self._source_name}: {message}", message)
 
 
-def _join_fields(fields: Sequence[Sequence[str]]) -> Sequence[str]:
-    return fields[0] if len(fields) == 1 else [" ".join(cells).strip() for cells in zip(*fields, strict=True)]
+def _join_fields(column: Column, get_field: Callable[[int], Sequence[str]]) -> Sequence[str]:
+    fields, join_cells = list(map(get_field, column.indices)), column.join_cells or " ".join
+    if len(fields) == 1 and column.join_cells is None:
+        return fields[0]
+    return [join_cells(cells).strip() for cells in zip(*fields, strict=False)]

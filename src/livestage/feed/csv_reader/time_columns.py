@@ -3,16 +3,18 @@
 import re
 from collections.abc import Callable, Sequence
 from dataclasses import replace
+from functools import partial
 
 from livestage.feed.csv_reader.cells import ANY_TEXT, Column, ColumnKind
 from livestage.feed.csv_reader.options import CsvOptions, normalize_name
 from livestage.feed.csv_reader.records import Header
 from livestage.feed.csv_reader.tables import get_sample_cells
 from livestage.feed.csv_reader.times import COMPACT_DATE, has_time_part, is_clock_time
-from livestage.feed.csv_reader.zones import find_zone
+from livestage.feed.csv_reader.zones import find_zone, is_zone
 from livestage.protocol.errors import InvalidInputError
 
 UNIX_TIME = re.compile(r"1\d{9}(\d{3}){0,3}(\.\d*)?")
+YEAR_AND_MONTH = re.compile(r"((?:19|20)\d\d)[-/M](0[1-9]|1[0-2])")
 CALENDAR_NAME = re.compile(
     r"(id_)?(year|quarter|month|week|weekday|day|hour|hr|minute|period|interval)(_?(id|no|of_[a-z]+))?|min_id"
 )
@@ -21,6 +23,14 @@ CALENDAR_NAME = re.compile(
 _HOUR_NAME = re.compile(r"(id_|start_)?(hour|hr|hh)(_?(id|no|of_day))?")
 _MINUTE_NAME = re.compile(r"(id_|start_)?minute(_?(id|no|of_hour))?|min_id")
 _ZONE_NAME = re.compile(r"tz|(time_?)?zone|(utc|tz|gmt)_?offset")
+_CLOCK_NAME = re.compile(
+    r"((local|utc)_?)?time(_(id|of_day|local|utc))?|clock|hhmm(ss)?|(.*_)?(start|begin|from)(_?time)?"
+)
+_DURATION_NAME = re.compile(
+    r"duration|elapsed|(^|_)(avg|average|mean|total|dur|length|delay|latency|(up|down|hold|wait|talk)_?time)(_|$)"
+)
+_MIDNIGHT = re.compile(r"[T ](0?0:00(:00(\.0+)?)?|12:00(:00)? AM)$")
+_COMPACT_CLOCK = re.compile(r"([01]\d|2[0-3])([0-5]\d){1,2}")
 _CLOCK_PART = re.compile(r"\d\d?")
 _DATE_LIKE_NUMBER = re.compile(
     r"((19|20)?\d\d(0[1-9]|1[0-2])(0[1-9]|[12]\d|3[01])[0-2]\d|(0[1-9]|[12]\d|3[01]){2}(19|20)\d\d)"
@@ -36,26 +46,68 @@ def complete_time_column(
     dates = get_sample_cells(header, time.indices[0])
     if time.kind is ColumnKind.NUMBER and not _are_compact_dates(time.name, dates):
         return time
+    if dates and all(map(YEAR_AND_MONTH.fullmatch, dates)):
+        return replace(time, join_cells=_complete_month)
     stated_names = set(map(normalize_name, options.id_columns + options.value_columns))
-
-    def find_indices(name: re.Pattern[str], is_valid: Callable[[str], object]) -> tuple[int, ...]:
-        for column in columns:
-            if name.fullmatch(column.name) and column.name not in stated_names:
-                sample = get_sample_cells(header, column.indices[0])
-                if sample and all(map(is_valid, sample)):
-                    return column.indices
-        return ()
-
+    samples = {c: get_sample_cells(header, c.indices[0]) for c in columns if c.name not in stated_names}
+    time = _add_clock_columns(time, dates, samples, header.is_legacy)
+    records = zip(*map(header.list_sample_cells, time.indices), strict=False)
     indices = time.indices
-    if not any(has_time_part(cell, "hour") for cell in dates):
-        if clock_indices := find_indices(ANY_TEXT, is_clock_time):
-            indices += clock_indices
-        elif hour_indices := find_indices(_HOUR_NAME, _CLOCK_PART.fullmatch):
-            indices += hour_indices + find_indices(_MINUTE_NAME, _CLOCK_PART.fullmatch)
-    texts = map(" ".join, zip(*(header.list_sample_cells(index) for index in indices), strict=False))
-    if not any(has_time_part(text, "zone") for text in texts):
-        indices += find_indices(_ZONE_NAME, find_zone)
+    if not any(has_time_part(text, "zone") for text in map(time.join_cells or " ".join, records)):
+        zones = _list_columns(samples, _ZONE_NAME, find_zone if header.is_legacy else is_zone)
+        indices += zones[0].indices if zones else ()
     return replace(time, kind=ColumnKind.TIME, indices=indices)
+
+
+def _list_columns(
+    samples: dict[Column, list[str]], name: re.Pattern[str], is_valid: Callable[[str], object]
+) -> list[Column]:
+    return [
+        c for c, cells in samples.items() if name.fullmatch(c.name) and cells and all(map(is_valid, cells))
+    ]
+
+
+def _add_clock_columns(
+    time: Column, dates: list[str], samples: dict[Column, list[str]], is_legacy: bool
+) -> Column:
+    clocks, width = _list_columns(samples, ANY_TEXT, partial(is_clock_time, is_legacy=is_legacy)), 0
+    if not is_legacy:
+        clocks = [column for column in clocks if not _DURATION_NAME.search(column.name)]
+        clocks.sort(key=lambda column: not _CLOCK_NAME.fullmatch(column.name))
+    clocks = clocks[:1]
+    if not clocks and (hours := _list_columns(samples, _HOUR_NAME, _CLOCK_PART.fullmatch)):
+        clocks = hours[:1] + _list_columns(samples, _MINUTE_NAME, _CLOCK_PART.fullmatch)[:1]
+    is_daily = len(set(dates)) == len(dates) > 1
+    if not (clocks or is_legacy or is_daily):
+        clocks = _list_columns(samples, _CLOCK_NAME, _COMPACT_CLOCK.fullmatch)[:1]
+        width = len(samples[clocks[0]][0]) if clocks else 0
+    if not clocks:
+        return time
+    if has_clock := any(has_time_part(cell, "hour") for cell in dates):
+        # SQL exports write a date with the clock time 00:00:00, but a column of times may start there too.
+        is_date_only = re.search("date(?!_?time)|day", time.name) or (
+            not is_daily and any(len(set(samples[column])) > 1 for column in clocks)
+        )
+        if is_legacy or not is_date_only or not all(map(_MIDNIGHT.search, dates)):
+            return time
+    return replace(
+        time,
+        indices=time.indices + tuple(column.indices[0] for column in clocks),
+        join_cells=partial(_join_date_and_clock, len(clocks), width) if has_clock or width else None,
+    )
+
+
+def _join_date_and_clock(clock_count: int, clock_width: int, cells: Sequence[str]) -> str:
+    """A date with a clock time other than midnight keeps it. A number may have lost its leading zeros."""
+    date = _MIDNIGHT.sub("", cells[0])
+    if ":" in date or not cells[1]:
+        return " ".join([cells[0], *cells[1 + clock_count :]])
+    return " ".join([date, cells[1].zfill(clock_width), *cells[2:]])
+
+
+def _complete_month(cells: Sequence[str]) -> str:
+    match = YEAR_AND_MONTH.fullmatch(cells[0])
+    return f"{match[1]}-{match[2]}-01" if match else cells[0]
 
 
 def _are_compact_dates(name: str, cells: Sequence[str]) -> bool:

@@ -2,15 +2,21 @@
 
 import math
 import re
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from datetime import UTC, datetime, timedelta, tzinfo
 from typing import Literal, NamedTuple
 
 import numpy as np
 
 from livestage.feed.csv_reader.cells import CellError, Column, FloatArray, convert_distinct_cells, is_missing
-from livestage.feed.csv_reader.options import DateOrder
-from livestage.feed.csv_reader.zones import find_title_zone, find_zone
+from livestage.feed.csv_reader.options import CsvOptions, DateOrder
+from livestage.feed.csv_reader.time_ambiguity import (
+    SHORT_YEAR_DATE,
+    TIME_RANGE,
+    check_day_first,
+    detect_time_ranges,
+)
+from livestage.feed.csv_reader.zones import find_title_zone, find_zone, is_ambiguous_zone, is_zone
 
 AMBIGUITY_REASON = "is a date whose order of day and month is ambiguous; pass --date-order dmy, mdy or ymd"
 CLOCK_TIME = re.compile(r"\d{1,2}:\d\d(:\d\d([.,]\d+)?)?( ?[ap]m)?", re.IGNORECASE)
@@ -18,6 +24,10 @@ COMPACT_DATE = re.compile(
     r"((?:19|20)\d\d)(0[1-9]|1[0-2])([0-3]\d)(?:T?([0-2]\d)([0-5]\d)?([0-5]\d)?(Z?))?", re.ASCII
 )
 FIRST_TWO_DIGIT_YEAR = 1970
+TIME_NAME = re.compile(
+    r"((id|unix|epoch|start|end|utc|local)_?)?(time_?stamp|date_?time|time|date|ts|t|epoch|slot|step)"
+    r"(_?(id|index|interval|s|sec|seconds|ms|us|ns|utc|local))?"
+)
 
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 _MICROSECOND = timedelta(microseconds=1)
@@ -83,7 +93,7 @@ def is_date(cell: str) -> bool:
     if has_common_date(cell):
         return True
     try:
-        time = _convert_time(cell, DateOrder.DAY_FIRST, UTC)
+        time = _convert_time(cell, DateOrder.DAY_FIRST)
     except CellError:
         return False
     return not _DECIMAL_NUMBER.fullmatch(cell) and not math.isnan(time)
@@ -95,9 +105,9 @@ def has_time_part(cell: str, part: Literal["hour", "zone"]) -> bool:
     return bool(clock and clock[part])
 
 
-def is_clock_time(cell: str) -> bool:
+def is_clock_time(cell: str, is_legacy: bool) -> bool:
     clock = CLOCK_TIME.match(cell) and _CLOCK_AND_ZONE.fullmatch(cell)
-    return bool(clock and (clock["zone"][:1] in "+-" or find_zone(clock["zone"])))
+    return bool(clock and (clock["zone"][:1] in "+-" or (find_zone if is_legacy else is_zone)(clock["zone"])))
 
 
 def split_date(cell: str, order: DateOrder) -> DateParts | None:
@@ -123,11 +133,21 @@ def split_date(cell: str, order: DateOrder) -> DateParts | None:
 class TimeConverter:
     """Converts the time columns of one file. A time without a zone has that of its column's title, or UTC."""
 
-    def __init__(self, titles: Sequence[str]) -> None:
+    def __init__(
+        self,
+        titles: Sequence[str],
+        options: CsvOptions,
+        has_ranges: dict[str, bool],
+        get_sample: Callable[[Column], Sequence[str]],
+    ) -> None:
+        """`get_sample` returns the first cells of a column in the file."""
+        self.has_ranges = dict(has_ranges)
         self._titles = titles
+        self._options = options
+        self._get_sample = get_sample
 
     def convert_iso_times(self, column: Column, cells: Sequence[str]) -> FloatArray | None:
-        if self._get_zone(column) != UTC or not _ISO_COLUMN.fullmatch("\n".join(cells) + "\n"):
+        if find_zone(self._get_zone(column)) != UTC or not _ISO_COLUMN.fullmatch("\n".join(cells) + "\n"):
             return None
         try:
             return np.array([cell.removesuffix("Z") for cell in cells], "datetime64[us]").astype(np.float64)
@@ -137,14 +157,49 @@ class TimeConverter:
     def convert_cells(self, column: Column, cells: Sequence[str], order: DateOrder) -> FloatArray:
         if column.convert_times is not None:
             return column.convert_times(cells, order)
-        zone = self._get_zone(column)
-        return convert_distinct_cells(cells, lambda cell: _convert_time(cell, order, zone))
+        zone, options = self._get_zone(column), self._options
+        if column.is_legacy:
+            return convert_distinct_cells(cells, lambda cell: _convert_time(cell, order, zone))
+        evidence = [*self._get_sample(column), *cells]
+        if options.date_order is None:
+            check_day_first(evidence)
+        if column.name not in self.has_ranges and (has_ranges := detect_time_ranges(evidence)) is not None:
+            self.has_ranges[column.name] = has_ranges
 
-    def _get_zone(self, column: Column) -> tzinfo:
-        return next(filter(None, (find_title_zone(self._titles[index]) for index in column.indices)), UTC)
+        def convert_cell(cell: str) -> float:
+            text = cell
+            if self.has_ranges.get(column.name) and (match := TIME_RANGE.fullmatch(text)):
+                text = match[1]
+            if options.date_order is DateOrder.YEAR_FIRST and (match := SHORT_YEAR_DATE.fullmatch(text)):
+                text = "".join(match.group(3, 2, 1, 4))
+            try:
+                return _convert_time(text, order, zone, options.ambiguous_zone)
+            except CellError as error:
+                error.cell = cell
+                raise
+
+        return convert_distinct_cells(cells, convert_cell)
+
+    def _get_zone(self, column: Column) -> str:
+        zones = filter(None, (find_title_zone(self._titles[index]) for index in column.indices))
+        return next(filter(find_zone, zones) if column.is_legacy else zones, "UTC")
 
 
-def _convert_time(cell: str, order: DateOrder, default_zone: tzinfo) -> float:
+def _resolve_zone(cell: str, text: str, ambiguous_zone: str | None) -> tzinfo | None:
+    if (zone := find_zone(text)) or not is_ambiguous_zone(text):
+        return zone
+    if ambiguous_zone is None:
+        raise CellError(
+            cell,
+            f"has the zone {text!r}, which is neither a clock time nor one definite time zone; "
+            "pass its offset or name, as in --ambiguous-zone UTC+01:00 or --ambiguous-zone Asia/Dhaka",
+        )
+    return find_zone(ambiguous_zone)
+
+
+def _convert_time(
+    cell: str, order: DateOrder, default_zone: str = "UTC", ambiguous_zone: str | None = None
+) -> float:
     date = split_date(cell, order)
     clock = date and _CLOCK_AND_ZONE.fullmatch(date.rest)
     if not date or not clock:
@@ -153,7 +208,7 @@ def _convert_time(cell: str, order: DateOrder, default_zone: tzinfo) -> float:
         raise CellError(cell, "is not a date such as 2024-01-31 18:00")
     if date.month > 12 or date.day > 31:
         raise CellError(cell, f"is not a valid date if its month is {date.month} and its day is {date.day}")
-    zone = find_zone(clock["zone"]) if clock["zone"] else default_zone
+    zone = _resolve_zone(cell, clock["zone"] or default_zone, ambiguous_zone)
     if zone is None:
         raise CellError(
             cell,

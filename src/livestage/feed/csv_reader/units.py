@@ -42,3 +42,17 @@ def find_unit(text: str) -> Unit | None:
     if name and multiplier in _COUNT_EXPONENTS and (unit := find_unit(name)):
         return Unit(unit.base, unit.factor * 10 ** _COUNT_EXPONENTS[multiplier])
     return Unit(text) if _UNSCALED_UNIT.fullmatch(text) else None
+
+
+def describe_header_unit(title: str, unit_cell: str) -> str:
+    """Return the unit that a title such as `Rate (MB/s)` or the cell below it states. It is not applied."""
+    # In a title of one letter case, B and b do not tell bytes from bits.
+    match = None if title.isupper() or title.islower() else re.search(r"[(\[]([^(\[]+)[)\]]$", title)
+    unit = find_unit(match[1] if match else unit_cell.strip("()[]"))
+    return f"{unit.factor:f} {unit.base}" if unit and unit.base else ""
+
+
+def are_units_compatible(first: str, second: str) -> bool:
+    """A plain number may omit a unit such as %, but not a unit of data, whose prefixes are applied."""
+    is_data_unit = (first or second).removesuffix("/s") in ("bit", "byte")
+    return first == second or not ((first and second) or is_data_unit)

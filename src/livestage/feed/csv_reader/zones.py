@@ -33,6 +33,9 @@ _ZONES = {
     for hours, names in _ABBREVIATIONS_BY_OFFSET.items()
     for name in names.split()
 }
+_AMBIGUOUS_ABBREVIATION = re.compile(
+    r"[(\[]?([ABCGINS]ST|[AIN]DT|[CEMP]T|ART|CLT|COT|ICT|IRST|MYT|NPT|PHT|PKT|TRT|WIB)[)\]]?"
+)
 _OFFSET = re.compile(
     r"(?:UTC?|GMT|Z)? ?([-+\u2212\u2013]) ?([01]?\d|2[0-3])(?::?([0-5]\d)(?::00)?)?"
     r"(?: [A-Z]{2,5}| [-+]\d+| ?\(.*\)| ?\[.*\])?",  # A name after the offset only repeats it.
@@ -59,7 +62,16 @@ def find_zone(text: str) -> tzinfo | None:
     return _ZONES.get(text.upper())
 
 
-def find_title_zone(title: str) -> tzinfo | None:
+def is_ambiguous_zone(text: str) -> bool:
+    return _AMBIGUOUS_ABBREVIATION.fullmatch(text) is not None
+
+
+def is_zone(text: str) -> bool:
+    return is_ambiguous_zone(text) or find_zone(text) is not None
+
+
+def find_title_zone(title: str) -> str | None:
     """Return the zone with which a column title such as `Time (UTC+02:00)` ends."""
+    title = title.upper() if re.fullmatch(r"(date|time|stamp|_)+_[a-z]st", title) else title
     suffixes = (title[match.start() :].lstrip(" _") for match in re.finditer(r"[ _(\[]", title))
-    return next(filter(None, map(find_zone, suffixes)), None)
+    return next(filter(is_zone, suffixes), None)

@@ -11,7 +11,6 @@ import pytest
 
 from livestage.cli import feed as feed_command
 from livestage.cli.options import create_client
-from livestage.client.errors import UnavailableError
 from livestage.coordinator.log import access
 from livestage.feed import sources
 from livestage.feed.csv_reader.options import CsvOptions
@@ -22,9 +21,15 @@ from livestage.protocol.errors import InvalidInputError
 from livestage.testbed.cluster import LocalCluster
 from tests.coordinator.calls import call_method
 from tests.feed import receivers
+from tests.feed.csv_files import (
+    WITH_AND_WITHOUT_TRIGGER,
+    compute_totals,
+    compute_traffic,
+    format_rows,
+    format_time,
+    write_table,
+)
 from tests.feed.receivers import JOB, FakeCluster, append_text, feed_source
-from tests.known_bugs.csv_files import compute_totals, compute_traffic, format_rows, format_time, write_table
-from tests.known_bugs.triggers import parametrize_trigger
 from tests.simulation.scenarios import wait_for_setup
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import create_simulation
@@ -43,7 +48,7 @@ def append_and_feed(directory, cluster, header, rows, **options):
     return len(cluster.batches) - batch_count
 
 
-@parametrize_trigger("the first burst of an idle counter makes all its increases gaps", InvalidInputError)
+@WITH_AND_WITHOUT_TRIGGER
 def test_first_burst_of_an_idle_counter_is_fed(tmp_path, has_trigger):
     cluster, header = FakeCluster(), "time,interface,ifHCInOctets,ifInErrors"
     rows = [
@@ -54,7 +59,7 @@ def test_first_burst_of_an_idle_counter_is_fed(tmp_path, has_trigger):
     assert append_and_feed(tmp_path, cluster, header, rows[60:], rows_per_batch=4) == 3
 
 
-@parametrize_trigger("three consecutive resets stop the feed, also with --counter-column", InvalidInputError)
+@WITH_AND_WITHOUT_TRIGGER
 def test_repeated_counter_reset_is_fed(tmp_path, has_trigger):
     resets = {320: 6_000_000, 321: 4_100_000, 322: 900_000} if has_trigger else {320: 6_000_000}
     cluster, header, rows, total = FakeCluster(), "time,host,ifHCInOctets", [], 0
@@ -66,7 +71,7 @@ def test_repeated_counter_reset_is_fed(tmp_path, has_trigger):
     assert append_and_feed(tmp_path, cluster, header, rows[288:], **options) == 88
 
 
-@parametrize_trigger("20 consecutive polls of -1 stop the feed", InvalidInputError)
+@WITH_AND_WITHOUT_TRIGGER
 def test_long_poll_outage_is_fed(tmp_path, has_trigger):
     cluster, header, failed_cell = FakeCluster(), "time,host,ifHCInOctets", -1 if has_trigger else 0
     rows = [
@@ -78,7 +83,7 @@ def test_long_poll_outage_is_fed(tmp_path, has_trigger):
         assert append_and_feed(tmp_path, cluster, header, rows[start : start + 4]) == 1
 
 
-@parametrize_trigger("the printed --id-column is refused if the file has an attribute", InvalidInputError)
+@WITH_AND_WITHOUT_TRIGGER
 def test_printed_id_option_continues_the_feed(tmp_path, has_trigger):
     title, cells = ("technology,", ("LTE",)) if has_trigger else ("", ())
     cluster, header = FakeCluster(), f"time,cell,{title}poller,traffic"
@@ -91,7 +96,7 @@ def test_printed_id_option_continues_the_feed(tmp_path, has_trigger):
     assert append_and_feed(tmp_path, cluster, header, [], id_columns=tuple(id_columns)) == 80
 
 
-@parametrize_trigger("a file name that is not UTF-8 raises in the read log", UnicodeEncodeError)
+@WITH_AND_WITHOUT_TRIGGER
 def test_file_with_a_latin_1_name_is_fed_or_named(tmp_path, has_trigger):
     (directory := tmp_path / "spool").mkdir()
     name, cluster = os.fsdecode("Köln.csv".encode("latin-1" if has_trigger else "utf-8")), FakeCluster()
@@ -103,7 +108,7 @@ def test_file_with_a_latin_1_name_is_fed_or_named(tmp_path, has_trigger):
     assert cluster.list_values() == list(range(1000, 1008)) or (has_trigger and "ln.csv" in "".join(notices))
 
 
-@parametrize_trigger("rows with ambiguous dates on an open pipe are held back without a message")
+@WITH_AND_WITHOUT_TRIGGER
 def test_ambiguous_dates_on_a_pipe_are_reported(has_trigger):
     first_index, cluster = -11 * 288 if has_trigger else 0, FakeCluster()
     rows = [(format_time(first_index + i, 300, "%d/%m/%Y %H:%M"), compute_traffic(i)) for i in range(100)]
@@ -118,7 +123,6 @@ def test_ambiguous_dates_on_a_pipe_are_reported(has_trigger):
 
 
 @pytest.mark.cluster
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="the first requests have a fixed timeout")
 def test_feed_waits_for_a_leader_at_its_start(tmp_path, monkeypatch):
     """The client's default timeout is 1 s instead of 30 s, and the coordinator starts after 6 s."""
 
@@ -142,9 +146,7 @@ def test_feed_waits_for_a_leader_at_its_start(tmp_path, monkeypatch):
         assert cluster.client.get_last_sequence("feed-a.csv") > 0
 
 
-@parametrize_trigger(
-    "the search for a repeated batch ends after MAX_SEARCHED_RECORDS steps of other producers"
-)
+@WITH_AND_WITHOUT_TRIGGER
 def test_old_batch_of_a_slow_producer_is_compared(monkeypatch, has_trigger):
     """A directory's feed that has lost its read log repeats all its batches."""
     if has_trigger:
@@ -175,7 +177,7 @@ LAYOUTS = {
 }
 
 
-@parametrize_trigger("the notation of the time is refused", InvalidInputError)
+@WITH_AND_WITHOUT_TRIGGER
 @pytest.mark.parametrize("layout", LAYOUTS)
 def test_time_notation_is_read(tmp_path, layout, has_trigger):
     title, interval_s, pattern, control_pattern = LAYOUTS[layout]
@@ -187,7 +189,7 @@ def test_time_notation_is_read(tmp_path, layout, has_trigger):
     assert (series.interval_s, series.values.tolist()) == (interval_s, [row[1] for row in rows])
 
 
-@parametrize_trigger("months such as 2011-01 are refused", InvalidInputError)
+@WITH_AND_WITHOUT_TRIGGER
 def test_year_and_month_are_read(tmp_path, has_trigger):
     suffix = "" if has_trigger else "-01"
     rows = [
@@ -198,7 +200,7 @@ def test_year_and_month_are_read(tmp_path, has_trigger):
     assert series.values.tolist() == [row[1] for row in rows]
 
 
-@parametrize_trigger("titles that differ only in (#) and (%) are refused", InvalidInputError)
+@WITH_AND_WITHOUT_TRIGGER
 def test_count_and_percentage_are_two_columns(tmp_path, has_trigger):
     header = f"time,Drops (#),{'Drops' if has_trigger else 'Drop rate'} (%)"
     rows = [
@@ -207,7 +209,7 @@ def test_count_and_percentage_are_two_columns(tmp_path, has_trigger):
     assert len(load_series(write_table(tmp_path / "a.csv", header, rows))) == 2
 
 
-@parametrize_trigger("a footer with the row count is refused", InvalidInputError)
+@WITH_AND_WITHOUT_TRIGGER
 @pytest.mark.parametrize("footer", ["Total 96 Records", "(96 rows)"], ids=["records", "psql"])
 def test_row_count_footer_is_skipped(tmp_path, footer, has_trigger):
     rows = [(format_time(index), compute_traffic(index)) for index in range(96)]
@@ -216,7 +218,7 @@ def test_row_count_footer_is_skipped(tmp_path, footer, has_trigger):
     assert series.values.tolist() == [row[1] for row in rows]
 
 
-@parametrize_trigger("the cell /0 is refused", InvalidInputError)
+@WITH_AND_WITHOUT_TRIGGER
 def test_division_by_zero_cell_is_a_gap(tmp_path, has_trigger):
     rows = [(format_time(index), compute_traffic(index, 1)) for index in range(96)]
     rows[7] = (format_time(7), "/0" if has_trigger else "NIL")

@@ -11,9 +11,14 @@ from livestage.feed import sources
 from livestage.forecasting.dataset import load_series
 from livestage.forecasting.forecast import iterate_forecasts
 from livestage.protocol.errors import InvalidInputError
+from tests.feed.csv_files import (
+    WITH_AND_WITHOUT_TRIGGER,
+    compute_totals,
+    compute_traffic,
+    format_time,
+    write_table,
+)
 from tests.feed.receivers import FakeCluster, feed_source
-from tests.known_bugs.csv_files import compute_totals, compute_traffic, format_time, write_table
-from tests.known_bugs.triggers import parametrize_trigger
 
 LAST_VALUE_FORECASTER = SimpleNamespace(
     options=SimpleNamespace(context_length=1, log_scale=False), predict_values=lambda history: history
@@ -51,7 +56,7 @@ def write_times(directory, title, cells):
     return write_table(directory / "link.csv", f"{title},load", rows)
 
 
-@parametrize_trigger("a poll of -1 before a poll of 0, or in the first row, becomes an increase")
+@WITH_AND_WITHOUT_TRIGGER
 @pytest.mark.parametrize(
     ("name", "offset", "modulus", "failed_polls"),
     [("ifHCInOctets", 10**12, 2**64, {37: -1, 38: 0}), ("ifInOctets", 39 * 10**8, 2**32, {0: -1})],
@@ -66,17 +71,24 @@ def test_failed_poll_is_a_gap(tmp_path, name, offset, modulus, failed_polls, has
     assert 0.9e8 < series.values.min() <= series.values.max() < 1.4e8
 
 
-@parametrize_trigger("a 32-bit counter that wraps once or twice in every poll is read as a slower one")
-def test_fast_32_bit_counter_gives_its_true_rate(tmp_path, has_trigger):
-    name, modulus = ("ifInOctets", 2**32) if has_trigger else ("ifHCInOctets", 2**64)
-    totals = [44 * 10**8 * index + total for index, total in enumerate(compute_totals(576, 3e8))]
-    rows = [(format_time(index), total % modulus) for index, total in enumerate(totals)]
-    path = write_table(tmp_path / "port.csv", f"time,{name}", rows)
-    for series in load_unless_refused(path, has_trigger) or ():
-        np.testing.assert_allclose(series.values, np.diff(totals))
+@WITH_AND_WITHOUT_TRIGGER
+@pytest.mark.parametrize("evidence", ["ifHCInOctets", "ifInUcastPkts", "lateness"])
+def test_32_bit_counter_is_refused_if_the_file_shows_further_wraps(tmp_path, evidence, has_trigger):
+    rows = []
+    for index, total in enumerate(compute_totals(200, 1e7)):
+        time_s = 300 * index + index**2 % 7 * (evidence == "lateness")
+        octets = total + time_s * (2**32 // 300 if has_trigger else 10**6)
+        other_cell = {"ifHCInOctets": octets, "ifInUcastPkts": octets // 1000}.get(evidence, "")
+        rows.append((format_time(time_s, 1), octets % 2**32, other_cell))
+    path = write_table(tmp_path / "port.csv", f"time,ifInOctets,{evidence}", rows)
+    if has_trigger:
+        with pytest.raises(InvalidInputError, match="more often than its values show"):
+            load_series(path)
+    else:
+        assert "port/ifinoctets" in [series.name for series in load_series(path)]
 
 
-@parametrize_trigger("the repeated hour of a counter in local time becomes a peak")
+@WITH_AND_WITHOUT_TRIGGER
 def test_counter_has_no_peak_at_the_clock_change(tmp_path, has_trigger):
     zone, start_time = ZoneInfo("Europe/London") if has_trigger else UTC, datetime(2024, 10, 26, tzinfo=UTC)
     rows = [
@@ -88,7 +100,7 @@ def test_counter_has_no_peak_at_the_clock_change(tmp_path, has_trigger):
         assert series.values.max() < 1400
 
 
-@parametrize_trigger("repeated or late polls change the interval, and with it a counter's increases")
+@WITH_AND_WITHOUT_TRIGGER
 @pytest.mark.parametrize("polls", ["repeated", "late"])
 def test_irregular_polls_keep_the_interval(tmp_path, polls, has_trigger):
     offsets_s = [300 * index + 90 * (index % 2) * (has_trigger and polls == "late") for index in range(289)]
@@ -102,7 +114,7 @@ def test_irregular_polls_keep_the_interval(tmp_path, polls, has_trigger):
         assert series.interval_s == pytest.approx(300, abs=5)
 
 
-@parametrize_trigger("equal cells of different id columns are one series")
+@WITH_AND_WITHOUT_TRIGGER
 def test_cell_and_site_with_equal_ids_are_two_series(tmp_path, has_trigger):
     cell_rows = [(format_time(index, 900), 1, compute_traffic(index, 100)) for index in range(385)]
     site_id = 1 if has_trigger else 501
@@ -112,7 +124,7 @@ def test_cell_and_site_with_equal_ids_are_two_series(tmp_path, has_trigger):
     assert_series_count(tmp_path, 2, has_trigger)
 
 
-@parametrize_trigger("concurrent files with equal interface names and different poll times are one series")
+@WITH_AND_WITHOUT_TRIGGER
 def test_devices_with_equal_interface_names_are_separate_series(tmp_path, has_trigger):
     for device in range(3):
         name = "eth0" if has_trigger else f"eth{device}"
@@ -124,7 +136,7 @@ def test_devices_with_equal_interface_names_are_separate_series(tmp_path, has_tr
     assert_series_count(tmp_path, 3, has_trigger)
 
 
-@parametrize_trigger("an id column with an unknown name is ignored if its values do not overlap in time")
+@WITH_AND_WITHOUT_TRIGGER
 def test_unknown_id_column_divides_the_series(tmp_path, has_trigger):
     rows = [
         (format_time(288 * day + index), name, compute_traffic(index, 10 * 100**day))
@@ -135,7 +147,7 @@ def test_unknown_id_column_divides_the_series(tmp_path, has_trigger):
     assert_series_count(write_table(tmp_path / "sites.csv", header, rows), 3, has_trigger)
 
 
-@parametrize_trigger("a string field of a pivoted InfluxDB export is read as a tag")
+@WITH_AND_WITHOUT_TRIGGER
 def test_influx_string_field_divides_no_series(tmp_path, has_trigger):
     header = (
         "#group,false,false,true,true,false,true,true,false,false\n"
@@ -152,7 +164,7 @@ def test_influx_string_field_divides_no_series(tmp_path, has_trigger):
     assert_series_count(write_table(tmp_path / "radio.csv", header, rows), 1, has_trigger)
 
 
-@parametrize_trigger("base units are compared only within a file")
+@WITH_AND_WITHOUT_TRIGGER
 def test_bytes_and_bits_of_two_files_are_not_mixed(tmp_path, has_trigger):
     for day, (level, unit) in enumerate([(800, "Mb/s"), (100, "MB/s") if has_trigger else (800, "Mb/s")]):
         rows = [
@@ -164,7 +176,7 @@ def test_bytes_and_bits_of_two_files_are_not_mixed(tmp_path, has_trigger):
         np.testing.assert_allclose(series.values[288:], series.values[:288], rtol=1e-3)
 
 
-@parametrize_trigger("a Total row is data if the first column has text")
+@WITH_AND_WITHOUT_TRIGGER
 def test_total_row_is_not_trained_on(tmp_path, has_trigger):
     values, cluster = list(range(100, 111)), FakeCluster()
     rows = [("cell", "time", "value"), *(("LEEDS", format_time(value), value) for value in values)]
@@ -174,7 +186,7 @@ def test_total_row_is_not_trained_on(tmp_path, has_trigger):
     assert cluster.list_values() == values
 
 
-@parametrize_trigger("BST in a title or in a column of zones is read as UTC")
+@WITH_AND_WITHOUT_TRIGGER
 @pytest.mark.parametrize("location", ["title", "column"])
 def test_ambiguous_zone_is_not_utc(tmp_path, location, has_trigger):
     zone = "BST" if has_trigger else "UTC+01:00"
@@ -183,7 +195,7 @@ def test_ambiguous_zone_is_not_utc(tmp_path, location, has_trigger):
     assert_forecast_time(path, "2024-06-14T23:00:00Z", has_trigger)
 
 
-@parametrize_trigger("the end of 08:00-08:15 is read as a UTC offset")
+@WITH_AND_WITHOUT_TRIGGER
 def test_end_of_a_time_range_is_no_offset(tmp_path, has_trigger):
     separator = "-" if has_trigger else " - "
     cells = [
@@ -193,7 +205,7 @@ def test_end_of_a_time_range_is_no_offset(tmp_path, has_trigger):
     assert_forecast_time(write_times(tmp_path, "period", cells), "2024-06-14T11:00:00Z", has_trigger)
 
 
-@parametrize_trigger("a column of durations before the column of clock times is read as the clock time")
+@WITH_AND_WITHOUT_TRIGGER
 def test_duration_is_no_clock_time(tmp_path, has_trigger):
     rows = [("date", "avg_call_duration", "time")]
     for index in range(288):
@@ -203,7 +215,7 @@ def test_duration_is_no_clock_time(tmp_path, has_trigger):
     assert_forecast_time(write_times(tmp_path, title, cells), "2024-06-26T00:00:00Z", has_trigger)
 
 
-@parametrize_trigger("only the first and the last row of a time table are used")
+@WITH_AND_WITHOUT_TRIGGER
 def test_time_table_with_a_gap_gives_its_times(tmp_path, has_trigger):
     hours = [index + 48 * (has_trigger and index >= 100) for index in range(288)]
     write_table(tmp_path / "times.csv", "id_time,time", enumerate(format_time(hour, 3600) for hour in hours))
@@ -211,26 +223,25 @@ def test_time_table_with_a_gap_gives_its_times(tmp_path, has_trigger):
     assert_forecast_time(tmp_path, format_time(hours[200], 3600, "%Y-%m-%dT%H:%M:%SZ"), has_trigger)
 
 
-@parametrize_trigger("24-Jun-14 is read with the day first")
+@WITH_AND_WITHOUT_TRIGGER
 def test_two_digit_year_before_a_month_name_is_no_day(tmp_path, has_trigger):
     pattern = "%y-%b-%d %H:%M" if has_trigger else "%Y-%b-%d %H:%M"
     path = write_times(tmp_path, "time", [format_time(index, 3600, pattern) for index in range(200)])
     assert_forecast_time(path, "2024-06-22T08:00:00Z", has_trigger)
 
 
-@parametrize_trigger("one Unix time of 0 turns all times into an index")
+@WITH_AND_WITHOUT_TRIGGER
 def test_unix_time_of_zero_keeps_the_dates(tmp_path, has_trigger):
     cells = [0 if has_trigger and index == 100 else 1718323200 + 300 * index for index in range(600)]
     assert_forecast_time(write_times(tmp_path, "time", cells), "2024-06-16T02:00:00Z", has_trigger)
 
 
-@parametrize_trigger("the forecast continues after a placeholder date of 9999-12-31", OverflowError)
+@WITH_AND_WITHOUT_TRIGGER
 def test_placeholder_date_is_not_the_last_time(tmp_path, has_trigger):
     cells = ["9999-12-31 23:59:59" if has_trigger and i == 100 else format_time(i) for i in range(600)]
     assert_forecast_time(write_times(tmp_path, "time", cells), "2024-06-16T02:00:00Z", has_trigger)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="months are continued by a constant interval")
 @pytest.mark.parametrize("pattern", ["{}-{:02}-01", "{}{:02}"], ids=["dates", "yyyymm"])
 def test_monthly_series_continues_with_the_next_month(tmp_path, pattern):
     cells = [pattern.format(2019 + index // 12, index % 12 + 1) for index in range(60)]

@@ -4,6 +4,9 @@ import itertools
 import math
 from datetime import datetime, timedelta
 
+import pytest
+
+WITH_AND_WITHOUT_TRIGGER = pytest.mark.parametrize("has_trigger", [True, False], ids=["trigger", "control"])
 START_TIME = datetime(2024, 6, 14)
 
 

@@ -1,0 +1,43 @@
+"""Decides the notations of a time that no single cell shows, from the changes between cells."""
+
+import itertools
+import re
+from collections.abc import Iterable, Sequence
+
+from livestage.feed.csv_reader.cells import AmbiguousCellError, CellError
+
+MINUTES_PER_DAY = 1440
+TIME_RANGE = re.compile(r"(.* (\d\d?):(\d\d))[-\u2013](\d\d?):(\d\d)", re.ASCII)
+"""Also the form of a time with a negative UTC offset."""
+SHORT_YEAR_DATE = re.compile(r"(\d\d)([-. ]+[a-z]{3,9}[-. ]+)(\d\d)(?![\d:])(.*)", re.IGNORECASE | re.ASCII)
+
+_REPORT_PERIODS_MIN = (1, 5, 10, 15, 30, 60)
+_NEGATIVE_OFFSETS_MIN = frozenset({*range(0, 721, 60), 150, 210, 270, 570})
+
+
+def detect_time_ranges(cells: Iterable[str]) -> bool | None:
+    """Return whether `cells` end with time ranges or with UTC offsets, or `None` if none has that form."""
+    if not (matches := list(filter(None, map(TIME_RANGE.fullmatch, dict.fromkeys(cells))))):
+        return None
+    bounds = {(60 * int(m[2]) + int(m[3]), 60 * int(m[4]) + int(m[5])) for m in matches}
+    ends, lengths = {end for _, end in bounds}, {(end - start) % MINUTES_PER_DAY for start, end in bounds}
+    is_period = len(lengths) == 1 and min(lengths) in _REPORT_PERIODS_MIN
+    if not ends <= _NEGATIVE_OFFSETS_MIN:
+        return len(lengths) <= len(ends)
+    if is_period and len(ends) == 1:
+        raise AmbiguousCellError(
+            matches[0][0],
+            "may end with a time range or a UTC offset; write a range as 04:00 - 05:00, and an offset as "
+            "04:00:00-05:00",
+        )
+    return is_period or (len(lengths) == 1 < len(ends) and any(start in ends for start, _ in bounds))
+
+
+def check_day_first(cells: Sequence[str]) -> None:
+    """Refuse dates such as 24-Jun-14 if their last number advances like a day, and not like a year."""
+    dates = list(filter(None, map(SHORT_YEAR_DATE.fullmatch, dict.fromkeys(cells))))
+    changes = [(a, b) for a, b in itertools.pairwise(dates) if a.group(1, 2, 3) != b.group(1, 2, 3)]
+    steps = [b for a, b in changes if a.group(1, 2) == b.group(1, 2) and abs(int(a[3]) - int(b[3])) == 1]
+    is_annual = len({date.group(1, 2, 4) for date in dates}) == 1
+    if 2 * len(steps) > len(changes) and not is_annual:
+        raise CellError(steps[0][0], "may start with its year or with its day; pass --date-order ymd or dmy")

@@ -1,0 +1,97 @@
+"""Relates the values of a time column to Unix times: by their range, by the calendar, or by a time table."""
+
+import calendar
+from datetime import UTC, datetime, timedelta
+from functools import partial
+
+import numpy as np
+from numpy.typing import NDArray
+
+from livestage.forecasting.series import MIN_UNIX_TIME, FloatArray, TimeScale
+
+SPREADSHEET_DAY_RANGE = (20_000, 80_000)
+SPREADSHEET_DAY_OF_1970 = 25_569
+SECONDS_PER_DAY = 86_400
+SECONDS_PER_MONTH = 2_629_746
+MAX_MONTH_DEVIATION_S = 4 * SECONDS_PER_DAY
+PLAUSIBLE_TIME_RANGE = (631_152_000, 4_070_908_800)
+"""1990 to 2098. Beside such times, one before `MIN_UNIX_TIME` or after the range is a placeholder."""
+EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
+
+
+class TimeTable:
+    """The dates of a time index, from one file."""
+
+    def __init__(self, file_stem: str) -> None:
+        self.file_stem = file_stem
+        self.scale: TimeScale | None = None
+        self._indices = self._times = np.empty(0)
+
+    def add_rows(self, indices: FloatArray, times: FloatArray) -> None:
+        is_valid = ~np.isnan(indices + times)
+        self._indices, order = np.unique(np.append(self._indices, indices[is_valid]), return_index=True)
+        self._times = np.append(self._times, times[is_valid])[order]
+        if len(order) > 1:
+            unit_s = float(np.median(np.diff(self._times) / np.diff(self._indices)))
+            self.scale = TimeScale(
+                unit_s, float(self._times[0] - self._indices[0] * unit_s), self._convert_index
+            )
+
+    def convert_indices(self, indices: FloatArray) -> FloatArray:
+        """Return Unix times. Beyond the table, they continue with its typical interval."""
+        assert self.scale is not None
+        excess = indices - np.clip(indices, self._indices[0], self._indices[-1])
+        return np.asarray(np.interp(indices, self._indices, self._times) + excess * self.scale.unit_s)
+
+    def _convert_index(self, index: float) -> float:
+        return float(self.convert_indices(np.array(index)))
+
+
+def mark_placeholder_times(times: FloatArray) -> NDArray[np.bool_]:
+    """Mark times such as 0, 1900-01-01 and 9999-12-31 in a series that otherwise has recent dates."""
+    is_outside = (times < PLAUSIBLE_TIME_RANGE[0]) | (times >= PLAUSIBLE_TIME_RANGE[1])
+    is_historical = ((times >= MIN_UNIX_TIME) & (times < PLAUSIBLE_TIME_RANGE[0])).any()
+    return is_outside & bool(is_outside.mean() < 0.5 and not is_historical)
+
+
+def infer_time_scale(
+    time_column: str, times: FloatArray, are_dates: bool
+) -> tuple[FloatArray, TimeScale | None]:
+    """Return `times` in a unit in which they are evenly spaced, and its scale, or `None` for an index."""
+    first, last = times.min(), times.max()
+    if first > 190_000 and last < 210_000 and np.isin(times % 100, range(1, 13)).all():  # YYYYMM
+        months = (12 * (times // 100 - 1970) + times % 100 - 1).astype(np.int64)
+        times, are_dates = months.astype("datetime64[M]").astype("datetime64[s]").astype(np.float64), True
+    if are_dates or first >= MIN_UNIX_TIME:
+        scale = TimeScale(1.0, 0.0)
+    elif SPREADSHEET_DAY_RANGE[0] < first <= last < SPREADSHEET_DAY_RANGE[1] and (
+        "date" in time_column or (times % 1 != 0).any()
+    ):
+        scale = TimeScale(SECONDS_PER_DAY, -SPREADSHEET_DAY_OF_1970 * SECONDS_PER_DAY)
+    else:
+        return times, None
+    return _count_months(scale.origin_time + times * scale.unit_s) or (times, scale)
+
+
+def _count_months(times: FloatArray) -> tuple[FloatArray, TimeScale] | None:
+    """Return the months since the last of `times` and their scale, if `times` are calendar months."""
+    offsets = times - times.max()
+    months = np.rint(offsets / SECONDS_PER_MONTH)
+    if not months.any() or np.abs(offsets - months * SECONDS_PER_MONTH).max() > MAX_MONTH_DEVIATION_S:
+        return None
+    steps = np.diff(np.unique(times))
+    if steps.min() < SECONDS_PER_MONTH / 2 or not (steps % steps.min()).any():
+        return None
+    are_month_ends = all((EPOCH + timedelta(1, time)).day == 1 for time in times)
+    return months, TimeScale(
+        SECONDS_PER_MONTH, float(times.max()), partial(_add_months, times.max(), are_month_ends)
+    )
+
+
+def _add_months(unix_time: float, is_month_end: bool, month_count: float) -> float:
+    start = EPOCH + timedelta(seconds=unix_time)
+    year, month_index = divmod(12 * start.year + start.month - 1 + round(month_count), 12)
+    last_day = calendar.monthrange(year, month_index + 1)[1]
+    return start.replace(
+        year, month_index + 1, last_day if is_month_end else min(start.day, last_day)
+    ).timestamp()
