@@ -13,6 +13,7 @@ from livestage.forecasting import series_columns
 from livestage.forecasting.dataset import SeriesDataset
 from livestage.protocol.errors import InvalidInputError
 from tests.feed.receivers import FakeCluster, feed_source
+from tests.feed.write_misread_log import MISREAD_FORMATS
 from tests.feed.write_read_log import FED_BATCH_COUNT, FED_ROW_COUNT, JOB, ROW_FORMATS, append_rows
 
 READ_LOGS = Path(__file__).parent / "read_logs"
@@ -108,3 +109,23 @@ def test_unchanged_file_that_an_earlier_release_parsed_differently_is_refused(tm
     log_path = Path(shutil.copy(READ_LOGS / "v2.jsonl", tmp_path))
     with pytest.raises(SourceChangedError, match="differ from those fed earlier"):
         feed_source(FileSource(spool), create_cluster(2), [log_path], job=JOB)
+
+
+@pytest.mark.parametrize("change", [Path.touch, compress_file])
+@pytest.mark.parametrize("release", ["88917a0", "ac6e081", "5548648"])
+def test_rows_after_misread_ones_are_fed_once(tmp_path, stored_lines, release, change):
+    (spool := tmp_path / "spool").mkdir()
+    log_paths = [Path(shutil.copy(READ_LOGS / f"misread-{release}.jsonl", tmp_path))]
+    cluster, options = create_cluster(1), {"job": JOB, "ambiguous_zone": "UTC+01:00"}
+    with mock.patch.dict(ROW_FORMATS, MISREAD_FORMATS):
+        for name in ROW_FORMATS:
+            append_rows(spool / name, range(FED_ROW_COUNT))
+        change(spool / "a.csv")
+        with pytest.raises(InvalidInputError, match="--ambiguous-zone"):
+            feed_source(FileSource(spool), cluster, log_paths, job=JOB)
+        feed_source(FileSource(spool), cluster, log_paths, **options)
+        stored_lines.clear()
+        append_rows(spool / "b.csv", range(FED_ROW_COUNT, FED_ROW_COUNT + 2))
+    feed_source(FileSource(spool), cluster, log_paths, **options)
+    assert len(cluster.batches) == FED_BATCH_COUNT + 1
+    assert stored_lines == [*UNSUBMITTED_LINES[:-2], ("b.csv", 44), ("b.csv", 45)]

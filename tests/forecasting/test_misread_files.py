@@ -77,7 +77,7 @@ def test_32_bit_counter_is_refused_if_the_file_shows_further_wraps(tmp_path, evi
     rows = []
     for index, total in enumerate(compute_totals(200, 1e7)):
         time_s = 300 * index + index**2 % 7 * (evidence == "lateness")
-        octets = total + time_s * (2**32 // 300 if has_trigger else 10**6)
+        octets = total + time_s * (10**6 * (evidence == "lateness") + has_trigger * 2**32 // 300)
         other_cell = {"ifHCInOctets": octets, "ifInUcastPkts": octets // 1000}.get(evidence, "")
         rows.append((format_time(time_s, 1), octets % 2**32, other_cell))
     path = write_table(tmp_path / "port.csv", f"time,ifInOctets,{evidence}", rows)
