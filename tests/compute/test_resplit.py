@@ -1,5 +1,7 @@
 """A full-state snapshot as the `initial_snapshot` of a job with another split."""
 
+from unittest import mock
+
 import pytest
 import safetensors.torch
 import torch
@@ -114,6 +116,8 @@ def test_tied_parameter_keeps_its_optimizer_state(tmp_path, optimizer):
         (create_job(StageBufferModel), {}, r"buffer 'stage_index' differs between the stages \[0, 1, 2\]"),
     ],
 )
+# An earlier release accepted predecessors that differ from the unsplit model.
+@mock.patch("livestage.compute.check.acceptance.MAX_TRAINED_STATE_BYTES", 0)
 def test_state_that_does_not_fit_the_new_stages_is_refused(tmp_path, job, options, message):
     pipeline = start_pipeline(job)
     pipeline.run_step(BATCHES[0])

@@ -46,13 +46,12 @@ def create_case(name, reason, *values, raises=AssertionError):
     [
         pytest.param(create_job(), id="control"),
         pytest.param(create_job(module_class="FrozenStart"), id="frozen_stage"),
-        create_case(
-            "stage_layers",
-            "stage_layers skips the comparison with the unsplit module",
+        pytest.param(
             replace(
                 composed.create_job(models.Split, 2, module_class="HookedFeatures"),
                 stage_layers=(("first",), ("second",)),
             ),
+            id="stage_layers",
         ),
         create_case(
             "later_branch",
@@ -60,32 +59,14 @@ def create_case(name, reason, *values, raises=AssertionError):
             create_job(module_class="HookedFeatures", threshold=5.0),
         ),
         pytest.param(create_job(module_class="DrawnScale"), id="drawn_constant"),
-        create_case(
-            "late_hook",
-            "a later stage's hook gets a part of the gradient",
-            create_job(module_class="LateHook"),
-        ),
-        create_case(
-            "checkpointed_noise",
-            "the backward pass draws other noise",
-            create_job(module_class="CheckpointedNoise"),
-        ),
-        create_case(
-            "memory", "state that a later stage writes never arrives", create_job(module_class="Memory")
-        ),
-        create_case(
-            "own_generator",
-            "the stages advance a generator differently",
-            create_job(module_class="OwnGenerator"),
-        ),
-        create_case(
-            "shared_object", "each stage has a copy of a shared object", create_job(models.SharedStatistics)
-        ),
-        create_case(
-            "loss_parameter", "compute_loss reads an untrained parameter", create_job(models.TargetEncoder)
-        ),
-        create_case("loss_buffer", "compute_loss reads a stale buffer", create_job(models.TargetScale)),
-        create_case("global_norm", "an optimizer's norm covers one stage", create_job(models.GlobalNorm)),
+        pytest.param(create_job(module_class="LateHook"), id="late_hook"),
+        pytest.param(create_job(module_class="CheckpointedNoise"), id="checkpointed_noise"),
+        pytest.param(create_job(module_class="Memory"), id="memory"),
+        pytest.param(create_job(module_class="OwnGenerator"), id="own_generator"),
+        pytest.param(create_job(models.SharedStatistics), id="shared_object"),
+        pytest.param(create_job(models.TargetEncoder), id="loss_parameter"),
+        pytest.param(create_job(models.TargetScale), id="loss_buffer"),
+        pytest.param(create_job(models.GlobalNorm), id="global_norm"),
         create_case(
             "sharded_counter",
             "a buffer keeps shard 0's value",
@@ -174,7 +155,6 @@ def test_accepted_model_commits_every_batch(job):
     assert all(pipeline.run_step(batch).is_finite for batch in UNEVEN_BATCHES)
 
 
-@mark_bug("update skips the comparison with the unsplit module", pytest.fail.Exception)
 def test_update_refuses_what_check_refuses():
     with pytest.raises(InvalidInputError):
         build_revised_manifest(build_manifest(create_job()), create_job(module_class="HookedFeatures"))
@@ -259,7 +239,6 @@ def test_metric_reads_trained_weights_or_is_refused(tmp_path):
         assert values["norm"] == pytest.approx(unsplit[0].linear.weight.norm().item(), rel=1e-5)
 
 
-@mark_bug("check uses a stage's outputs as their gradients")
 def test_check_accepts_a_finite_sgd_model(tmp_path):
     save_config(path := tmp_path / "job.toml", create_job(models.WideSgd))
     with pytest.raises(SystemExit) as exit_info:

@@ -8,6 +8,7 @@ from typing import Any
 
 from torch import nn
 
+from livestage.compute.check.acceptance import check_training
 from livestage.compute.check.registry import TensorRegistry
 from livestage.compute.check.side_channels import SideChannels
 from livestage.compute.check.splitting import find_microbatch_effect, find_shard_effect
@@ -93,6 +94,7 @@ class JobTrial:
                 effect = find_shard_effect(self._config, self._example)
             if effect is not None:
                 raise create_shard_dependence_error(effect)
+        check_training(self._config, self.stages, self._example)
 
     def _run_stage(self, stage: int) -> None:
         executor = TorchStageExecutor(self._config, stage, self.model, expects_pins=False)

@@ -79,16 +79,16 @@ def _find_effect(
     if example.spec.microbatch_count == 1:
         return None
     try:
-        return compare(config, _vary_rows(example))
+        return compare(config, vary_rows(example))
     except LivestageError:
         raise
     except Exception:  # The model rejects the varied values.
         return compare(config, example)
 
 
-def _vary_rows(example: ExampleStep) -> ExampleStep:
+def vary_rows(example: ExampleStep, seed: int = 0) -> ExampleStep:
     """Example batches are often constant, and equal rows hide a dependence between rows."""
-    arrays, generator = decode_batch(example.batch), np.random.default_rng(0)
+    arrays, generator = decode_batch(example.batch), np.random.default_rng(seed)
     for name, array in sorted(arrays.items()):
         if (array == array[:1]).all():
             values = generator.random(array.shape)
@@ -125,9 +125,7 @@ def _compare_shards(config: JobConfig, split: ExampleStep) -> str | None:
         if differences := actual.attribute_digests.items() ^ expected.attribute_digests.items():
             return f"attribute {min(differences)[0]} of stage {stage}"
         for name, value in whole.buffers.items():
-            if _is_different(actual.buffers[name], value) and not _is_different(
-                expected.buffers[name], value
-            ):
+            if is_different(actual.buffers[name], value) and not is_different(expected.buffers[name], value):
                 return f"buffer {name!r} of stage {stage}"
     return None
 
@@ -154,7 +152,7 @@ def _compare_steps(config: JobConfig, split: ExampleStep) -> str | None:
         if paths:
             return f"attribute {min(paths)} of stage {stage}"
         # A gradient that is zero in exact arithmetic consists of rounding errors.
-        noise = RELATIVE_TOLERANCE * math.hypot(*map(_compute_norm, second.gradients.values()))
+        noise = RELATIVE_TOLERANCE * math.hypot(*map(compute_norm, second.gradients.values()))
         if effect is None and (name := _find_different_tensor(first.gradients, second.gradients, noise)):
             effect = f"the gradient of {name!r} in stage {stage}"
     return effect
@@ -196,7 +194,7 @@ def _run_stage(
     return outcome
 
 
-def _compute_norm(tensor: torch.Tensor) -> float:
+def compute_norm(tensor: torch.Tensor) -> float:
     return float(tensor.double().nan_to_num(0, 0, 0).square().sum().sqrt())
 
 
@@ -205,14 +203,14 @@ def _find_different_tensor(
 ) -> str | None:
     zero = torch.zeros(())
     for name in first | second:
-        if _is_different(first.get(name, zero), second.get(name, zero), min_norm):
+        if is_different(first.get(name, zero), second.get(name, zero), min_norm):
             return name
     return None
 
 
-def _is_different(actual: torch.Tensor, expected: torch.Tensor, min_norm: float = 0.0) -> bool:
+def is_different(actual: torch.Tensor, expected: torch.Tensor, min_norm: float = 0.0) -> bool:
     precision = torch.finfo(expected.dtype).eps if expected.is_floating_point() else 0.0
     tolerance = max(RELATIVE_TOLERANCE, 8 * precision)
-    return _compute_norm(actual.double() - expected.double()) > tolerance * max(
-        _compute_norm(expected), min_norm
+    return compute_norm(actual.double() - expected.double()) > tolerance * max(
+        compute_norm(expected), min_norm
     )

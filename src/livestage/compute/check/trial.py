@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from typing import Self
 
 import safetensors
+import torch
 from msgspec.structs import replace
 
 from livestage.compute.executor import TorchStageExecutor
@@ -24,6 +25,8 @@ from livestage.protocol.schedule import create_plan, get_shard_microbatches, ite
 from livestage.storage.memory import release_freed_memory
 
 _COLLECTED_STATE_BYTES = 64 << 20
+_SUBSTITUTE_GRADIENT_NORM = 1e-3
+"""Unscaled outputs as gradients would make SGD diverge within a few steps."""
 
 
 @dataclass(frozen=True)
@@ -101,7 +104,7 @@ def run_stage_passes(
     inputs: Sequence[Buffer],
     output_gradients: Sequence[Buffer] | None = None,
 ) -> StageRun:
-    """Begin a step and run its passes. By default, the stage's outputs stand in for their gradients."""
+    """Begin a step and run its passes. By default, the scaled outputs stand in for their gradients."""
     spec = example.spec
     count = spec.microbatch_count
     run = StageRun([b""] * count, [b""] * count, [0.0] * count, [0.0] * count)
@@ -164,10 +167,17 @@ def free_stage(executor: TorchStageExecutor) -> None:
         release_freed_memory()
 
 
+def _scale_output(output: torch.Tensor) -> torch.Tensor:
+    values = output.detach().nan_to_num(0, 0, 0)
+    return values * (_SUBSTITUTE_GRADIENT_NORM / max(1.0, float(values.norm())))
+
+
 def _create_gradient(outputs: Sequence[Buffer], index: int, spec: StepSpec, shard: int) -> Buffer:
     def convert_payload(payload: Buffer, layout: PayloadLayout | None = None) -> memoryview:
         tensors = decode_payload(payload)
-        gradients = [item.detach() if item is not None and item.requires_grad else None for item in tensors]
+        gradients = [
+            _scale_output(item) if item is not None and item.requires_grad else None for item in tensors
+        ]
         return memoryview(encode_gradients(gradients, spec.full_plan.boundary_bits, layout))
 
     if not outputs[index]:

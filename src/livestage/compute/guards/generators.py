@@ -4,7 +4,7 @@ import contextlib
 import functools
 import itertools
 import random
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextvars import ContextVar
 from typing import Any
 
@@ -18,6 +18,7 @@ from livestage.protocol.digests import compute_digest
 Generator = random.Random | np.random.RandomState | np.random.Generator | torch.Generator
 
 _entropy: ContextVar[Iterator[int] | None] = ContextVar("entropy", default=None)
+_aligned_seed: ContextVar[int | None] = ContextVar("aligned_seed", default=None)
 
 
 def is_generator(value: object) -> bool:
@@ -73,7 +74,12 @@ def seed_default_generators(seed: int) -> None:
 def seed_generators(seed: int, global_generators: Iterable[tuple[str, Generator]] = ()) -> Iterator[None]:
     """Seed the default generators, `global_generators`, and those that the block creates without a seed."""
     _replace_entropy_sources()
-    seed_default_generators(seed)
+    if (aligned_seed := _aligned_seed.get()) is None:
+        seed_default_generators(seed)
+    else:
+        state = torch.default_generator.get_state()
+        seed_default_generators(seed := aligned_seed)
+        torch.default_generator.set_state(state)
     for name, generator in global_generators:
         own_seed = _derive_seed(seed, name)
         if isinstance(generator, torch.Generator):
@@ -96,6 +102,30 @@ def seed_python_generators(seed: int) -> Iterator[None]:
     with seed_generators(seed % 2**64):
         torch.default_generator.set_state(state)
         yield
+
+
+@contextlib.contextmanager
+def align_draws(seed: int, global_generators: Sequence[tuple[str, Generator]]) -> Iterator[None]:
+    """Make a forward pass draw the same numbers with and without stages, so that they can be compared.
+
+    PyTorch's default generator has one stream. All others restart from `seed` around each module's call.
+    """
+
+    def restart_generators(*arguments: object) -> None:
+        with seed_generators(seed, global_generators):
+            entropy = _entropy.get()
+        _entropy.set(entropy)
+
+    with (
+        seed_generators(seed),
+        torch.nn.modules.module.register_module_forward_pre_hook(restart_generators),
+        torch.nn.modules.module.register_module_forward_hook(restart_generators),
+    ):
+        token = _aligned_seed.set(seed)
+        try:
+            yield
+        finally:
+            _aligned_seed.reset(token)
 
 
 @functools.cache

@@ -51,12 +51,10 @@ def resolve_stage_layers(config: JobConfig) -> JobConfig:
             if groups := _find_untied_parameters(model, config):
                 config = model._job_config = replace(config, untied_parameters=groups)
             _check_no_overlaps(_create_trace(model, config))
-            if config.stage_layers is not UNSET:
-                return config
-            for _ in range(_TRACE_COUNT):
+            for _ in range(_TRACE_COUNT if config.stage_layers is UNSET else 0):
                 trace = _create_trace(model, config)  # A filled cache would hide the tensors that fill it.
                 trace.record_forward(lambda root: call_module(root, _create_inputs(model)))
-        stage_layers = _plan_layers(trace, config)
+        stage_layers = _plan_layers(trace, config) if config.stage_layers is UNSET else config.stage_layers
         with report_model_errors("the split module"):
             check_split_output(
                 lambda: _create_trace(model, config).root, lambda: _create_inputs(model), stage_layers

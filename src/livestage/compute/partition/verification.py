@@ -7,6 +7,7 @@ import torch
 from torch import nn
 from torch.utils._pytree import tree_leaves
 
+from livestage.compute.check.trial import report_model_errors
 from livestage.compute.guards.generators import seed_generators
 from livestage.compute.partition.stage import ModuleStage
 from livestage.protocol.errors import InvalidInputError
@@ -25,7 +26,8 @@ def check_split_output(
         with seed_generators(0):
             values = create_inputs()
             for stage in range(len(layers)):
-                values = ModuleStage(create_root(), layers, stage)(*values)
+                with report_model_errors(f"stage {stage}"):
+                    values = ModuleStage(create_root(), layers, stage)(*values)
         leaves = tree_leaves([(leaf, getattr(leaf, "__dict__", None)) for leaf in tree_leaves(values)])
         return [leaf for leaf in leaves if isinstance(leaf, torch.Tensor)]
 

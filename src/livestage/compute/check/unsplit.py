@@ -1,0 +1,156 @@
+"""The unsplit model under a plain PyTorch training loop, which is the reference of the acceptance test."""
+
+import contextlib
+import copy
+from collections.abc import Iterator, Sequence
+from typing import Any
+
+import numpy as np
+import safetensors.torch
+import torch
+from torch import nn
+from torch.optim.lr_scheduler import ReduceLROnPlateau
+from torch.utils._pytree import tree_leaves
+
+from livestage.compute.executor import construct_model
+from livestage.compute.guards.generators import seed_generators
+from livestage.compute.guards.global_flags import read_flags, use_flags
+from livestage.compute.guards.global_variables import GlobalVariables
+from livestage.compute.guards.torchscript import disable_script_optimization
+from livestage.compute.guards.uninitialized import UninitializedTensors, zero_new_arrays, zero_new_tensors
+from livestage.compute.model import ModuleModel, PipelineModel, StageSequential, isolate_from_host, seed_build
+from livestage.compute.partition.building import build_partial_module, iterate_tensors
+from livestage.compute.partition.forward_run import call_module
+from livestage.compute.partition.outline import unsplit_builders
+from livestage.compute.step.passes import Phase, derive_seed
+from livestage.compute.training_mode import set_training_mode
+from livestage.protocol.job import JobConfig
+
+
+class UnsplitModelError(Exception):
+    """The unsplit model fails by itself, so there is no result to compare with."""
+
+
+class _StageChain(nn.Module):
+    """Calls separately built stages in order, and has their members under the unsplit model's names."""
+
+    def __init__(self, stages: Sequence[nn.Module]) -> None:
+        super().__init__()
+        self._stages = tuple(stages)
+        for stage in stages:
+            _merge_members(self, stage)
+
+    def forward(self, *inputs: Any) -> Any:
+        output: Any = inputs
+        for stage in self._stages:
+            output = stage(*output) if isinstance(output, tuple) else stage(output)
+            _merge_members(self, stage)  # The stage may have assigned a buffer.
+        return output
+
+
+def _merge_members(target: nn.Module, source: nn.Module) -> None:
+    target._parameters.update(source._parameters)
+    target._buffers.update(source._buffers)
+    for name, child in source._modules.items():
+        existing = target._modules.setdefault(name, child)
+        if existing is not child:
+            target._modules[name] = merged = nn.ModuleDict()
+            for part in (existing, child):
+                if part is not None:
+                    _merge_members(merged, part)
+
+
+class UnsplitModel:
+    def __init__(self, config: JobConfig) -> None:
+        self._config, self._model = config, construct_model(config)
+        self._flags = read_flags()
+        self.global_variables = GlobalVariables(self._model, nn.Module(), True)
+        with self._run_model_code():
+            self.module = _build_module(self._model, config)
+            self._flags = read_flags()
+        self.global_variables = GlobalVariables(self._model, self.module, True)
+        self.global_variables.accept_changes()
+
+    @contextlib.contextmanager
+    def _run_model_code(self) -> Iterator[None]:
+        try:
+            with (
+                seed_generators(0, self.global_variables.generators),
+                isolate_from_host(self._config.model, 0),
+                use_flags(self._flags),
+                torch.enable_grad(),
+                disable_script_optimization(),
+            ):
+                yield
+        except Exception as error:
+            raise UnsplitModelError(repr(error)) from error
+
+    def get_tensors(self) -> dict[str, torch.Tensor]:
+        return dict(iterate_tensors(self.module))
+
+    def copy_constants(self, stage: nn.Module) -> None:
+        """Take the plain attributes of the layers of `stage`, whose build may have drawn other numbers."""
+        modules = dict(self.module.named_modules(remove_duplicate=False))
+        for path, layer in stage.named_modules():
+            for name, value in vars(layer).items() if path and type(modules.get(path)) is type(layer) else ():
+                types = set(map(type, tree_leaves(value)))
+                if types and types <= {bool, int, float, np.ndarray, np.float64, torch.Tensor}:
+                    attributes = vars(modules[path])
+                    if repr(attributes.get(name)) != repr(value):  # An equal object may be a shared one.
+                        with contextlib.suppress(RuntimeError):  # A hook recomputes a non-leaf tensor.
+                            attributes[name] = copy.deepcopy(value)
+
+    def create_optimizer(self) -> None:
+        with self._run_model_code():
+            self._optimizer = self._model.create_optimizer(self.module)
+            self._scheduler = self._model.create_scheduler(self._optimizer)
+
+    def compute_loss(self, batch: bytes) -> torch.Tensor:
+        tensors = {name: item.clone() for name, item in sorted(safetensors.torch.load(batch).items())}
+        with self._run_model_code(), zero_new_tensors():
+            self.module.zero_grad()
+            inputs = self._model.get_inputs(tensors)
+            arguments = inputs if isinstance(inputs, tuple) else (inputs,)
+            has_keywords = isinstance(self._model, ModuleModel)
+            output = call_module(self.module, arguments) if has_keywords else self.module(*arguments)
+            return self._model.compute_loss(output, tensors)
+
+    def compute_gradients(self, loss: torch.Tensor) -> None:
+        with self._run_model_code(), zero_new_tensors():
+            if loss.requires_grad:
+                torch.autograd.backward(loss)
+
+    def apply_update(self, loss: float) -> None:
+        with self._run_model_code(), zero_new_tensors():
+            self._optimizer.step()
+            if isinstance(self._scheduler, ReduceLROnPlateau):
+                self._scheduler.step(loss)
+            elif self._scheduler is not None:
+                self._scheduler.step()
+
+
+def _build_module(model: PipelineModel, config: JobConfig) -> nn.Module:
+    def build_stage(stage: int, stage_count: int) -> nn.Module:
+        seed = derive_seed(config, Phase.BUILD, stage)
+        with seed_build(config, seed), UninitializedTensors(), zero_new_arrays():
+            if isinstance(model, ModuleModel):
+                module = build_partial_module(
+                    model._build_untied_module, config.seed, lambda name: True, config.has_build_fixes
+                )
+            else:
+                module = model.build_stage(stage, stage_count)
+            return set_training_mode(module) if config.training_mode is True else module
+
+    first = build_stage(0, config.stage_count)
+    if isinstance(model, ModuleModel) or config.stage_count == 1:
+        return first
+    if not any(isinstance(item, StageSequential) and not item.unpacks_tuples for item in first.modules()):
+        others = (build_stage(stage, config.stage_count) for stage in range(1, config.stage_count))
+        return _StageChain([first, *others])
+    # Each stage is a slice of its own `nn.Sequential`, so a chain would not share what the layers share.
+    try:
+        return build_stage(0, 1)
+    except Exception:  # `build_stage` has fixed boundaries.
+        module = unsplit_builders[first]()
+        vars(module)["unpacks_tuples"] = False
+        return module
