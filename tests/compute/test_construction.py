@@ -11,10 +11,13 @@ from torch import nn
 from livestage.compute.manifest import build_manifest, build_revised_manifest
 from livestage.compute.model import ModuleModel, load_model, split_sequential
 from livestage.compute.partition.building import build_partial_module
+from livestage.forecasting.evaluation import load_forecaster
+from livestage.protocol.config_files import save_config
 from tests.compute.components import WIDTH
 from tests.compute.composed import Composed, create_batch, create_job, start_pipeline
 from tests.compute.pipeline import LocalPipeline
 from tests.compute.revisions import update_pipeline
+from tests.known_bugs.test_split_models import ProjectingForecaster
 
 INITIALIZERS = {
     "normal": nn.init.normal_,
@@ -72,6 +75,23 @@ class SeededFactories(Composed):
 def test_seeded_factories_give_the_unsplit_weights(tmp_path):
     weights = start_pipeline(job := create_job(SeededFactories)).load_weights(tmp_path)
     torch.testing.assert_close(weights, dict(load_model(job).build_stage(0, 1).state_dict()), rtol=0, atol=0)
+
+
+class FactoryForecaster(ProjectingForecaster):
+    def build_module(self):
+        module = nn.Sequential(nn.Linear(24, 4))
+        module.constant = torch.rand(())
+        return module
+
+
+def test_forecast_has_the_constant_of_a_legacy_export(tmp_path):
+    job = replace(
+        create_job(FactoryForecaster, 1), compute_version=UNSET, build_version=UNSET, stage_layers=(("0",),)
+    )
+    save_config(job_path := tmp_path / "job.toml", job)
+    pipeline = LocalPipeline(job)
+    forecaster = load_forecaster(pipeline.export(tmp_path / "export"), job_path)
+    assert forecaster._module.constant == pipeline.executors[0].module.get_root().constant
 
 
 class Constants(ModuleModel, Composed):

@@ -11,7 +11,7 @@ from livestage.protocol.errors import InvalidInputError
 from tests.compute.components import WIDTH
 from tests.compute.composed import assert_restarts_keep_the_bits, create_batch, start_pipeline
 from tests.compute.pipeline import LocalPipeline
-from tests.compute.revisions import PlainTraining, create_configured_job
+from tests.compute.revisions import PlainTraining, create_configured_job, update_pipeline
 from tests.compute.settings_models import Configured
 
 BATCHES = [create_batch(seed) for seed in range(6)]
@@ -60,6 +60,14 @@ def test_step_whose_optimizer_state_would_load_differently_is_refused(kind, mess
     pipeline = LocalPipeline(create_configured_job(Unstorable, kind=kind))
     with pytest.raises(InvalidInputError, match=message):
         pipeline.run_step(BATCHES[0])
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="the image cannot store an integer key")
+def test_upgrade_continues_an_optimizer_with_an_integer_key():
+    pipeline = LocalPipeline(create_configured_job(Unstorable, is_legacy=True, kind="owner"))
+    pipeline.run_step(BATCHES[0])
+    update_pipeline(pipeline)
+    assert pipeline.run_step(BATCHES[1]).is_finite
 
 
 class ScriptedLayer(nn.Module):

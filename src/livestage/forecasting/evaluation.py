@@ -21,6 +21,7 @@ from livestage.compute.model import ModuleModel, StageSequential
 from livestage.compute.numerics import activate_profile, get_core_count
 from livestage.compute.partition.building import build_partial_module
 from livestage.compute.partition.forward_run import call_module
+from livestage.compute.state.initial_weights import resolve_build_version
 from livestage.forecasting.model import TrafficForecaster
 from livestage.forecasting.options import FORECASTER_MODEL
 from livestage.forecasting.series import FloatArray, IndexArray, Series
@@ -92,7 +93,7 @@ def load_forecaster(snapshot: Path, job_path: Path | None = None) -> Forecaster:
         raise InvalidInputError(f"snapshot {str(snapshot)!r} cannot be read: {error}") from error
     job = None if job_path is None else load_config(job_path, JobConfig)
     if job is not None and job.model != FORECASTER_MODEL:
-        return _load_window_model(job, weights, snapshot)
+        return _load_window_model(resolve_build_version(job, snapshot), weights, snapshot)
     try:
         model = TrafficForecaster(**_infer_options(weights))
         with torch.device("meta"):
@@ -114,7 +115,9 @@ def _load_window_model(job: JobConfig, weights: dict[str, torch.Tensor], snapsho
     with report_model_errors(f"loading snapshot {str(snapshot)!r} into {job.model!r}"):
         # The job's seeds give the random constants that a snapshot lacks, such as non-persistent buffers.
         if isinstance(model, ModuleModel):
-            parts = [build_partial_module(model.build_module, job.seed, lambda name: True)]
+            parts = [
+                build_partial_module(model.build_module, job.seed, lambda name: True, job.has_build_fixes)
+            ]
         else:
             parts = [_build_stage(job, stage, model) for stage in range(job.stage_count)]
         if different := weights.keys() ^ {name for part in parts for name in part.state_dict()}:
