@@ -5,8 +5,12 @@ import contextlib
 import pytest
 
 from livestage.client import Client
-from livestage.client.errors import AccessDeniedError
+from livestage.client.errors import AccessDeniedError, UnavailableError
+from livestage.client.log_transfer import copy_log
+from livestage.coordinator import errors as coordinator_errors
+from livestage.coordinator.api.server import _RequestGuard
 from livestage.protocol.messages import ObjectKind, ReadRequest, ReadResponse
+from livestage.provisioning.fleet import load_applied_fleet, update_fleet
 from livestage.testbed.cluster import LocalCluster
 from tests.coordinator.calls import call_method, get_followers
 from tests.operations.helpers import commit_batches, create_job
@@ -72,3 +76,61 @@ def test_coordinator_key_can_be_revoked():
         simulation.warm_up()
         simulation.cluster.kill_node(follower := get_followers(simulation)[0])
         assert call_method(simulation, "revoke_names", [follower.name]) is None
+
+
+def check_follower_after_revocation(holder_count, delay_s):
+    """Cut off a follower with `holder_count` holders per stage. Query it `delay_s` after a revocation."""
+    with create_simulation() as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        follower = get_followers(simulation)[0]
+        guard = _RequestGuard(follower.process.machine, None, None, lambda name: False)
+        guard._check_revocations_known()
+        stages = range(follower.process.machine.manifest.config.stage_count)
+        isolated = [
+            follower,
+            *(node for stage in stages for node in cluster.get_holders(stage)[:holder_count]),
+        ]
+        peers = [node for node in cluster.coordinators + cluster.workers if node not in isolated]
+        for node in isolated:
+            cut_off_node(simulation, node, peers)
+        simulation.scheduler.run_for(8)
+        if error := call_method(simulation, "revoke_names", ["feed"]):
+            raise error
+        simulation.scheduler.run_for(delay_s)
+        with contextlib.suppress(coordinator_errors.UnavailableError):
+            guard._check_revocations_known()
+            assert "feed" in follower.process.revoked
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`revoke` does not wait for the lease to end")
+def test_cut_off_follower_refuses_operator_once_revoke_returns():
+    check_follower_after_revocation(holder_count=0, delay_s=0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="holders without a leader renew the lease")
+def test_follower_cut_off_with_holders_serves_no_revoked_operator():
+    check_follower_after_revocation(holder_count=2, delay_s=45)
+
+
+@pytest.mark.cluster
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="earlier releases recorded no key ids")
+def test_reissue_revokes_unrecorded_key(tmp_path):
+    with LocalCluster(tmp_path / "cluster", create_job(), 2) as cluster:
+        cluster.wait_for_status()
+        add_operator(cluster, "laptop").parent.rename(tmp_path / "old")
+        (cluster.directory / "authority/key-ids.toml").unlink()
+        update_fleet(cluster.directory, load_applied_fleet(cluster.directory), ["laptop"])
+        with Client.from_file(tmp_path / "old/client.toml") as old, contextlib.suppress(AccessDeniedError):
+            assert old.get_status() is None
+
+
+@pytest.mark.cluster
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="the copy needs a confirmed status")
+def test_log_copy_from_leader_without_majority_or_holders(tmp_path):
+    with LocalCluster(tmp_path / "cluster", create_job(), 2, coordinator_count=3) as cluster:
+        head = commit_batches(cluster.client, 2)
+        leader = cluster.client.get_status().leader
+        cluster.kill_nodes([name for name in cluster.node_names if name != leader])
+        with Client.from_file(cluster.directory / "operator/client.toml", 8) as client:
+            assert copy_log(client, tmp_path / "copy", None) == head

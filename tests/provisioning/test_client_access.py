@@ -25,12 +25,13 @@ from livestage.provisioning.fleet import (
     FleetCoordinator,
     FleetWorker,
     create_fleet,
+    load_applied_fleet,
     update_fleet,
     write_coordinator_list,
 )
 from livestage.testbed.cluster import LocalCluster
 from livestage.transport.network import HANDSHAKE_TIMEOUT_S
-from tests.commands import ROOT, build_command
+from tests.commands import ROOT, build_command, run_command
 from tests.coordinator.calls import call_method, get_followers
 from tests.operations.helpers import commit_batches, create_batch, create_job, open_connection, send_request
 from tests.operations.test_fleet import MANIFEST
@@ -163,3 +164,38 @@ def test_producer_submits_batches_after_a_reissue_and_sends_no_command(tmp_path)
                 feed.pause_training()
             with pytest.raises(AccessDeniedError, match="producer"):
                 feed.get_log_entries(1, 1)
+
+
+@pytest.mark.cluster
+def test_connected_client_continues_only_with_its_reissued_key(tmp_path):
+    with LocalCluster(tmp_path / "cluster", create_job(), 2) as cluster:
+        commit_batches(cluster.client, 1)
+        config_path = add_operator(cluster, "feed", "producers")
+        shutil.copytree(config_path.parent, tmp_path / "old")
+        with Client.from_file(config_path) as feed, Client.from_file(tmp_path / "old/client.toml") as old:
+            assert feed.get_last_sequence("feed") == old.get_last_sequence("feed") == 0
+            update_fleet(cluster.directory, load_applied_fleet(cluster.directory), ["feed"])
+            assert feed.submit_batch(create_batch(2), "feed", 1) == 2
+            with pytest.raises(AccessDeniedError, match="revoked"):
+                old.submit_batch(create_batch(3), "feed", 2)
+
+
+def create_release_fleet(directory):
+    """Write a fleet as `5548648` did, without key ids, and move the directory of `laptop` to `old`."""
+    fleet = FleetConfig(
+        coordinators=(FleetCoordinator(name="c1", host="127.0.0.1"),),
+        workers=tuple(FleetWorker(name=f"w{index}", host=f"127.0.1.{index}") for index in (1, 2)),
+        operators=("operator", "laptop"),
+    )
+    create_fleet(directory / "fleet", MANIFEST, fleet)
+    save_config(directory / FLEET_NAME, fleet)
+    (directory / "fleet/authority/key-ids.toml").unlink()
+    (directory / "fleet/laptop").rename(directory / "old")
+
+
+def test_reissue_names_the_old_key_that_it_cannot_revoke(tmp_path):
+    create_release_fleet(tmp_path)
+    options = ["--fleet", tmp_path / FLEET_NAME, "--output", tmp_path / "fleet"]
+    output = run_command("init", "--reissue", "laptop", "--reissue", "w1", *options).stdout
+    assert "To revoke the old keys of w1, copy" in output
+    assert "The old keys of laptop stay valid" in output

@@ -41,6 +41,11 @@ def record_key_ids(directory: Path, credentials: Collection[Credential]) -> None
     sync_paths([path, path.parent])
 
 
+def find_unrecorded_names(directory: Path, credentials: Collection[Credential]) -> set[str]:
+    """Return the names with neither a certificate nor a key id. Earlier releases recorded no key ids."""
+    return {item.name for item in credentials} - _read_key_ids(directory, credentials).keys()
+
+
 def _add_key_ids(
     directory: Path, key_ids: tuple[str, ...], credentials: Collection[Credential]
 ) -> tuple[str, ...]:

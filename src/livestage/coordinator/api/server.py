@@ -52,6 +52,7 @@ class _Connection(web.RequestHandler):
 
     No request precedes the TLS handshake, so this orders even a command that has no ticket of its own.
     """
+    was_authorized = False
 
 
 class _RequestGuard:
@@ -127,11 +128,15 @@ class _RequestGuard:
             raise ApiError(
                 ErrorCode.FORBIDDEN, f"certificate {name!r} has role {role.value}, expected operator"
             )
+        connection = cast(_Connection, request.protocol)
         if any(map(self.revocations.is_revoked, list_revocation_entries(certificate))):
+            if connection.was_authorized and not self.revocations.is_revoked(name):
+                connection.force_close()  # Likewise: the client may already have its reissued key.
             raise ApiError(ErrorCode.FORBIDDEN, f"certificate {name!r} is revoked")
         # A browser with an operator's certificate would otherwise send commands for any web page.
         if request.method not in ("GET", "HEAD") and "Origin" in request.headers:
             raise ApiError(ErrorCode.FORBIDDEN, f"{request.method} from a web page is refused")
+        connection.was_authorized = True
         return name
 
 
