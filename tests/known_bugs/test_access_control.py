@@ -7,15 +7,13 @@ import pytest
 from livestage.client import Client
 from livestage.client.errors import AccessDeniedError, UnavailableError
 from livestage.client.log_transfer import copy_log
-from livestage.coordinator import errors as coordinator_errors
-from livestage.coordinator.api.server import _RequestGuard
 from livestage.protocol.messages import ObjectKind, ReadRequest, ReadResponse
 from livestage.provisioning.fleet import load_applied_fleet, update_fleet
 from livestage.testbed.cluster import LocalCluster
 from tests.coordinator.calls import call_method, get_followers
 from tests.operations.helpers import commit_batches, create_job
 from tests.operations.test_histories import wait_for_problem, wait_for_witnesses
-from tests.provisioning.test_client_access import add_operator, cut_off_node
+from tests.provisioning.test_client_access import add_operator, check_follower_after_revocation, cut_off_node
 from tests.simulation.scenarios import stop_feed
 from tests.simulation.simulation import create_simulation
 
@@ -76,31 +74,6 @@ def test_coordinator_key_can_be_revoked():
         simulation.warm_up()
         simulation.cluster.kill_node(follower := get_followers(simulation)[0])
         assert call_method(simulation, "revoke_names", [follower.name]) is None
-
-
-def check_follower_after_revocation(holder_count, delay_s):
-    """Cut off a follower with `holder_count` holders per stage. Query it `delay_s` after a revocation."""
-    with create_simulation() as simulation:
-        cluster = simulation.cluster
-        simulation.warm_up()
-        follower = get_followers(simulation)[0]
-        guard = _RequestGuard(follower.process.machine, None, None, lambda name: False)
-        guard._check_revocations_known()
-        stages = range(follower.process.machine.manifest.config.stage_count)
-        isolated = [
-            follower,
-            *(node for stage in stages for node in cluster.get_holders(stage)[:holder_count]),
-        ]
-        peers = [node for node in cluster.coordinators + cluster.workers if node not in isolated]
-        for node in isolated:
-            cut_off_node(simulation, node, peers)
-        simulation.scheduler.run_for(8)
-        if error := call_method(simulation, "revoke_names", ["feed"]):
-            raise error
-        simulation.scheduler.run_for(delay_s)
-        with contextlib.suppress(coordinator_errors.UnavailableError):
-            guard._check_revocations_known()
-            assert "feed" in follower.process.revoked
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="`revoke` does not wait for the lease to end")

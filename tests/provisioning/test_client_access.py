@@ -93,20 +93,33 @@ def test_revocation_ends_open_request(tmp_path):
         assert cluster.client.get_last_sequence("feed") == 0
 
 
-def test_cut_off_follower_serves_no_revoked_operator():
+def check_follower_after_revocation(holder_count, delay_s):
+    """Cut off a follower with `holder_count` holders per stage. Query it `delay_s` after a revocation."""
     with create_simulation() as simulation:
         cluster = simulation.cluster
         simulation.warm_up()
         follower = get_followers(simulation)[0]
         guard = _RequestGuard(follower.process.machine, None, None, lambda name: False)
         guard._check_revocations_known()
-        cut_off_node(simulation, follower, cluster.coordinators + cluster.workers)
+        stages = range(follower.process.machine.manifest.config.stage_count)
+        isolated = [
+            follower,
+            *(node for stage in stages for node in cluster.get_holders(stage)[:holder_count]),
+        ]
+        peers = [node for node in cluster.coordinators + cluster.workers if node not in isolated]
+        for node in isolated:
+            cut_off_node(simulation, node, peers)
         simulation.scheduler.run_for(8)
-        call_method(simulation, "revoke_names", ["feed"])
-        simulation.scheduler.run_for(45)
+        if error := call_method(simulation, "revoke_names", ["feed"]):
+            raise error
+        simulation.scheduler.run_for(delay_s)
         with contextlib.suppress(UnavailableError):
             guard._check_revocations_known()
             assert "feed" in follower.process.revoked
+
+
+def test_cut_off_follower_serves_no_revoked_operator():
+    check_follower_after_revocation(holder_count=0, delay_s=45)
 
 
 @pytest.mark.cluster
