@@ -24,7 +24,7 @@ from livestage.protocol.errors import InvalidInputError
 _MAX_COMPARED_STEP_COUNT = 1000
 _MISSING_VALUE_ERRORS = (AttributeError, LookupError, TypeError)
 """Raised by a scheduler that uses a value which only a step sets, or the trained state."""
-_METADATA_PROPERTIES = ("requires_grad", "dtype", "shape", "ndim")
+_METADATA_PROPERTIES = ("requires_grad", "grad_fn", "dtype", "shape", "ndim")
 _METADATA_GETTERS = [getattr(torch.Tensor, name).__get__ for name in _METADATA_PROPERTIES]
 
 
