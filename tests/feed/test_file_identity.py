@@ -1,5 +1,6 @@
 """The feed continues a file that it can identify, stops if it is in doubt, and continues after each stop."""
 
+import contextlib
 import gzip
 import itertools
 import os
@@ -441,3 +442,65 @@ def test_feed_continues_after_an_update_that_changes_the_batches(trial, rows_per
         trial.run_feed(rows_per_batch=rows_per_batch, job_revision=1)
     del trial.cluster.batches[:2]
     assert trial.list_indices() == list(range(8, 20))
+
+
+@pytest.mark.parametrize("write_file", [Path.write_text, replace_file])
+@pytest.mark.parametrize("names", [["10.0.0.1.csv"], ["10.0.0.1.csv", "10.0.0.2.csv"], ["export.2024.csv"]])
+def test_overwritten_file_with_a_numbered_stem_is_refused(trial, names, write_file):
+    paths = [trial.write_rows(name, 100 * index, 100 * index + 40) for index, name in enumerate(names)]
+    trial.run_feed()
+    for index, path in enumerate(paths):
+        write_file(path, HEADER + format_rows(100 * index + 20, 100 * index + 61))
+    with pytest.raises(SourceChangedError, match=f"--continue-file {names[0]}"):
+        trial.run_feed()
+    assert len(trial.list_indices()) == 40 * len(names)
+
+
+@pytest.mark.parametrize("name", ["a_20240614.csv.gz", "a_2024-06-14.csv"])
+def test_copy_with_an_unrelated_name_waits_for_its_original(trial, name):
+    data, is_archive = (path := trial.write_rows("a.csv", 0, 20)).read_bytes(), name.endswith(".gz")
+    trial.follow_spool(
+        lambda: (trial.spool / name).write_bytes(gzip.compress(data) if is_archive else data),
+        path.unlink if is_archive else lambda: os.truncate(path, 0),
+        lambda: trial.write_rows("b.csv", 20, 30),
+    )
+    assert trial.list_indices() == list(range(30))
+
+
+@pytest.mark.parametrize(
+    ("operation", "start", "stop"),
+    [
+        *itertools.product(["compress", "rename", "replace", "copy"], [10, 400, 497], [500, 510]),
+        *itertools.product(["compress", "rename"], [10], [490]),
+    ],
+)
+def test_related_file_without_the_first_rows_is_refused(trial, operation, start, stop):
+    path = trial.write_rows("a.csv", 0, 500)
+    trial.run_feed(rows_per_batch=10)
+    if operation == "compress":
+        compress_file(trial.write_rows("a.csv", start, stop))
+    elif operation == "rename":
+        if stop < 500 and not read_signature(str(path))[0].birth_time_ns:
+            pytest.skip("the file system reports no birth time")
+        trial.write_rows("a.csv", start, stop).rename(trial.spool / "a.csv.1")
+    elif operation == "replace":
+        replace_file(path, HEADER + format_rows(start, stop), "a.csv.1")
+    else:
+        trial.write_rows("a.csv.1", start, stop)
+    with pytest.raises(SourceChangedError, match=r"--continue-file a\.csv\.(gz|1)"):
+        trial.run_feed(rows_per_batch=10)
+    trial.write_rows("b.csv", 500, 510)
+    trial.run_feed(rows_per_batch=10, continued_files=["a.csv.*"])
+    assert trial.list_indices() == list(range(510))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Only the first and the last lines are recorded"
+)
+def test_rotated_copy_without_the_first_and_the_last_rows_is_not_fed(trial):
+    path = trial.write_rows("a.csv", 0, 50)
+    trial.run_feed()
+    replace_file(path, HEADER + format_rows(10, 40), "a.csv.1")
+    with contextlib.suppress(SourceChangedError):
+        trial.run_feed()
+    assert trial.list_indices() == list(range(50))

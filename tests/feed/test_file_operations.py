@@ -40,11 +40,12 @@ class Spool:
         for name in ("old", "zold", "archive"):
             (directory / name).mkdir(parents=True)
 
-    def iterate_steps(self):
+    def iterate_steps(self, has_archives):
         operations = [
             *[self.append_rows, self.rotate_file] * 3,
             *[self.create_file, self.rename_file, self.compress_file] * 2,
             *[self.link_file, self.restore_file],
+            *[self.archive_file] * (3 * has_archives),
         ]
         for _ in range(OPERATION_COUNT):
             yield from self.random.choice(operations)()
@@ -71,6 +72,26 @@ class Spool:
     def compress_file(self):
         if path := self._pop_path():
             self._paths.append((yield from self._toggle_compression(path)))
+
+    def archive_file(self):
+        """Compress or decompress a file under an unrelated name."""
+        if path := self._pop_path():
+            stem = f"file{next(self._indices)}.0.1"
+            self._paths.append((yield from self._toggle_compression(path, f"{stem}.csv")))
+
+    def trim_file(self):
+        """Delete the first rows of a file, and maybe compress or rotate it. Return its name, if one fits."""
+        paths = [path for path in self._paths if path.suffix == ".csv" and path.read_text().count("\n") > 12]
+        if not paths:
+            return None
+        header, *lines = (path := self.random.choice(paths)).read_text().splitlines(keepends=True)
+        data = "".join([header, *lines[self.random.randrange(1, len(lines) - 1) :]]).encode()
+        if self.random.random() < 0.5:
+            path.unlink()
+        suffix = self.random.choice(["", ".1", ".gz"])
+        path.write_bytes(gzip.compress(data) if suffix == ".gz" else data)
+        self._set_time(path)
+        return str(path.rename(f"{path}{suffix}").relative_to(self.directory))
 
     def link_file(self):
         if self._paths:
@@ -109,10 +130,12 @@ class Spool:
         if self.random.random() < 0.4:
             parts[0] = yield from self._toggle_compression(parts[0])
 
-    def _toggle_compression(self, path):
+    def _toggle_compression(self, path, name=None):
         data, status = path.read_bytes(), path.stat()
         is_compressed = path.suffix == ".gz"
         new_path = path.with_suffix("") if is_compressed else path.with_name(path.name + ".gz")
+        if name:
+            new_path = path.with_name(name + ".gz" * (not is_compressed))
         yield from self._write_parts(
             new_path, gzip.decompress(data) if is_compressed else gzip.compress(data)
         )
@@ -153,7 +176,8 @@ class InterleavedSource(FileSource):
 
 
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
-def test_random_file_operations_feed_each_row_once(tmp_path, monkeypatch, seed):
+@pytest.mark.parametrize("has_archives", [False, True])
+def test_random_file_operations_feed_each_row_once(tmp_path, monkeypatch, seed, has_archives):
     generator = random.Random(seed)
     monkeypatch.setattr(sources, "MAX_EXTENT_BYTES", generator.choice([50, 1 << 20]))
     monkeypatch.setattr(read_log, "MIN_UPDATE_BYTES", generator.choice([1500, 1 << 20]))
@@ -161,7 +185,7 @@ def test_random_file_operations_feed_each_row_once(tmp_path, monkeypatch, seed):
     monkeypatch.setattr(file_identity, "time", SimpleNamespace(monotonic=itertools.count().__next__))
     monkeypatch.setattr(os, "fdatasync", lambda _: None)
     spool, cluster = Spool(tmp_path / "spool", generator), FakeCluster(0.02, seed)
-    steps, race_probability = spool.iterate_steps(), generator.choice([0, 0.01, 0.05])
+    steps, race_probability = spool.iterate_steps(has_archives), generator.choice([0, 0.01, 0.05])
     is_finished, log_paths = False, [tmp_path / "log.jsonl"]
 
     def advance_spool(step_count):
@@ -200,4 +224,8 @@ def test_random_file_operations_feed_each_row_once(tmp_path, monkeypatch, seed):
     row_count = (spool.row_count // ROWS_PER_BATCH + 1) * ROWS_PER_BATCH
     (spool.directory / "zz.csv").write_text(HEADER + format_rows(spool.row_count, row_count))
     run_feed(FileSource(spool.directory), False)
+    if name := spool.trim_file():
+        with pytest.raises(SourceChangedError, match=re.escape(f"--continue-file {name}")):
+            feed_source(FileSource(spool.directory), cluster, log_paths)
+        feed_source(FileSource(spool.directory), cluster, log_paths, continued_files=[name])
     assert sorted(cluster.list_values()) == list(range(1000, 1000 + row_count))

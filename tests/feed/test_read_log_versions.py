@@ -129,3 +129,14 @@ def test_rows_after_misread_ones_are_fed_once(tmp_path, stored_lines, release, c
     feed_source(FileSource(spool), cluster, log_paths, **options)
     assert len(cluster.batches) == FED_BATCH_COUNT + 1
     assert stored_lines == [*UNSUBMITTED_LINES[:-2], ("b.csv", 44), ("b.csv", 45)]
+
+
+@pytest.mark.parametrize("is_rotated", [True, False])
+@pytest.mark.parametrize("version", VERSIONS)
+def test_name_that_got_a_new_file_during_the_upgrade_is_fed(tmp_path, spool, version, is_rotated):
+    log_paths = [Path(shutil.copy(READ_LOGS / f"v{version}.jsonl", tmp_path))]
+    cluster, new_files = create_cluster(version), [] if is_rotated else ["a.csv"]
+    (spool / "a.csv").rename((spool if is_rotated else tmp_path) / "a.csv.1")
+    append_rows(spool / "a.csv", range(FED_ROW_COUNT, FED_ROW_COUNT + 5))
+    batcher, _ = feed_source(FileSource(spool), cluster, log_paths, job=JOB, new_files=new_files)
+    assert (len(cluster.batches), batcher.waiting_row_count) == (FED_BATCH_COUNT + 1, 3)

@@ -2,7 +2,6 @@
 
 import contextlib
 import dataclasses
-import functools
 import gc
 import os
 import re
@@ -29,6 +28,7 @@ if TYPE_CHECKING:
 
 READ_LOG_SUFFIX = ".jsonl"
 STEPS_MARKER_SUFFIX = ".steps"
+BATCH_SIZES_SUFFIX = ".sizes"
 PROGRESS_INTERVAL_S = 2.0
 GC_THRESHOLD = 200_000
 """Above the number of containers of one read, which have no cycles. See journal/feed-speed.md."""
@@ -152,6 +152,11 @@ def update_steps_marker(client: "Client", path: Path, revision: int, progress: "
     return can_rebuild
 
 
+def is_last_batch_inherited(client: "Client", progress: "FeedProgress") -> bool:
+    """Whether the model of a predecessor job built the producer's last batch."""
+    return progress.resumed_sequence in client.get_predecessor_sequences(progress.producer)[:1]
+
+
 def has_batch_in_revision(client: "Client", producer: str) -> bool:
     """Whether the log has a batch of `producer` after the job's last update."""
     step = max(client.get_status().revision_step, client.get_log_info().first_step)
@@ -220,7 +225,9 @@ def feed_batches(
     is_json: JsonOption = False,
 ) -> None:
     """Submit batches made from CSV rows. Run it again to resume, with no batch repeated or skipped."""
+    from livestage.feed.batchers import Batcher
     from livestage.feed.file_identity import Declarations
+    from livestage.feed.model_updates import ModelTracker, check_model_code
     from livestage.feed.read_log import ReadLog
     from livestage.feed.sources import open_source
     from livestage.feed.stream_feed import resume_feed
@@ -250,7 +257,8 @@ def feed_batches(
         receiver: BatchReceiver
         logs: list[ReadLog] = []
         end_sequences: dict[Path, int | None] = {}
-        revision = 0
+        size_paths: list[Path] = []
+        revision, has_earlier_model = 0, False
         if dry_run is not None:
             job, client = load_config(dry_run, JobConfig), None
             receiver = digests = DigestReceiver()
@@ -258,15 +266,30 @@ def feed_batches(
             receiver = client = resources.enter_context(create_client(config, timeout))
             report_missing_leader(client, timeout)
             manifest = client.get_current_manifest()
+            check_model_code(manifest)
             job, revision = manifest.config, manifest.revision or 0
             root = state_directory or get_default_state_directory()
             check_resubmission(client, manifest, root, producer, is_producer_stated)
             marker_path = root / manifest.job_id / (producer + STEPS_MARKER_SUFFIX)
+            job_ids = (manifest.job_id, *client.get_predecessor_job_ids())
+            size_paths = [root / job_id / (producer + BATCH_SIZES_SUFFIX) for job_id in job_ids]
+            has_earlier_model = revision > 0 or len(job_ids) > 1
             if not steps:
                 # The lock precedes the query, so that no earlier feed still advances the sequence number.
                 end_sequences = list_read_logs(client, manifest.job_id, root, producer)
                 logs = [resources.enter_context(ReadLog(log_path)) for log_path in end_sequences]
-        batcher_factory = functools.partial(create_batcher, job, csv_options, rows_per_batch, seed, Notices())
+        notices = Notices()
+
+        def batcher_factory(job: JobConfig = job) -> Batcher:
+            batcher = create_batcher(job, csv_options, rows_per_batch, seed, notices)
+            batcher.may_columns_differ = has_earlier_model
+            return batcher
+
+        def track_updates(batcher: Batcher) -> None:
+            if client is not None:
+                tracker = ModelTracker(manifest, client.get_current_manifest, batcher, batcher_factory)
+                submitter.refresh_model = tracker.refresh_model
+
         on_progress = ProgressPrinter().print_progress if client else lambda _: None
         submitter = Submitter(receiver, producer, print_notice, period, timeout, on_progress)
         progress = submitter.progress
@@ -274,8 +297,12 @@ def feed_batches(
             print_notice(f"producer {producer!r} resumes after batch {progress.resumed_sequence}")
 
         if steps:
-            can_rebuild = client is None or update_steps_marker(client, marker_path, revision, progress)
-            feed_steps(opened_source, batcher_factory(), submitter, steps, train_fraction, can_rebuild)
+            can_rebuild = client is None or (
+                update_steps_marker(client, marker_path, revision, progress)
+                and not is_last_batch_inherited(client, progress)
+            )
+            track_updates(batcher := batcher_factory())
+            feed_steps(opened_source, batcher, submitter, steps, train_fraction, can_rebuild, size_paths)
         else:
             declarations = Declarations(new_file or (), continue_file or ())
             feed = resume_feed(
@@ -289,6 +316,7 @@ def feed_batches(
                 follow,
                 end_sequences,
             )
+            track_updates(feed.batcher)
             feed.run(follow)
             feed.batcher.check_usable(str(path))
             if row_count := feed.batcher.waiting_row_count:

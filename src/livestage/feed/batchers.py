@@ -5,12 +5,13 @@ demand, so a resumed feed passes over acknowledged ones cheaply.
 """
 
 import abc
+import bisect
 import itertools
 import warnings
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import replace
 from functools import partial
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, Self
 
 import msgspec
 import numpy as np
@@ -46,6 +47,8 @@ class Batcher(abc.ABC):
         self.row_count = 0
         self.waiting_row_count = 0
         """The rows since the last full `rows_per_batch`."""
+        self.may_columns_differ = False
+        """The job had another model earlier, whose files may have other columns."""
 
     def inspect_rows(self, rows: Rows) -> None:  # noqa: B027
         """Check all rows of one read, before `add_rows` takes the first of them."""
@@ -90,6 +93,10 @@ class Batcher(abc.ABC):
         """Name the columns and rows so far that no batch can contain."""
 
     @abc.abstractmethod
+    def copy_model(self, other: Self) -> None:
+        """Build the next batches with the model of `other`. The rows and `rows_per_batch` stay."""
+
+    @abc.abstractmethod
     def select_columns(self, source_name: str, header: Header) -> list[Column]: ...
 
     @abc.abstractmethod
@@ -101,8 +108,13 @@ class Batcher(abc.ABC):
         """Return the batch that the last rows completed."""
 
     @abc.abstractmethod
-    def iterate_fixed_batches(self, source: Source, train_fraction: float) -> Iterator[BatchBuilder]:
-        """Read all of `source`, then yield endless batches from the first `train_fraction` of the data."""
+    def iterate_fixed_batches(
+        self, source: Source, train_fraction: float, earlier_sizes: Iterable[int] = ()
+    ) -> Iterator[BatchBuilder]:
+        """Read all of `source`, then yield endless batches from the first `train_fraction` of the data.
+
+        `earlier_sizes` has the row counts of the first batches, which an earlier model built.
+        """
 
     @abc.abstractmethod
     def build_validation_batches(
@@ -135,6 +147,9 @@ class RowBatcher(Batcher):
         self._v1_kinds: dict[str, ColumnKind] = {}
         self._parts: list[Rows] = []
 
+    def copy_model(self, other: Self) -> None:
+        self._model, self._tensor_names, self.may_columns_differ = other._model, other._tensor_names, True
+
     def select_columns(self, source_name: str, header: Header) -> list[Column]:
         return self._unify_columns(infer_columns(header), self._kinds)
 
@@ -157,22 +172,31 @@ class RowBatcher(Batcher):
             return False
         return True
 
-    def iterate_fixed_batches(self, source: Source, train_fraction: float) -> Iterator[BatchBuilder]:
-        builders: list[BatchBuilder] = []
-        for rows in read_all_rows(source, self.options, self.select_columns, self.notices):
-            while rows:
-                row_count, is_complete = self.add_rows(rows)
-                rows = rows[row_count:]
-                if is_complete:
-                    builders.append(partial(self._encode_parts, self._parts))
+    def iterate_fixed_batches(
+        self, source: Source, train_fraction: float, earlier_sizes: Iterable[int] = ()
+    ) -> Iterator[BatchBuilder]:
+        parts = list(read_all_rows(source, self.options, self.select_columns, self.notices))
+        *offsets, self.row_count = itertools.accumulate(map(len, parts), initial=0)
         self.check_usable(str(source.path))
-        count = int(train_fraction * self.row_count) // self.rows_per_batch
-        if not count:
+        if (train_row_count := int(train_fraction * self.row_count)) < self.rows_per_batch:
             raise InvalidInputError(
                 f"--train-fraction {train_fraction} of {self.row_count} rows is less than one batch of "
                 f"{self.rows_per_batch}"
             )
-        return itertools.cycle(builders[:count])
+
+        def encode_range(start: int, stop: int) -> bytes:
+            indices = range(bisect.bisect_right(offsets, start) - 1, bisect.bisect_left(offsets, stop))
+            return self._encode_parts(
+                [parts[i][max(0, start - offsets[i]) : stop - offsets[i]] for i in indices]
+            )
+
+        def iterate_builders() -> Iterator[BatchBuilder]:
+            stop = 0
+            for size in itertools.chain(earlier_sizes, itertools.repeat(self.rows_per_batch)):
+                stop = size + (stop if stop + size <= train_row_count else 0)
+                yield partial(encode_range, stop - size, stop)
+
+        return iterate_builders()
 
     def build_validation_batches(
         self, source: Source, train_fraction: float, max_count: int | None
@@ -195,9 +219,10 @@ class RowBatcher(Batcher):
     def _unify_columns(self, columns: list[Column], kinds: dict[str, ColumnKind]) -> list[Column]:
         """One batch can span files, so all files must agree with the first, which fills `kinds`."""
         text_columns = [find_column(columns, name, "--text-column") for name in self.options.text_columns]
-        if not kinds:
-            kinds.update({c.name: ColumnKind.TEXT if c in text_columns else c.kind for c in columns})
-        if (names := sorted(column.name for column in columns)) != sorted(kinds):
+        if not kinds or self.may_columns_differ:
+            for column in columns:
+                kinds.setdefault(column.name, ColumnKind.TEXT if column in text_columns else column.kind)
+        elif (names := sorted(column.name for column in columns)) != sorted(kinds):
             raise InvalidInputError(f"the columns are {names}, but the first file's are {sorted(kinds)}")
         return [replace(c, kind=ColumnKind.TEXT if c in text_columns else kinds[c.name]) for c in columns]
 
@@ -221,7 +246,12 @@ class RowBatcher(Batcher):
         import pandas as pd  # It takes 0.3 s, and the forecaster's feed does not need it.
 
         columns: dict[str, Any] = {}
-        for name in parts[0].columns:
+        for name in dict.fromkeys(name for rows in parts for name in rows.columns):
+            if any(name not in rows.columns for rows in parts):
+                self.notices.report_names(
+                    "columns that a batch omits, as one of its files lacks them", [name]
+                )
+                continue
             values = np.concatenate([rows.columns[name] for rows in parts])
             is_time = values.dtype.kind == "M"
             columns[self._tensor_names.get(name, name)] = (

@@ -4,7 +4,7 @@ import itertools
 import zlib
 from collections.abc import Iterable, Iterator, Sequence
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
 SAMPLE_LINE_COUNT = 8
 HEAD_LINE_COUNT = 256
@@ -20,6 +20,8 @@ class FileContent(Struct, frozen=True, array_like=True):
     """Their CRC-32."""
     sample: tuple[int, ...] = ()
     """The CRC-32 of each of the first data lines. It finds an incomplete or edited copy."""
+    tail: tuple[int, ...] = ()
+    """The CRC-32 of each of the last lines. It finds a copy that lacks the first lines."""
 
     def is_start_of(self, chunks: Iterable[bytes]) -> bool:
         size = checksum = 0
@@ -45,6 +47,15 @@ class FileContent(Struct, frozen=True, array_like=True):
             for offset in range(len(lines))
         )
 
+    def has_distinct_tail(self) -> bool:
+        """Lines that repeat in one file identify no other file."""
+        return len(set(self.tail)) == SAMPLE_LINE_COUNT
+
+    def ends_with_start_of(self, other: "FileContent") -> bool:
+        """Whether the sample of `other` starts within `tail`, and equals it where they overlap."""
+        suffixes = (self.tail[index:] for index in range(len(self.tail) - 1))
+        return any(suffix[: len(other.sample)] == other.sample[: len(suffix)] for suffix in suffixes)
+
     def is_repetitive(self) -> bool:
         """Whether the sample has one distinct line, as each file of an idle port without timestamps does."""
         return len(set(self.sample)) == 1
@@ -58,6 +69,7 @@ class ContentRecorder:
         self._offset = offset
         self._head = None if content else bytearray()
         """The bytes so far, until the first data line is known."""
+        self._partial_line = b""
 
     def append_data(self, data: bytes) -> None:
         content, offset, self._offset = self.content, self._offset, self._offset + len(data)
@@ -66,14 +78,37 @@ class ContentRecorder:
             self._head += _remove_null_bytes(data)[: MAX_HEAD_BYTES - len(self._head)]
         elif len(sample) < SAMPLE_LINE_COUNT:
             sample += compute_line_checksums(data, SAMPLE_LINE_COUNT - len(sample))
-        self.content = FileContent(content.size + len(data), zlib.crc32(data, content.checksum), sample)
+        checksum = zlib.crc32(data, content.checksum)
+        self.content = FileContent(content.size + len(data), checksum, sample, self._extend_tail(data))
 
     def start_sample(self, line_number: int) -> None:
         """Only the first call has an effect. `line_number` is that of the first data row."""
         if self._head is not None:
             data = b"\n".join(self._head.splitlines()[line_number - 1 :][:HEAD_LINE_COUNT])
             sample, self._head = compute_line_checksums(data, SAMPLE_LINE_COUNT), None
-            self.content = FileContent(self.content.size, self.content.checksum, sample)
+            self.content = structs.replace(self.content, sample=sample)
+
+    def _extend_tail(self, data: bytes) -> tuple[int, ...]:
+        tail = self.content.tail[:-1] if self._partial_line else self.content.tail
+        lines, self._partial_line = _split_lines(self._partial_line + data)
+        last_lines = filter(None, [*lines[-SAMPLE_LINE_COUNT:], self._partial_line])
+        return (*tail, *map(zlib.crc32, last_lines))[-SAMPLE_LINE_COUNT:]
+
+
+def iterate_line_windows(chunks: Iterable[bytes]) -> Iterator[tuple[int, ...]]:
+    """Yield the checksums of each `SAMPLE_LINE_COUNT` consecutive lines."""
+    checksums: list[int] = []
+    partial_line = b""
+    for chunk in itertools.chain(chunks, [b"\n"]):
+        lines, partial_line = _split_lines(partial_line[:MAX_HEAD_BYTES] + chunk)
+        checksums = [*checksums[1 - SAMPLE_LINE_COUNT :], *map(zlib.crc32, lines)]
+        yield from zip(*(checksums[offset:] for offset in range(SAMPLE_LINE_COUNT)), strict=False)
+
+
+def _split_lines(data: bytes) -> tuple[list[bytes], bytes]:
+    """Return the terminated lines that are not empty, and the bytes after them."""
+    *lines, partial_line = _remove_null_bytes(data).replace(b"\r", b"\n").split(b"\n")
+    return list(filter(None, lines)), partial_line
 
 
 def compute_line_checksums(data: bytes, max_count: int = HEAD_LINE_COUNT) -> tuple[int, ...]:

@@ -9,6 +9,7 @@ import contextlib
 import enum
 import fnmatch
 import glob
+import itertools
 import shlex
 import sys
 import time
@@ -20,14 +21,15 @@ from msgspec import structs
 from livestage.feed.csv_reader.rows import RowPrefix
 from livestage.feed.file_content import compare_streams, compute_line_checksums, limit_chunks, read_head
 from livestage.feed.file_names import (
+    COMPRESSION_SUFFIX,
     get_rotation_index,
-    get_uncompressed_base,
     get_unrotated_stem,
     is_compressed,
     is_later_part,
     is_rotated,
     may_be_derived,
     may_have_other_writer,
+    remove_rotation_suffix,
 )
 from livestage.feed.file_reader import HEAD_ROW_COUNT, FileReader, Position
 from livestage.feed.file_status import Signature
@@ -100,6 +102,8 @@ class FileIdentifier:
         self._verification_times: dict[int, float] = {}
         """When each file may be reread."""
         self._unverified_ids: set[int] = set()
+        self._rewritten_ids: set[int] = set()
+        """Of the files that got another name and other rows between the same two scans."""
         self._last_reader: FileReader | None = None
         """Reopening is slow for a compressed file, and impossible for a pipe."""
 
@@ -165,7 +169,9 @@ class FileIdentifier:
         candidate_ids = self._table.find_candidates(start.content.sample, start.first_row)
         if self._table.legacy_ids:
             candidate_ids |= self._table.find_candidates((), self._peek_first_row(name, is_legacy=True))
-        if not (file_ids := [i for i in candidate_ids if _may_share_rows(start, positions[i])]):
+        overlapping_ids = self._table.find_overlapping_ids(start, self.iterate_bytes(name))
+        file_ids = {i for i in candidate_ids if _may_share_rows(start, positions[i])} | overlapping_ids
+        if not file_ids:
             return True
         relations = {file_id: self._get_relation(name, positions[file_id]) for file_id in file_ids}
         ordered_ids = sorted(file_ids, key=lambda i: (-relations[i], -positions[i].prefix.row_count))
@@ -184,7 +190,8 @@ class FileIdentifier:
         ):
             return False
         if not self.declarations.is_new(name) and any(
-            self._resolve_doubt(start, i, relations[i]) for i in (*removed_ids, *original_ids)
+            self._resolve_doubt(start, i, relations[i], i in overlapping_ids)
+            for i in (*removed_ids, *original_ids)
         ):
             return False
         # A listing is not atomic. A file is a copy beside another only if both exist at once.
@@ -238,6 +245,11 @@ class FileIdentifier:
                 free_names.remove(name)
                 moved_ids.add(file_id)
         errors = {}
+        for name, file_id in pairs:
+            position = table.positions[file_id]
+            if name not in table.file_ids and self._is_rewritten_and_renamed(name, position):
+                table.set_positions({file_id: position.move_to(name, position.signature)})
+                self._rewritten_ids.add(file_id)
         for file_id in sorted(displaced_ids - moved_ids):
             if table.file_ids.get(name := table.positions[file_id].name) != file_id or name not in free_names:
                 self._remove_file(file_id)
@@ -248,6 +260,18 @@ class FileIdentifier:
             ):
                 errors[file_id] = error
         return errors
+
+    def _is_rewritten_and_renamed(self, name: str, position: Position) -> bool:
+        """Whether the position's file has just been rotated or (de)compressed to `name`, with other rows."""
+        if position.is_removed or position.name in self.signatures:
+            return False
+        signature = self.signatures[name]
+        is_renamed = COMPRESSION_SUFFIX.sub("", name) == COMPRESSION_SUFFIX.sub("", position.name) or (
+            signature.inode == position.signature.inode
+            and signature.birth_time_ns == position.signature.birth_time_ns != 0
+            and may_be_derived(name, position.name, self.signatures)
+        )
+        return is_renamed and self._peek_first_row(name) is not None and not self._is_similar(name, position)
 
     def _verify_bytes(self, file_id: int) -> bool:
         """Return whether the position's name still starts with the bytes that were read."""
@@ -277,12 +301,14 @@ class FileIdentifier:
         """Return each name with each position that it may continue, the strongest relation first."""
         positions, pairs = self._table.positions, []
         ids_by_inode = {positions[i].signature.inode: i for i in displaced_ids}
+        ids_by_name = {COMPRESSION_SUFFIX.sub("", positions[i].name): i for i in displaced_ids}
         is_legacy = any(positions[i].content is None for i in displaced_ids)
         for name in sorted(names):
             first_row = self._peek_first_row(name, is_legacy) if is_legacy else None
             file_ids = self._table.find_candidates(self._read_line_checksums(name), first_row)
             file_ids |= {
                 self._table.file_ids.get(name, -1),
+                ids_by_name.get(COMPRESSION_SUFFIX.sub("", name), -1),
                 ids_by_inode.get(self.signatures[name].inode, -1),
             }
             for file_id in file_ids - {-1}:
@@ -370,7 +396,8 @@ class FileIdentifier:
                     self._remove_file(file_id)
                     self._move_file(self._table.next_file_id, structs.replace(copy, earlier_names=(name,)))
                     return None
-        is_name_reused = self._may_be_rotated_over(name, displaced_ids) or (
+        is_same_file = file_id in self._rewritten_ids and self._has_inode(position)
+        is_name_reused = (not is_same_file and self._may_be_rotated_over(name, displaced_ids)) or (
             position.signature.is_symbolic_link and not self._has_inode(position)
         )
         is_being_written = (
@@ -396,6 +423,11 @@ class FileIdentifier:
         """Whether a rotation may have given the name of its oldest file to another."""
         if (index := get_rotation_index(name)) is None:
             return False
+        is_replaced_part = remove_rotation_suffix(name) != name and not self._has_inode(
+            self._table.positions[self._table.file_ids[name]]
+        )
+        if not (is_replaced_part or self._has_current_file(name)):
+            return False  # The number may belong to the name, as in `10.0.0.1.csv`.
         has_unmoved_successor = any(
             get_unrotated_stem(other) == get_unrotated_stem(name) and (get_rotation_index(other) or 0) < index
             for other, file_id in self._table.file_ids.items()
@@ -404,6 +436,15 @@ class FileIdentifier:
         if not has_unmoved_successor or self._peek_first_row(name) is None:
             return True
         return bool(self._table.find_candidates(self._read_line_checksums(name), None))
+
+    def _has_current_file(self, name: str) -> bool:
+        """Whether a file whose rotation gives `name` is listed, or was read."""
+        read_names = (other for position in self._table.positions.values() for other in position.list_names())
+        return any(
+            get_rotation_index(other) != get_rotation_index(name)
+            and may_be_derived(name, other, self.signatures)
+            for other in itertools.chain(self.signatures, read_names)
+        )
 
     def _is_copy(self, start: Position, file_id: int) -> bool:
         """Compression and rotation write the copy before they remove the original. The longer one is read."""
@@ -449,22 +490,17 @@ class FileIdentifier:
         return True
 
     def _may_be_moving(self, name: str, position: Position) -> bool:
-        """With --follow, a recent copy in a name of the position's file waits for the original's removal."""
-        is_archived = is_compressed(name) and not is_compressed(position.name)
+        """With --follow, a recent copy of the position's file waits for the original's removal."""
         is_moving = (
             self.should_follow
             and self.signatures[name].get_lifetime_s() < INCOMPLETE_COPY_TIMEOUT_S
-            and (
-                self._get_relation(name, position) > Relation.NONE
-                or (is_archived and get_uncompressed_base(name) == get_uncompressed_base(position.name))
-            )
             and compare_streams(self.iterate_bytes(name), self.iterate_bytes(position.name)) is not None
         )
         if is_moving:
             self._notices.report_once(f"{name} is not read yet, since it may replace {position.name}")
         return is_moving
 
-    def _resolve_doubt(self, start: Position, file_id: int, relation: Relation) -> bool:
+    def _resolve_doubt(self, start: Position, file_id: int, relation: Relation, has_tail: bool) -> bool:
         """Return whether a file may have rows of the position. Raises unless it can wait or is declared."""
         name, position = start.name, self._table.positions[file_id]
         signature, row_count = self.signatures[name], position.prefix.row_count
@@ -479,7 +515,7 @@ class FileIdentifier:
         )
         if is_incomplete:
             change = f"{name} starts like {position.name}, but lacks some of its {row_count} rows"
-        elif relation and self._may_be_edited_copy(name, position):
+        elif relation and (has_tail or self._may_be_edited_copy(name, position)):
             change = (
                 f"{name} has some of the {row_count} rows that were fed from {position.name}, but not all"
             )

@@ -107,6 +107,12 @@ def get_unrotated_stem(name: str) -> str:
     return re.sub(f"{_STEM_NUMBER}$", "", get_stem(name))
 
 
+def remove_rotation_suffix(name: str) -> str:
+    """Return `a.csv` for `a.csv.1.gz`. A name without a number or a date after its extension is unchanged."""
+    match = _CSV_SUFFIX.search(name)
+    return name[: match.start(1)] if match and match[1] else name
+
+
 def get_sort_key(name: str, modification_time_ns: int) -> tuple[str, float, str]:
     """Order names naturally: 2.csv precedes 10.csv. A file follows its rotated parts, oldest first."""
     match = _CSV_SUFFIX.search(name)

@@ -3,13 +3,20 @@
 import contextlib
 import posixpath
 from collections.abc import Iterable
+from pathlib import PurePosixPath
 from typing import NamedTuple
 
 from livestage.feed.csv_reader.options import CsvOptions
 from livestage.feed.csv_reader.records import RecordReader
 from livestage.feed.file_content import compute_line_checksums, read_head
 from livestage.feed.file_identity import FileIdentifier
-from livestage.feed.file_names import get_rotation_index, get_unrotated_stem, is_rotated, may_be_derived
+from livestage.feed.file_names import (
+    get_rotation_index,
+    get_unrotated_stem,
+    is_rotated,
+    may_be_derived,
+    remove_rotation_suffix,
+)
 from livestage.feed.file_reader import Position
 from livestage.feed.file_status import Signature
 from livestage.feed.notices import Notices
@@ -55,6 +62,17 @@ class FileParts:
             for part_order in [_get_part_order(position.name, position.signature, is_current=False)]
         ]
         return self._table.positions[max(parts)[-1]] if parts else None
+
+    def find_original_name(self, name: str) -> str:
+        """Return the current file of a part in logrotate's `olddir`, or else an empty string."""
+        if (unrotated_name := remove_rotation_suffix(name)) == name:
+            return ""
+        path = PurePosixPath(unrotated_name)
+        read_names = [other for other in self._list_names(name) if posixpath.basename(other) == path.name]
+        parent_names = (str(directory / path.name) for directory in path.parents)
+        listed_names = [other for other in parent_names if other in self._identifier.signatures]
+        original_name = (*read_names, *listed_names, "")[0]
+        return "" if original_name == unrotated_name else original_name
 
     def may_be_cut(self, position: Position) -> bool:
         """Whether a later part exists that may continue the last line, as it has no header of its own."""

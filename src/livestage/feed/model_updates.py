@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 
+from livestage.feed.batchers import Batcher
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig, JobManifest
 
@@ -29,25 +30,30 @@ def check_model_code(manifest: JobManifest) -> None:
 
 
 class ModelTracker:
-    """Calls `on_update` when an update has changed the job's model or its options."""
+    """Gives `batcher` the job's model when an update has changed that or its options."""
 
     def __init__(
         self,
         manifest: JobManifest,
         get_manifest: Callable[[float], JobManifest],
-        on_update: Callable[[JobConfig], None],
+        batcher: Batcher,
+        create_batcher: Callable[[JobConfig], Batcher],
     ) -> None:
         self._manifest = manifest
         self._get_manifest = get_manifest
-        self._on_update = on_update
+        self._batcher = batcher
+        self._create_batcher = create_batcher
 
     def refresh_model(self, timeout_s: float) -> bool:
-        """Return whether `on_update` was called. Raises `ModelCodeError` if the code has changed."""
+        """Return whether the model was replaced. Raises `ModelCodeError` if the code has changed."""
         earlier, current = self._manifest, self._get_manifest(timeout_s)
         if (current.revision or 0) <= (earlier.revision or 0):
             return False
         check_model_code(current)
         self._manifest, job = current, current.config
         if is_changed := (job.model, job.options) != (earlier.config.model, earlier.config.options):
-            self._on_update(job)
+            if type(updated := self._create_batcher(job)) is not type(self._batcher):
+                raise ModelCodeError(f"revision {current.revision} has another kind of model, {job.model!r}")
+            self._batcher.copy_model(updated)
+            self._batcher.notices.report_once(f"the next batches are those of revision {current.revision}")
         return is_changed

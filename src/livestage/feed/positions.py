@@ -1,8 +1,12 @@
 """The position in each file that has been read, also in those that were removed since."""
 
+import itertools
+import posixpath
 from collections.abc import Hashable, Iterable, Mapping
 
 from livestage.feed.csv_reader.rows import RowPrefix
+from livestage.feed.file_content import iterate_line_windows
+from livestage.feed.file_names import get_unrotated_stem
 from livestage.feed.file_reader import Position
 
 MAX_REMOVED_FILES = 16_384
@@ -54,6 +58,20 @@ class PositionTable:
         """Return the files that may share their first rows with a file that has these."""
         return set().union(*(self._ids_by_key.get(key, ()) for key in (*line_checksums, first_row)))
 
+    def find_overlapping_ids(self, start: Position, chunks: Iterable[bytes]) -> set[int]:
+        """Return the files whose last lines are in `chunks`, the bytes of the new file `start`.
+
+        `chunks` is read only if some file had the stem or the inode of `start`.
+        """
+        if start.content is None or self._ids_by_key.keys().isdisjoint(_list_file_system_keys(start)):
+            return set()
+        tails = filter(self._ids_by_key.__contains__, iterate_line_windows(chunks))
+        return {file_id for tail in tails for file_id in self._ids_by_key[tail]} | {
+            file_id
+            for file_id in self._ids_by_key.get(start.content.sample[:2], ())
+            if (content := self.positions[file_id].content) and content.ends_with_start_of(start.content)
+        }
+
     def evict_removed_positions(self, max_count: int) -> None:
         """Call it only when every listed file is identified."""
         for _ in range(min(max_count, len(self._removed_ids) - MAX_REMOVED_FILES)):
@@ -76,4 +94,12 @@ class PositionTable:
 def _list_keys(position: Position) -> set[Hashable]:
     """The last sampled line finds a file whose first line was edited."""
     sample = position.content.sample if position.content else ()
-    return {position.first_row, *sample[:1], *sample[-1:]}
+    keys = {position.first_row, *sample[:1], *sample[-1:], *_list_file_system_keys(position)}
+    if position.content and position.content.has_distinct_tail():
+        keys |= {position.content.tail, *itertools.pairwise(position.content.tail)}
+    return keys
+
+
+def _list_file_system_keys(position: Position) -> set[Hashable]:
+    stems = (posixpath.basename(get_unrotated_stem(name)) for name in position.list_names())
+    return {("inode", position.signature.inode), *stems}

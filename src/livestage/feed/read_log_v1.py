@@ -107,24 +107,38 @@ class Version1Replay:
             for logged in ranges:
                 first_ranges.setdefault(logged.name, logged)
         names = dict.fromkeys(self._reader.list_names())
-        self._current_names = {name: name if name in names else None for name in first_ranges}
+        is_seekable, declarations = self._reader.source.is_seekable, self._reader.identifier.declarations
+        unmoved_names = {
+            name
+            for name in names.keys() & first_ranges
+            if not is_seekable or self._starts_with_range(first_ranges[name])
+        }
+        for name in first_ranges:
+            is_new = declarations.is_new(name) and not (is_seekable and name in unmoved_names)
+            self._current_names[name] = name if name in names and not is_new else None
         missing = {
-            (count, digest): name for name, count, digest in first_ranges.values() if name not in names
+            (count, digest): name
+            for name, count, digest in first_ranges.values()
+            if name not in unmoved_names
         }
         if not missing:
             return
-        if not self._reader.source.is_seekable:
+        if not is_seekable:
             raise SourceChangedError(
                 f"the source is {min(names)}, but it was {min(missing.values())} earlier"
             )
         row_counts = {row_count for row_count, _ in missing}
         for name in names:
-            if name not in first_ranges and (rows := self._reader.peek_rows(name)):
+            if name not in unmoved_names and (rows := self._reader.peek_rows(name)):
                 keys = [
                     (count, digest) for count in row_counts for digest in _compute_digests([rows[:count]])
                 ]
                 if key := next((key for key in keys if key in missing), None):
                     self._current_names[missing.pop(key)] = name
+
+    def _starts_with_range(self, logged: _RowRange) -> bool:
+        rows = self._reader.peek_rows(logged.name)
+        return rows is not None and logged.digest in _compute_digests([rows[: logged.row_count]])
 
     def _take_rows(self, logged: _RowRange) -> list[Rows]:
         if (name := self._current_names[logged.name]) is None:

@@ -4,6 +4,7 @@ import contextlib
 import sys
 import time
 from collections.abc import Iterator
+from dataclasses import replace
 from typing import NamedTuple
 
 from msgspec import structs
@@ -144,6 +145,8 @@ class SourceReader:
             return None
         if entry is None:
             self._exhausted[name] = visit
+        elif original_name := self._parts.find_original_name(name):
+            entry = entry._replace(rows=replace(entry.rows, original_name=original_name))
         return entry
 
     def peek_rows(self, name: str) -> Rows | None:

@@ -18,6 +18,7 @@ from msgspec import structs
 from livestage.feed.batchers import Batcher
 from livestage.feed.csv_reader.rows import Rows
 from livestage.feed.file_identity import Declarations
+from livestage.feed.model_updates import ModelCodeError
 from livestage.feed.read_log import MAX_LEGACY_VERSION, Checkpoint, ReadLog, Update
 from livestage.feed.read_log_v1 import Version1Replay
 from livestage.feed.source_reader import Entry, SourceReader
@@ -103,7 +104,7 @@ class StreamFeed:
             try:
                 # Without the read log, an equal last batch does not prove the order of a directory's files.
                 self._submitter.submit_next(self.batcher.build_batch, self._reader.source.is_directory)
-            except SourceChangedError:
+            except (SourceChangedError, ModelCodeError):
                 raise
             except InvalidInputError as error:
                 self._reject_files(self._find_invalid_files(), error)

@@ -7,11 +7,13 @@ repetition only if it is the same batch, which proves the alignment before anyth
 
 import itertools
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Protocol
 
 from livestage.client.errors import BackpressureError, ConflictError, UnavailableError
+from livestage.feed.batch_sizes import BatchSizes
 from livestage.feed.batchers import BatchBuilder, Batcher
 from livestage.feed.notices import Reporter
 from livestage.feed.sources import Source, SourceChangedError
@@ -56,6 +58,8 @@ class Submitter:
         self._timeout_s = timeout_s
         self._on_progress = on_progress
         self._next_due_time = 0.0
+        self.refresh_model: Callable[[float], bool] = lambda _: False
+        """Precedes each attempt at a new batch. Takes a timeout, and returns whether the model changed."""
 
     def skip_batches(self, count: int) -> None:
         """Pass over batches that are known to be acknowledged."""
@@ -63,18 +67,14 @@ class Submitter:
 
     def verify_last_batch(self, build_batch: BatchBuilder) -> None:
         """Submit the last acknowledged batch again, so that the cluster compares it."""
-        self.progress.last_step = self._submit_batch(build_batch(), self.progress.last_sequence)
+        self.progress.last_step = self._submit_batch(build_batch, self.progress.last_sequence)
 
     def submit_next(self, build_batch: BatchBuilder, should_verify: bool = False) -> None:
         """With `should_verify`, an acknowledged batch is submitted again, so that the cluster compares it."""
         progress = self.progress
         sequence = progress.last_sequence + 1
         if should_verify or sequence >= progress.resumed_sequence:
-            payload = build_batch()
-            if sequence > progress.resumed_sequence:
-                time.sleep(max(0.0, self._next_due_time - time.monotonic()))
-                self._next_due_time = time.monotonic() + self._period_s
-            progress.last_step = self._submit_batch(payload, sequence)
+            progress.last_step = self._submit_batch(build_batch, sequence)
         progress.last_sequence = sequence
         if sequence > progress.resumed_sequence:
             self._on_progress(progress)
@@ -88,15 +88,24 @@ class Submitter:
                 f"has already submitted {progress.resumed_sequence}"
             )
 
-    def _submit_batch(self, payload: bytes, sequence: int) -> int:
-        producer = self.progress.producer
+    def _submit_batch(self, build_batch: BatchBuilder, sequence: int) -> int:
+        producer, is_new = self.progress.producer, sequence > self.progress.resumed_sequence
+        payloads = [build_batch()]  # One for each model, the newest last.
+        if is_new:
+            time.sleep(max(0.0, self._next_due_time - time.monotonic()))
+            self._next_due_time = time.monotonic() + self._period_s
         deadline = time.monotonic() + (float("inf") if self._timeout_s is None else self._timeout_s)
         reported_error = None
         while True:
             timeout_s = min(SUBMIT_ATTEMPT_TIMEOUT_S, max(0.0, deadline - time.monotonic()))
             try:
-                return self._receiver.submit_batch(payload, producer, sequence, timeout_s)
+                if is_new and self.refresh_model(timeout_s):
+                    payloads.append(build_batch())
+                return self._receiver.submit_batch(payloads[-1], producer, sequence, timeout_s)
             except ConflictError as error:
+                payloads.pop()
+                if payloads:  # An attempt before the update may have been stored without a reply.
+                    continue
                 raise SourceChangedError(
                     f"batch {sequence} is not the one that producer {producer!r} submitted earlier ({error})"
                 ) from error
@@ -115,11 +124,15 @@ def feed_steps(
     step_count: int,
     train_fraction: float,
     can_rebuild_batch: bool = True,
+    size_paths: Sequence[Path] = (),
 ) -> None:
     """Submit batches from a fixed data set until the producer has `step_count` in total."""
-    builders = batcher.iterate_fixed_batches(source, train_fraction)
-    resumed_sequence = submitter.progress.resumed_sequence
+    resumed_sequence, sizes = submitter.progress.resumed_sequence, BatchSizes(size_paths)
+    sizes.set_size(resumed_sequence, batcher.rows_per_batch, can_rebuild_batch)
+    builders = batcher.iterate_fixed_batches(source, train_fraction, sizes.iterate_earlier_sizes())
     skip_count = 0 if can_rebuild_batch else resumed_sequence
     submitter.skip_batches(skip_count)
     for builder in itertools.islice(builders, skip_count, max(step_count, resumed_sequence)):
+        if submitter.progress.last_sequence == resumed_sequence:
+            sizes.write_file()
         submitter.submit_next(builder)

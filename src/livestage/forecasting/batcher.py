@@ -1,8 +1,9 @@
 """The forecaster's mapping from the feed's rows to batches."""
 
 import itertools
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
+from typing import Self
 
 import msgspec
 
@@ -52,6 +53,9 @@ class WindowBatcher(Batcher):
         self._seed = seed
         self._dataset = SeriesDataset(options, notices, MAX_RETAINED_OBSERVATIONS)
 
+    def copy_model(self, other: Self) -> None:
+        self._model_options = other._model_options
+
     def inspect_rows(self, rows: Rows) -> None:
         self._dataset.inspect_rows([rows])
 
@@ -81,21 +85,33 @@ class WindowBatcher(Batcher):
     def build_batch(self) -> bytes:
         return self._draw_batch(self._get_series, len(self._dataset.store.trainable_keys), self.row_count)
 
-    def iterate_fixed_batches(self, source: Source, train_fraction: float) -> Iterator[BatchBuilder]:
-        selected = self._load_series(source, train_fraction)
+    def iterate_fixed_batches(
+        self, source: Source, train_fraction: float, earlier_sizes: Iterable[int] = ()
+    ) -> Iterator[BatchBuilder]:
+        all_series = self._load_series(source)
+        options, selected = self._model_options, self._select_series(all_series, train_fraction)
+
+        def build_batch(sequence: int) -> bytes:
+            nonlocal options, selected
+            if options is not self._model_options:
+                options, selected = self._model_options, self._select_series(all_series, train_fraction)
+            return self._draw_batch(selected.__getitem__, len(selected), sequence)
+
         for sequence in itertools.count(1):
-            yield partial(self._draw_batch, selected.__getitem__, len(selected), sequence)
+            yield partial(build_batch, sequence)
 
     def build_validation_batches(
         self, source: Source, train_fraction: float, max_count: int | None
     ) -> list[bytes]:
-        series = self._load_series(source, 1.0)
+        series = self._select_series(self._load_series(source), 1.0)
         # A feed's draws count up from 1, and must not select the same windows.
         draws = range(MAX_INTEGER - (max_count or DEFAULT_VALIDATION_BATCH_COUNT), MAX_INTEGER)
         return [self._draw_batch(series.__getitem__, len(series), draw, train_fraction) for draw in draws]
 
-    def _load_series(self, source: Source, train_fraction: float) -> list[Series]:
-        all_series = SeriesDataset(self.options, self.notices).load_series(source)
+    def _load_series(self, source: Source) -> list[Series]:
+        return SeriesDataset(self.options, self.notices).load_series(source)
+
+    def _select_series(self, all_series: list[Series], train_fraction: float) -> list[Series]:
         selected = select_training_series(all_series, self._model_options, train_fraction)
         omitted_names = {series.name for series in all_series} - {series.name for series in selected}
         self.notices.report_names("series that are too short to train on", sorted(omitted_names))

@@ -100,7 +100,7 @@ class SeriesStore:
         (time_column,) = rows.list_names(Role.TIME)
         self._notices.report_names("time columns", [time_column])
         times = _convert_times(rows.columns[time_column])
-        stem = get_stem(rows.source_name)
+        stem = get_stem(rows.original_name or rows.source_name)
         for name in rows.list_names(Role.TIME_INDEX):
             if (table := self._time_tables.setdefault(name, TimeTable(stem))).file_stem == stem:
                 table.add_rows(rows.columns[name], times)
@@ -304,7 +304,8 @@ class SeriesStore:
         # Tags alone, such as a port, do not tell one device's file from another's.
         is_global = self._options.merge_files or rows.list_names(Role.ID)
         is_file_stated = FILE_COLUMN in self._options.id_columns and FILE_COLUMN not in rows.columns
-        file_id = () if is_global and not is_file_stated else (get_stem(rows.source_name),)
+        file_stem = get_stem(rows.original_name or rows.source_name)
+        file_id = () if is_global and not is_file_stated else (file_stem,)
         indices = np.flatnonzero(has_value).tolist()
         if not id_columns:
             return {file_id: indices}

@@ -28,6 +28,7 @@ MAX_PREAMBLE_LINES = 100
 MAX_RECORD_CHARACTERS = 1 << 20
 MAX_PREAMBLE_CHARACTERS = 1 << 21
 """The header and its sample records count too."""
+_COMMENT_PREFIXES = ("```", "# ")
 
 
 class Record(NamedTuple):
@@ -94,6 +95,8 @@ class RecordReader:
         self._partial_line = ""
         self._consumed_line_count = 0
         self._searched_line_count = 0
+        self._first_line_numbers: dict[tuple[str, int], int] = {}
+        """By a record's delimiter and line number: the first of the possible comments directly above it."""
         self._was_last_line_unterminated = False
         if state is not None:
             self.header, self._block_titles = state.header, state.block_titles
@@ -121,6 +124,7 @@ class RecordReader:
             self._find_header(is_end)
         if self.header is None:
             return []
+        lines, first_line_number = list(self._lines), self._consumed_line_count + 1
         records = self._split_records(self.header.delimiter, is_end)
         summaries, data_records = (
             SummaryFinder(self.header.names, self.header.sample[0].cells),
@@ -130,7 +134,10 @@ class RecordReader:
             may_be_summary = len(data_records) >= self._legacy_row_count and self._block_titles is None
             if may_be_summary and (label := summaries.find_label(record.cells)):
                 self._report_summary(label)
-            elif self._is_data_record(record, self.header):
+            elif self._is_data_record(record, self.header) or (
+                may_be_summary
+                and self._is_text_row(record, self.header, lines[record.line_number - first_line_number])
+            ):
                 data_records.append(record)
         self._legacy_row_count -= len(data_records)
         return data_records
@@ -173,7 +180,9 @@ class RecordReader:
             for sample_count in range(SAMPLE_RECORD_COUNT - 1, 0, -1):
                 self.header = self.header or self._match_header(self._searched_line_count, sample_count)
         if self.header is not None:
-            self._consumed_line_count = self.header.sample[0].line_number - 1
+            line_number = self.header.sample[0].line_number
+            line_number = self._first_line_numbers.get((self.header.delimiter, line_number), line_number)
+            self._consumed_line_count = line_number - 1
             if sum(bool(line.strip()) for line in self._lines[: self._consumed_line_count]) > 1:
                 message = f"the data starts at line {self._consumed_line_count + 1}"
                 self._notices.report_once(f"{self._source_name}: {message}", message)
@@ -225,7 +234,7 @@ class RecordReader:
             reader = csv.reader(
                 self._lines[first_index:line_count], delimiter=delimiter, skipinitialspace=True
             )
-            records, line_number = [], first_index + 1
+            records, line_number, comment_line_number = [], first_index + 1, 0
             try:
                 for cells in reader:
                     record = Record(line_number, [cell.strip() for cell in cells])
@@ -233,6 +242,10 @@ class RecordReader:
                         _is_filler(record.cells) or is_row_count(record.cells)
                     ):
                         records.append(record)
+                        self._first_line_numbers[delimiter, line_number] = comment_line_number or line_number
+                        comment_line_number = 0
+                    elif len(cells) > 1 and record.cells[0].startswith(_COMMENT_PREFIXES):
+                        comment_line_number = comment_line_number or line_number
                     line_number = first_index + reader.line_num + 1
             except csv.Error:
                 continue
@@ -290,6 +303,24 @@ class RecordReader:
                 f"a quoted cell has no closing quote, or it ends in line {line_number + len(lines) - 1}. "
                 'Close or remove the quote, and write a quote within a quoted cell as ""',
             )
+
+    def _is_text_row(self, record: Record, header: Header, line: str) -> bool:
+        """Whether a record that starts like a comment is a row. `line` is its first line."""
+        cells = record.cells
+        if len(cells) != len(header.names) or not cells[0].startswith(_COMMENT_PREFIXES):
+            return False
+        data_indices = [i for i in range(len(cells)) if any(map(_is_data, header.list_sample_cells(i)))]
+        if all(_is_data(cell) or is_missing(cell) for cell in header.list_sample_cells(0)):
+            return False
+        if line.lstrip(" ").startswith('"'):
+            return any(cells[1:]) and cells[1:] != header.titles[1:]
+        if any(_is_data(cells[index]) for index in data_indices):
+            raise self._create_error(
+                record.line_number,
+                f"{line.strip()[:80]!r} is either a comment or a row. Put its first cell in double quotes "
+                "if it is a row, and delete the line otherwise",
+            )
+        return False
 
     def _is_data_record(self, record: Record, header: Header) -> bool:
         """Also gives `record` exactly one cell per column."""
@@ -360,7 +391,7 @@ def _rename_labels(titles: list[str]) -> list[str]:
 
 
 def _is_filler(cells: Sequence[str]) -> bool:
-    return not any(cells) or cells[0].startswith(("```", "# ")) or cells[0] in influx.ANNOTATIONS
+    return not any(cells) or cells[0].startswith(_COMMENT_PREFIXES) or cells[0] in influx.ANNOTATIONS
 
 
 def _is_data(cell: str) -> bool:

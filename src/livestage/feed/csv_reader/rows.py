@@ -2,7 +2,7 @@
 
 import zlib
 from collections.abc import Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 import numpy as np
@@ -24,13 +24,15 @@ class Rows:
     roles: Mapping[str, str]
     units: dict[str, str] = field(default_factory=dict)
     """Of the numeric columns, as far as the file has shown them. A plain number has the empty unit."""
+    original_name: str = ""
+    """The file's name before a rotation moved it to another directory, if one did."""
 
     def __len__(self) -> int:
         return len(self.line_numbers)
 
     def __getitem__(self, indices: slice) -> "Rows":
         columns = {name: values[indices] for name, values in self.columns.items()}
-        return Rows(self.source_name, self.line_numbers[indices], columns, self.roles, self.units)
+        return replace(self, line_numbers=self.line_numbers[indices], columns=columns)
 
     def list_names(self, *roles: str) -> list[str]:
         return [name for name in self.columns if self.roles[name] in roles]
@@ -68,6 +70,7 @@ class StoredRows(Struct, frozen=True, array_like=True):
     line_numbers: bytes
     columns: list[_StoredColumn]
     units: dict[str, str] = {}
+    original_name: str = ""
 
 
 def encode_rows(rows: Rows) -> StoredRows:
@@ -76,7 +79,7 @@ def encode_rows(rows: Rows) -> StoredRows:
         kind = ColumnKind(values.dtype.name)
         stored_values = values.tolist() if kind is ColumnKind.TEXT else values.tobytes()
         columns.append(_StoredColumn(name, rows.roles[name], kind, stored_values))
-    return StoredRows(rows.source_name, rows.line_numbers.tobytes(), columns, rows.units)
+    return StoredRows(rows.source_name, rows.line_numbers.tobytes(), columns, rows.units, rows.original_name)
 
 
 def decode_rows(stored: StoredRows) -> Rows:
@@ -88,5 +91,10 @@ def decode_rows(stored: StoredRows) -> Rows:
     }
     roles = {column.name: column.role for column in stored.columns}
     return Rows(
-        stored.source_name, np.frombuffer(stored.line_numbers, np.int64), columns, roles, stored.units
+        stored.source_name,
+        np.frombuffer(stored.line_numbers, np.int64),
+        columns,
+        roles,
+        stored.units,
+        stored.original_name,
     )

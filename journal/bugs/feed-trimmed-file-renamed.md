@@ -1,0 +1,7 @@
+# A file that lost its first rows and was compressed was fed twice
+
+- **Found by:** The independent test of the clients.
+- **Symptom:** `sed -i 2,11d a.csv; gzip a.csv` repeated 90 of 90 rows.
+- **Cause:** Earlier files were found only by their first 8 lines.
+- **Fix:** A position also has the checksums of its last 8 lines, and a new file with a known stem or inode is searched for them. A file that was just compressed or renamed by a rotation, and has other content, is in doubt like an overwritten one. A rotated copy with a new inode that lacks both the first and the last lines is still taken for a new part.
+- **Test:** `test_related_file_without_the_first_rows_is_refused` in `tests/feed/test_file_identity.py`.

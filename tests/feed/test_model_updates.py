@@ -1,0 +1,153 @@
+"""`livestage feed` builds each batch with the job's current model, or stops."""
+
+import contextlib
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+from typer.testing import CliRunner
+
+from livestage.cli import feed
+from livestage.client.errors import UnavailableError
+from livestage.compute.sources import MODEL_CODE_PROBE, compute_code_digest
+from livestage.protocol.errors import InvalidInputError
+from tests.feed.receivers import HEADER, JOB, FakeCluster, ValueModel, format_rows
+
+
+class OffsetModel(ValueModel):
+    source_modules = (__name__,)
+
+    def __init__(self, offset=0):
+        self._offset = offset
+
+    def build_batch(self, rows):
+        return {"value": rows["value"].to_numpy("int64") + self._offset}
+
+
+def create_offset_job(offset):
+    return msgspec.structs.replace(JOB, model=f"{__name__}:OffsetModel", options={"offset": offset})
+
+
+class FakeClient(FakeCluster):
+    def __init__(self, job):
+        super().__init__()
+        self.predecessor_sequences = ()
+        self.actions = {}
+        """Each is called once, after the batch with its sequence number is stored."""
+        self._manifests = []
+        self.update_job(job)
+
+    def update_job(self, job, code_digest=None):
+        self._manifests.append(
+            SimpleNamespace(
+                job_id="job",
+                config=job,
+                revision=len(self._manifests),
+                fingerprint={MODEL_CODE_PROBE: code_digest or compute_code_digest(OffsetModel)},
+                initial_snapshot_digests=(),
+                initial_snapshot_step=msgspec.UNSET,
+            )
+        )
+
+    def get_current_manifest(self, timeout_s=None):
+        return self._manifests[-1]
+
+    def get_status(self, timeout_s=None):
+        return None
+
+    def get_predecessor_job_ids(self):
+        return ("predecessor",) * len(self.predecessor_sequences)
+
+    def get_predecessor_sequences(self, producer):
+        return self.predecessor_sequences
+
+    def submit_batch(self, batch, producer, sequence, timeout_s):
+        step = super().submit_batch(batch, producer, sequence, timeout_s)
+        self.actions.pop(sequence, lambda: None)()
+        return step
+
+
+@pytest.fixture
+def spool(tmp_path):
+    (directory := tmp_path / "spool").mkdir()
+    (directory / "a.csv").write_text(HEADER + format_rows(0, 16))
+    return directory
+
+
+@pytest.fixture
+def run_feed(tmp_path, spool, monkeypatch):
+    def run_command(client, *options):
+        monkeypatch.setattr(feed, "create_client", lambda *_: contextlib.nullcontext(client))
+        arguments = [str(spool), "--state-directory", str(tmp_path / str(id(client))), *options]
+        assert CliRunner().invoke(feed.app, arguments, catch_exceptions=False).exit_code == 0
+
+    monkeypatch.setattr(feed.gc, "set_threshold", lambda _: None)
+    return run_command
+
+
+@pytest.mark.parametrize("options", [["--rows-per-batch", "30"], ["--steps", "4"]])
+def test_running_feed_applies_an_update_of_log_scale(spool, run_feed, options):
+    (spool / "a.csv").write_text(HEADER + "".join(f"{i},{10 ** (i * i % 5)}\n" for i in range(120)))
+    log_job = msgspec.structs.replace(JOB, options=JOB.options | {"log_scale": True})
+    updated, linear, logarithmic = clients = FakeClient(JOB), FakeClient(JOB), FakeClient(log_job)
+    updated.actions[2] = lambda: updated.update_job(log_job)
+    for client in clients:
+        run_feed(client, *options)
+    assert updated.batches == linear.batches[:2] + logarithmic.batches[2:] != linear.batches
+
+
+def test_batch_whose_reply_is_lost_during_an_update_is_submitted_once(run_feed):
+    def update_and_time_out():
+        client.update_job(create_offset_job(1000))
+        raise UnavailableError("no reply")
+
+    client = FakeClient(create_offset_job(0))
+    client.actions[2] = update_and_time_out
+    for _ in range(2):
+        run_feed(client)
+        assert client.list_values() == [*range(1000, 1008), *range(2008, 2016)]
+
+
+def test_feed_with_other_model_code_stops_and_loses_no_row(spool, run_feed):
+    client = FakeClient(job := create_offset_job(0))
+    client.actions[2] = lambda: client.update_job(job, "other digest")
+    for _ in range(2):
+        with pytest.raises(InvalidInputError, match="revision 1 has other model code"):
+            run_feed(client)
+        assert len(client.batches) == 2
+    (spool / "a.csv").unlink()
+    client.update_job(job)
+    run_feed(client)
+    assert client.list_values() == list(range(1000, 1016))
+
+
+def test_file_with_an_added_column_is_fed_after_an_update(spool, run_feed):
+    (spool / "a.csv").write_text(HEADER + format_rows(0, 18))
+    run_feed(client := FakeClient(job := create_offset_job(0)))
+    (spool / "b.csv").write_text("time,value,users\n" + format_rows(18, 28).replace("\n", ",7\n"))
+    with pytest.raises(InvalidInputError, match="the first file's are"):
+        run_feed(client)
+    client.update_job(job)
+    for _ in range(2):
+        run_feed(client)
+        assert client.list_values() == list(range(1000, 1028))
+
+
+def test_steps_continue_in_a_successor_with_other_batches(run_feed):
+    client = FakeClient(create_offset_job(1000))
+    client.batches, client.predecessor_sequences = [b"built by the predecessor"] * 2, (2,)
+    run_feed(client, "--steps", "4")
+    del client.batches[:2]
+    assert client.list_values() == list(range(2008, 2016))
+
+
+def test_steps_continue_at_the_next_row_after_updates_of_the_batch_size(run_feed):
+    client = FakeClient(job := create_offset_job(0))
+    run_feed(client, "--steps", "2", "--rows-per-batch", "2")
+    with pytest.raises(InvalidInputError, match="batch 2 is not the one"):
+        run_feed(client, "--steps", "3", "--rows-per-batch", "7")
+    for row_count, step_counts in (("5", "234"), ("2", "56")):
+        client.update_job(job)
+        for step_count in step_counts:
+            run_feed(client, "--steps", step_count, "--rows-per-batch", row_count)
+    assert client.list_values() == [*range(1000, 1016), 1000, 1001]
