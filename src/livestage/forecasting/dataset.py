@@ -210,7 +210,15 @@ class SeriesDataset:
                 if (item := others.get(_omit_metric(sample.key, metric)))
                 and hidden_wraps.is_slower_than(sample, item, kind)
             ]
-            if sources or hidden_wraps.gains_more_in_late_polls(sample.times, sample.values):
+            has_64_bit_counter = any(
+                kind == "octets"
+                and (item := others.get(_omit_metric(sample.key, metric)))
+                and np.ptp(item.values) > 0
+                for _, kind, others in evidence
+            )
+            if sources or (
+                not has_64_bit_counter and hidden_wraps.gains_more_in_late_polls(sample.times, sample.values)
+            ):
                 if not is_fed:
                     source = sources[0] if sources else "its increase in late polls"
                     raise create_wrap_error(

@@ -5,7 +5,9 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
+from livestage.forecasting.counters import MAX_WRAP_RATE_RATIO
 from livestage.forecasting.series import MIN_CONFLICT_COUNT, MIN_UNIX_TIME, FloatArray, IndexArray
 
 HOURS_PER_YEAR = 52 * 7 * 24
@@ -18,6 +20,8 @@ MIN_CALENDAR_OFFSET = 0.1
 MIN_CONFLICT_SHARE = 0.15
 MIN_ROTATION_SHARE = 0.6
 MIN_JUMP_RATIO = 3.0
+MIN_AGREEMENT_SHARE = 0.75
+"""Two files with equal values at this share of their common times are exports of one series."""
 LEVEL_ROW_COUNT = 12
 """The rows on each side of a label's change that give a measurement's range."""
 STATE_NAME = re.compile(
@@ -80,7 +84,7 @@ def has_recurring_runs(column: ColumnSample) -> bool:
 
 def has_concurrent_files(files: ColumnSample, measurement: ColumnSample) -> bool:
     """Whether several files have different series of one id. `files` has each row's file, or 0."""
-    is_repeat = (np.diff(measurement.times) == 0) & (np.diff(measurement.values) == 0)
+    is_repeat = _mark_repeats(files, measurement)
     is_kept = (files.values > 0) & ~np.append(is_repeat, False) & ~np.append(False, is_repeat)
     files, measurement = (
         ColumnSample(i[is_kept], t[is_kept], v[is_kept]) for i, t, v in (files, measurement)
@@ -103,15 +107,44 @@ def has_consecutive_series(column: ColumnSample, measurements: Sequence[ColumnSa
     )
 
 
+def _mark_repeats(files: ColumnSample, measurement: ColumnSample) -> NDArray[np.bool_]:
+    """Mark the rows that the next row repeats, or revises in a file that mostly agrees with theirs."""
+    id_indices, times, values = measurement
+    is_same_time = (np.diff(times) == 0) & (np.diff(id_indices) == 0)
+    is_repeat: NDArray[np.bool_] = is_same_time & (np.diff(values) == 0)
+    # A constant, such as the 0 of two idle links, is no agreement.
+    rows = np.flatnonzero(is_same_time & ~(is_repeat & (values == np.roll(values, 1))[:-1]))
+    pairs = np.column_stack([id_indices[rows], files.values[rows], files.values[rows + 1]])
+    pair_indices = np.unique(pairs, axis=0, return_inverse=True)[1].ravel()
+    shares = np.bincount(pair_indices, is_repeat[rows]) / np.bincount(pair_indices)
+    is_repeat[rows] |= shares[pair_indices] >= MIN_AGREEMENT_SHARE
+    return is_repeat
+
+
 def _has_level_shift(measurement: ColumnSample, id_index: int, time: float) -> bool:
     """A constant on either side, such as a capacity or the 0 of an outage, is no evidence."""
     start, stop = np.searchsorted(measurement.id_indices, [id_index, id_index + 1])
     row = start + np.searchsorted(measurement.times[start:stop], time)
     if not start + LEVEL_ROW_COUNT <= row <= stop - LEVEL_ROW_COUNT:
         return False
-    sides = measurement.values[row - LEVEL_ROW_COUNT : row + LEVEL_ROW_COUNT].reshape(2, -1)
+    window = slice(row - LEVEL_ROW_COUNT, row + LEVEL_ROW_COUNT)
+    sides = _compute_levels(
+        measurement.times[window].reshape(2, -1), measurement.values[window].reshape(2, -1)
+    )
     ranges = np.ptp(sides, axis=1)
     return bool(ranges.all() and sides.min(axis=1).max() - sides.max(axis=1).min() > ranges.min())
+
+
+def _compute_levels(times: FloatArray, sides: FloatArray) -> FloatArray:
+    """Return the rates of a counter that continues or is reset between the two `sides`, or else `sides`."""
+    increases, durations = np.diff(sides), np.diff(times)
+    if (increases < 0).any() or not durations.all():
+        return sides
+    rates: FloatArray = increases / durations
+    last, first = sides[0, -1], sides[1, 0]
+    increase = first - last if first >= last else first
+    max_increase = MAX_WRAP_RATE_RATIO * rates.max() * (times[1, 0] - times[0, -1])
+    return rates if 0 <= increase <= max_increase else sides
 
 
 def _find_periodic_rows(column: ColumnSample) -> tuple[IndexArray, IndexArray]:

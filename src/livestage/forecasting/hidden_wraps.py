@@ -16,6 +16,8 @@ MIN_PACKET_OCTETS = 20
 """An IPv4 header."""
 MIN_SIGNIFICANCE = 8.0
 """In standard errors."""
+MAX_WRAPS_PER_POLL = 100
+"""Hiding more needs a rate that is constant within 1%. A steeper slope means that load delays the polls."""
 
 _MODULUS = counters.COUNTER_MODULI[0]
 _OCTETS_NAME = re.compile(r"(.*)if(in|out)octets(.*)")
@@ -60,4 +62,4 @@ def gains_more_in_late_polls(times: FloatArray, values: FloatArray) -> bool:
     error = max(np.std(residuals) * np.linalg.norm(delays), np.linalg.norm(residuals * delays)) / (
         delays @ delays
     )
-    return bool(slope - shares[is_valid].max() > max(0.5, MIN_SIGNIFICANCE * error))
+    return bool(shares[is_valid].max() + max(0.5, MIN_SIGNIFICANCE * error) < slope <= MAX_WRAPS_PER_POLL)
