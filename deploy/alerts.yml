@@ -10,9 +10,9 @@ groups:
             livestage_condition or (max_over_time(livestage_condition[2m]) unless on (job) livestage_healthy)
           )
       # Each leader starts new series of the counters. These rules join them.
-      - record: job:livestage_non_finite_steps:max
+      - record: job:livestage_non_finite_steps_total:max
         expr: max by (job) (livestage_non_finite_steps_total)
-      - record: worker:livestage_worker_corruptions:max
+      - record: worker:livestage_worker_corruptions_total:max
         expr: max by (job, worker) (livestage_worker_corruptions_total)
       - alert: LivestageNoLeader
         expr: |
@@ -164,7 +164,7 @@ groups:
           summary: "Too few workers are registered for holders_per_stage. Add servers."
       - alert: LivestageNonFiniteSteps
         expr: |
-          increase(job:livestage_non_finite_steps:max[15m]) > 3
+          increase(job:livestage_non_finite_steps_total:max[15m]) > 3
         for: 0m
         labels: {severity: warning}
         annotations:
@@ -172,10 +172,10 @@ groups:
       # The second case is damage that is found before the first scrape, or during a long outage.
       - alert: LivestageCorruption
         expr: |
-          increase(worker:livestage_worker_corruptions:max[1h]) > 0
+          increase(worker:livestage_worker_corruptions_total:max[1h]) > 0
           or (
-            worker:livestage_worker_corruptions:max > 0
-            unless worker:livestage_worker_corruptions:max == last_over_time(worker:livestage_worker_corruptions:max[1d] offset 1h)
+            worker:livestage_worker_corruptions_total:max > 0
+            unless worker:livestage_worker_corruptions_total:max == last_over_time(worker:livestage_worker_corruptions_total:max[1d] offset 1h)
           )
         for: 0m
         labels: {severity: warning}

@@ -135,17 +135,24 @@ the code at the time that it was written. [The manual](../README.md#manual) desc
 
 One file for each: who found it, how it showed, its cause, its fix and its test.
 
+- [24-Jun-14 was always read with the day first](bugs/feed-two-digit-year-before-a-month-name-is-no-day.md)
+- [A Total row was trained on](bugs/feed-total-row-is-not-trained-on.md)
 - [A `--steps` run that outlasted an update could not be resumed](bugs/feed-steps-across-update.md)
 - [A `learning-rate` during a cancelled rollback overrode a later one](bugs/earlier-learning-rate-overrides-later.md)
 - [A `rollback` of 5548648 did not end after an upgrade of the coordinators](bugs/old-rollback-command-hangs-after-upgrade.md)
 - [A bad sector in the last log segment kept a coordinator from starting](bugs/unreadable-last-segment-at-start.md)
 - [A bad sector in the witness file ended the worker](bugs/unreadable-witness-file.md)
+- [A buffer that was `None` was neither checked nor exported](bugs/assigned-buffer-unchecked-and-unexported.md)
 - [A cancelled rollback of an idle job left an empty step](bugs/cancelled-rollback-leaves-empty-step.md)
 - [A cancelled rollback turned off `spike_factor`](bugs/cancelled-rollback-disables-spike-limit.md)
+- [A cell and a site with equal ids were one series](bugs/feed-cell-and-site-with-equal-ids-are-two-series.md)
 - [A changed option fed rotated files again](bugs/feed-changed-option-after-rotation.md)
 - [A checkpoint's output head was replaced by its embedding](bugs/checkpoint-head-replaced-by-embedding.md)
 - [A command of another history could undo a later one](bugs/tickets-of-two-histories.md)
 - [A copy of a `cluster up` directory changed the original](bugs/copied-cluster-shares-store.md)
+- [A corrected reading would refuse released read logs](bugs/feed-reading-changes-across-releases.md)
+- [A counter in local time peaked at the clock change](bugs/feed-counter-has-no-peak-at-the-clock-change.md)
+- [A cut-off follower served a revoked operator](bugs/cut-off-follower-served-revoked-operator.md)
 - [A damaged initial snapshot passed every check](bugs/damaged-initial-snapshot-verifies.md)
 - [A damaged manifest in a node's directory was trusted and copied](bugs/damaged-node-manifest-spreads.md)
 - [A damaged manifest stopped a coordinator with a trimmed log](bugs/damaged-job-id-stops-trimmed-coordinator.md)
@@ -155,40 +162,57 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A drain after an update at step 0 stopped the job](bugs/drain-after-update-at-step-zero.md)
 - [A drain released the learner for which commits waited](bugs/drain-releases-copying-learner.md)
 - [A drain waits for a lagging holder of a lost stage](bugs/drain-waits-for-lagging-lost-holder.md)
+- [A duration was read as the clock time](bugs/feed-duration-is-no-clock-time.md)
+- [A failed poll became a traffic peak](bugs/feed-failed-poll-is-a-gap.md)
+- [A fast 32-bit counter was read as a slower one](bugs/feed-32-bit-counter-is-refused-if-the-file-shows-further-wraps.md)
+- [A feed of release 0.1 was refused if its file was rotated during the upgrade](bugs/feed-v1-rotation-during-upgrade.md)
+- [A feed that started without a leader exited](bugs/feed-feed-waits-for-a-leader-at-its-start.md)
+- [A file name that is not UTF-8 crashed the feed](bugs/feed-file-with-a-latin-1-name-is-fed-or-named.md)
+- [A file that lost its first rows and was compressed was fed twice](bugs/feed-trimmed-file-renamed.md)
 - [A file that moved to a subdirectory was fed twice](bugs/feed-file-moved-to-subdirectory.md)
 - [A file that was uploaded again was fed twice](bugs/feed-restored-file.md)
 - [A fleet on one host waited for hosts that it had left](bugs/one-host-fleet-waits-for-absent-hosts.md)
 - [A fleet with too few hosts put both copies on its small host](bugs/small-host-holds-both-copies.md)
 - [A flipped bit changed a stored validation result, event or curve point](bugs/validation-result-bit-flip.md)
 - [A flipped bit in the SQLite file trained a batch twice](bugs/store-bit-flip.md)
+- [A former coordinator kept its keys as a worker](bugs/former-coordinator-kept-keys.md)
 - [A fully masked batch with a finite loss was skipped](bugs/masked-batch-skips-finite-update.md)
+- [A gap in a time table shifted forecast times](bugs/feed-time-table-with-a-gap-gives-its-times.md)
 - [A job of an earlier release kept eval mode or its predecessor's rate](bugs/old-job-keeps-modes-and-hyperparameters.md)
 - [A job with slow steps could not be rolled back](bugs/slow-step-prevents-rollback.md)
+- [A job without any batch stayed healthy](bugs/healthy-without-any-batch.md)
 - [A lagging survivor on a read-only disk was never copied](bugs/restarted-lagging-survivor-with-read-only-disk.md)
 - [A layer that only masked rows used lost its momentum and decay](bugs/masked-microbatch-skips-parameter-update.md)
 - [A link to the current file was fed as a second file](bugs/feed-symbolic-link.md)
 - [A load reordered a scheduler's dict](bugs/scheduler-dict-reordered.md)
 - [A log copy omitted steps that the next trim deleted](bugs/log-copy-omits-steps.md)
+- [A long outage of polls stopped the feed](bugs/feed-long-poll-outage-is-fed.md)
 - [A loss module's assigned buffer was in no state](bugs/loss-module-buffer-reset-by-migration.md)
 - [A migration reset a counter in `__slots__`](bugs/slots-attribute-reset-by-migration.md)
 - [A migration reset a scheduler's closure](bugs/scheduler-closure-reset-by-migration.md)
 - [A new file lost the rows that it shared with a deleted one](bugs/feed-new-file-with-equal-rows.md)
 - [A new split dropped the attributes of a layer without tensors](bugs/resplit-drops-attributes.md)
+- [A node loaded a foreign authority](bugs/reload-mismatched-authority.md)
 - [A parameter that a group lists twice was updated once](bugs/adam-tied-parameter-listed-twice.md)
 - [A power loss stopped the feed permanently](bugs/feed-power-loss.md)
 - [A reclaim during another stage's halt lost the stage](bugs/reclaim-during-halt-of-other-stage.md)
+- [A reissue stopped a running feed that had its new key](bugs/reissue-stopped-running-feed.md)
 - [A released server returned to service without a later restart](bugs/drained-worker-returns-without-restart.md)
 - [A repeated carry-over trained on renumbered batches twice](bugs/repeated-carry-over-trains-twice.md)
 - [A repeated resubmit reported an omitted batch as accepted](bugs/repeated-resubmit-hides-omitted-batch.md)
+- [A restart ended a quarantine](bugs/restart-ends-quarantine.md)
+- [A restore changed which references shared an object](bugs/restore-changes-object-identity.md)
 - [A restore of every coordinator dropped the last acknowledgements](bugs/unwitnessed-acknowledgements.md)
 - [A restored coordinator never caught up](bugs/restored-coordinator-never-catches-up.md)
 - [A reused inode hid a new file where birth times are unknown](bugs/feed-reused-inode.md)
+- [A revoked operator completed open requests](bugs/revoked-operator-open-requests.md)
 - [A rollback exceeded `max_disk_mb`](bugs/rollback-exceeds-disk-limit.md)
 - [A rollback stopped training for the whole transfer of the state](bugs/rollback-stall-has-no-bound.md)
 - [A rollback to a state that the current revision cannot load halted the job](bugs/rollback-to-unloadable-state.md)
 - [A rollback within the current revision needed earlier code](bugs/rollback-needs-released-code.md)
 - [A rollback without a link to one stage stopped training for 300 s](bugs/rollback-without-route-stops-training.md)
 - [A row that was cut in its last cell was trained on](bugs/feed-cut-last-cell.md)
+- [A running feed ignored an update of the model's options](bugs/feed-ignored-update-of-options.md)
 - [A scheduler could not see the native Adam's state](bugs/adam-hides-state-from-scheduler.md)
 - [A scheduler that an update added started at position 0](bugs/added-scheduler-restarts-at-zero.md)
 - [A scheduler that pruned weights crashed the executor](bugs/scheduler-write-crashes-executor.md)
@@ -198,8 +222,13 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A short file was fed again after a rename](bugs/feed-short-file-renamed.md)
 - [A short file with a future time was never read](bugs/feed-future-modification-time.md)
 - [A single coordinator lost a damaged batch, header or segment end](bugs/single-coordinator-log-damage.md)
+- [A slow producer's old batch could not be compared](bugs/feed-old-batch-of-a-slow-producer-is-compared.md)
 - [A slowly written file was fed again after compression](bugs/feed-slow-writer-compressed.md)
 - [A spike just after an update hid later spikes](bugs/early-spike-hides-later-spikes.md)
+- [A split that trains differently was accepted](bugs/split-differs-from-unsplit-model.md)
+- [A stage that started frozen never trained](bugs/frozen-stage-never-trains.md)
+- [A stage without holders was degraded](bugs/stage-without-holders-degraded.md)
+- [A stall across a coordinator restart was too short](bugs/stall-across-restart-too-short.md)
 - [A state with an added parameter group could not be loaded](bugs/added-parameter-group-unloadable.md)
 - [A stray quote joined rows](bugs/feed-stray-quote.md)
 - [A successor kept its predecessor's `lr_scale`](bugs/successor-keeps-old-group-settings.md)
@@ -210,26 +239,37 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A successor's feed without its read log repeated rows](bugs/successor-feed-without-read-log-repeats-rows.md)
 - [A temporary file on a read-only disk withheld the last copy](bugs/read-only-survivor-with-temporary-file.md)
 - [A tensor as learning rate broke replay](bugs/tensor-learning-rate-breaks-replay.md)
+- [A time of 0 or 9999-12-31 broke forecast times](bugs/feed-placeholder-date-is-not-the-last-time.md)
 - [A trim deleted the commit records that a holder needed to restart](bugs/trim-deletes-commits-that-holders-need.md)
 - [A trim made a concurrent log copy fail](bugs/trim-fails-log-copy.md)
 - [A truncated log copy verified as intact](bugs/truncated-log-copy-verifies.md)
 - [A validation trusted a holder's memory](bugs/validation-uses-corrupt-memory.md)
+- [A waiting rollback was blamed on links](bugs/rollback-blamed-on-links.md)
 - [A wrapper such as Lookahead could not be built with `compute_version`](bugs/optimizer-wrapper-without-base-constructor.md)
 - [A write through a view that crossed a boundary had no gradient](bugs/write-through-view-loses-gradient.md)
 - [AdamW with prior state never started](bugs/adam-with-initial-state-never-starts.md)
+- [Ambiguous dates on a pipe blocked silently](bugs/feed-ambiguous-dates-on-a-pipe-are-reported.md)
+- [An InfluxDB string field split a series](bugs/feed-influx-string-field-divides-no-series.md)
 - [An abandoned coordinator served its records as committed](bugs/abandoned-log-served.md)
 - [An added coordinator got another initial snapshot](bugs/added-coordinator-wrong-initial-snapshot.md)
 - [An edit in the middle of a grown file went unnoticed](bugs/feed-edit-in-large-file.md)
 - [An edited first row fed a rotated file again](bugs/feed-edited-rotated-file.md)
 - [An emptied coordinator copied the other history's log](bugs/refill-from-other-history.md)
 - [An equal file of another port was taken for a copy](bugs/feed-equal-port-taken-for-copy.md)
+- [An event timed a condition from its detection](bugs/ended-event-too-short.md)
+- [An export lacked the root module's extra state](bugs/root-extra-state-unexported.md)
+- [An id column with an unknown name merged its series](bugs/feed-unknown-id-column-divides-the-series.md)
+- [An idle counter's first burst stopped the feed](bugs/feed-first-burst-of-an-idle-counter-is-fed.md)
+- [An interrupted first `cluster up` could not restart](bugs/interrupted-cluster-up.md)
 - [An interrupted rollback committed without its `--retrain`](bugs/interrupted-rollback-commits.md)
 - [An old fleet starts a second history by itself](bugs/second-history-from-old-fleet.md)
 - [An optimizer that selects parameters by name was refused](bugs/optimizer-name-filter-is-refused.md)
+- [An overwritten file with a numbered stem was fed twice](bugs/feed-numbered-name-overwritten.md)
 - [An unreadable sector of the log was never repaired](bugs/unreadable-log-sector.md)
 - [An unreadable trim.json kept a coordinator from opening its log](bugs/unreadable-trim-marker.md)
 - [An update could cancel the copy that a stuck step waited for](bugs/update-cancels-awaited-copy.md)
 - [An update could not tie parameters that shared memory across stages](bugs/update-cannot-tie-parameters.md)
+- [An update during a rolling upgrade ended the old coordinators](bugs/update-during-rolling-upgrade.md)
 - [An update ignored `swa_lr` and `lr_scale`](bugs/update-ignores-parameter-group-setting.md)
 - [An update ignored a wrapped optimizer's settings](bugs/update-ignores-wrapped-optimizer-settings.md)
 - [An update of a halted job was accepted without a trial of the state](bugs/update-during-halt-skips-state-trial.md)
@@ -237,58 +277,90 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An update that regrouped the parameters was refused with an unclear message](bugs/update-refuses-regrouped-parameters.md)
 - [An update that replaced the old code lost a stage at a restart](bugs/restart-after-in-place-update-loses-stage.md)
 - [An upgrade changed weights that NumPy had drawn](bugs/upgrade-changes-import-seeded-weights.md)
+- [An upgrade halted an optimizer with a named tuple](bugs/upgrade-refuses-named-tuple.md)
 - [An upgrade lost a stage with a convolution](bugs/upgrade-loses-convolution-stage.md)
 - [Another file's error discarded valid rows](bugs/feed-valid-rows-rejected.md)
 - [Autograd overwrote a deferred output gradient](bugs/deferred-gradient-overwritten.md)
+- [BST in a title or a zone column was read as UTC](bugs/feed-ambiguous-zone-is-not-utc.md)
 - [Both copies of a stage were on one server](bugs/two-workers-on-one-server.md)
 - [Coordinators with empty disks led with a current store](bugs/empty-coordinators-lead.md)
 - [Damage to a data key of one etcd member went undetected](bugs/etcd-data-key-damage.md)
+- [Devices with equal interface names were one series](bugs/feed-devices-with-equal-interface-names-are-separate-series.md)
+- [Each stage had another build's weights and constants](bugs/stages-draw-different-builds.md)
+- [Events omitted revocations](bugs/events-omitted-revocations.md)
 - [Every update advanced a resumed schedule](bugs/update-advances-resumed-schedule.md)
 - [Every update reset a rate that the optimizer decays](bugs/update-resets-rate-that-optimizer-decays.md)
 - [Exports kept `is_log_scale` after an update](bugs/forecaster-keeps-old-log-scale.md)
 - [Files without timestamps stopped the feed](bugs/feed-similar-parts-refused.md)
 - [Holders with slow disks could never roll back](bugs/slow-disk-prevents-rollback.md)
 - [Log retention deleted batches that `rollback --retrain` had yet to submit](bugs/retention-deletes-retrained-batches.md)
+- [MB/s and Mb/s of two files were one unit](bugs/feed-bytes-and-bits-of-two-files-are-not-mixed.md)
+- [Monthly forecasts had wrong times](bugs/feed-monthly-series-continues-with-the-next-month.md)
 - [One NaN from a worker broke status, export and log copy](bugs/non-finite-worker-counter.md)
 - [One flipped bit in a base snapshot deleted two logs](bugs/flipped-base-step-deletes-logs.md)
 - [One flipped bit in a single coordinator's log lost a stage](bugs/damaged-record-blocks-restart.md)
 - [One long text from a worker stopped every coordinator permanently](bugs/long-worker-message-stops-coordinators.md)
 - [One partitioned holder stopped training during a rollback](bugs/partitioned-holder-blocks-rollback.md)
+- [Ordinary exports were refused: midnight dates with hours, compact clock times, months, `(#)` beside `(%)`, row counts and `/0`](bugs/feed-time-notation-is-read.md)
 - [Over 1,024 compressed files were fed twice](bugs/feed-many-compressed-files.md)
+- [Reissued and removed keys stayed valid](bugs/obsolete-keys-stayed-valid.md)
+- [Repeated or late polls gave a wrong interval](bugs/feed-irregular-polls-keep-the-interval.md)
 - [Replay kept the global variables of an earlier revision](bugs/replay-keeps-globals-of-earlier-revision.md)
 - [Replay shared global variables between stages](bugs/replay-shares-globals-between-stages.md)
 - [Resubmit refused a successor in which every weight was resized](bugs/resubmit-refuses-fully-resized-weights.md)
+- [Rows whose text starts with `# ` were dropped](bugs/feed-text-row-taken-for-comment.md)
 - [Saturated holders starve their stage's copies (open)](bugs/saturated-holders-starve-copies.md)
 - [Short gaps in all heartbeats caused failovers on saturated links](bugs/short-heartbeat-gaps-cause-failovers.md)
 - [Snapshots were deleted for one that could not be taken](bugs/snapshots-deleted-without-replacement.md)
+- [The API port had no handshake limits](bugs/api-port-handshake-limits.md)
 - [The automatic revision restarted a schedule](bugs/upgrade-restarts-warm-restart-schedule.md)
+- [The certificates of Prometheus and the feed could run programs](bugs/clients-had-all-rights.md)
 - [The copy in logrotate's olddir was fed as a new file](bugs/feed-olddir-copy.md)
+- [The corruption alert missed a new leader's count](bugs/corruption-alert-misses-new-leader.md)
 - [The cut row of a compressed part was trained on](bugs/feed-cut-row-of-compressed-file.md)
 - [The cut row of an interrupted pipe was trained on](bugs/feed-interrupted-pipe.md)
+- [The dashboard's header counted silent coordinators](bugs/dashboard-header-stale.md)
 - [The default `build_batch` changed values](bugs/default-build-batch-changes-values.md)
+- [The drain forecast kept an old link rate](bugs/drain-forecast-keeps-old-rate.md)
+- [The drain forecast used the rate of step records](bugs/drain-forecast-uses-record-rate.md)
+- [The end of 08:00-08:15 was read as an offset](bugs/feed-end-of-a-time-range-is-no-offset.md)
+- [The feed could not continue after an update that adds a column](bugs/feed-added-column.md)
 - [The feed was refused after an update of the batches](bugs/feed-refused-after-update.md)
+- [The first step after an update depended on the trial's image](bugs/update-depends-on-trial-image.md)
 - [The header was lost with olddir](bugs/feed-olddir-header.md)
+- [The id and wrap checks stopped correct files](bugs/feed-false-stops-of-id-and-wrap-checks.md)
 - [The last row of a UTF-16 file was never fed](bugs/feed-utf16-last-row.md)
 - [The manual's order of copy, export and trim deleted steps that no copy had](bugs/manual-trims-uncopied-steps.md)
 - [The native Adam ignored a replaced `step`](bugs/adam-ignores-replaced-step.md)
+- [The printed --id-column was refused](bugs/feed-printed-id-option-continues-the-feed.md)
 - [The rotated parts of an idle port were not fed](bugs/feed-idle-parts-lost.md)
 - [The scheduler ran before the native Adam's update](bugs/scheduler-runs-before-adam-update.md)
+- [The smoothed loss rose before the loss](bugs/smoothed-loss-rises-early.md)
+- [Three resets stopped the feed](bugs/feed-repeated-counter-reset-is-fed.md)
 - [TorchScript's bits depended on the age of the process](bugs/torchscript-bits-depend-on-process-age.md)
+- [Two outages hid a dead feed](bugs/two-outages-hide-dead-feed.md)
 - [Two parameters' gradients shared memory](bugs/parameter-gradients-share-memory.md)
 - [Two rotations with `extension` hung the feed](bugs/feed-extension-hang.md)
 - [Two simulator profiles ran without updates](bugs/simulator-profiles-without-updates.md)
 - [Uninitialized bytes crossed a stage boundary](bugs/uninitialized-tensor-crosses-boundary.md)
 - [Weights without a gradient drifted under `gradient_bits`](bugs/zero-gradient-weights-drift.md)
+- [`--follow` fed an archived copy at once](bugs/feed-archived-copy.md)
 - [`--new-file '*'` fed the rest of a cut row](bugs/feed-wildcard-cut-row.md)
 - [`--replace-etcd` could not replace a learner](bugs/replace-etcd-ignores-learner.md)
+- [`--steps` skipped or repeated rows after a change of the batch size](bugs/feed-steps-batch-size.md)
+- [`--steps` was refused in a successor with other batches](bugs/feed-steps-in-successor.md)
 - [`False` was read as true](bugs/false-cells-read-as-true.md)
 - [`check` missed a layer that mixes rows](bugs/check-misses-row-mixing.md)
+- [`check` refused a finite SGD model](bugs/check-refuses-finite-sgd-model.md)
+- [`cluster up` waited for a revoked worker](bugs/cluster-up-after-revoke.md)
+- [`create_optimizer` did not get the user's module](bugs/optimizer-gets-other-module.md)
 - [`export --every` exited when another export held the directory](bugs/periodic-export-exits-on-lock.md)
 - [`export --keep` reported a damaged file as exported](bugs/export-keep-reports-unchecked-file.md)
 - [`export --keep` returned and kept an abandoned history's files](bugs/export-keep-returns-abandoned-history.md)
 - [`export --pretrained` dropped a trained head](bugs/pretrained-export-drops-trained-head.md)
 - [`feed --steps` ran in a successor before `log resubmit`](bugs/steps-feed-accepted-before-resubmit.md)
 - [`feed --wait` failed for a trimmed step](bugs/feed-wait-fails-for-trimmed-step.md)
+- [`feed` and `validate` accepted outdated model code](bugs/feed-outdated-model-code.md)
 - [`forecast --job` failed if `get_forecast` used a stored layer](bugs/forecast-fails-on-layer-in-get-forecast.md)
 - [`forecast --job` used untrained parameters](bugs/forecast-uses-untrained-parameter-references.md)
 - [`history carry-over` mixed the directories of two histories](bugs/carry-over-mixes-two-histories.md)
@@ -297,18 +369,24 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`history carry-over` renumbered all batches after a skipped step](bugs/carry-over-after-skipped-step.md)
 - [`history carry-over` undid a rollback](bugs/carry-over-trains-on-rolled-back-batches.md)
 - [`history choose` succeeded, but no leader followed](bugs/no-leader-after-history-choice.md)
+- [`init --update` ignored an edit in place](bugs/edited-fleet-file-ignored.md)
+- [`init` accepted unusable worker settings](bugs/unusable-worker-settings.md)
+- [`init` promised to revoke a key that it did not know](bugs/reissue-of-unrecorded-key.md)
 - [`log resubmit` failed after a rollback of an idle job](bugs/resubmit-fails-after-idle-rollback.md)
 - [`log resubmit` lost a producer of a trimmed log of version 0.1](bugs/resubmit-loses-producer-of-trimmed-old-log.md)
 - [`log resubmit` stopped at numbers that the old job had inherited](bugs/resubmit-stops-at-inherited-gap.md)
 - [`log resubmit` submitted an abandoned history's bytes](bugs/resubmit-reads-abandoned-directory.md)
 - [`log resubmit` trusted a damaged copy of the store](bugs/resubmit-ignores-damaged-store-copy.md)
 - [`log verify` skipped an added coordinator](bugs/log-verify-skips-added-coordinator.md)
+- [`olddir` split a series without ids in two](bugs/forecaster-olddir-split-series.md)
 - [`recover` failed for a model that counts its layers](bugs/recover-fails-with-layer-counter.md)
 - [`recover` served a rebuilt stage's state to a worker of any stage](bugs/recover-serves-any-stage.md)
+- [`renew` was stuck after the expiry](bugs/renew-stuck-after-expiry.md)
 - [`rollback --retrain` failed on an old batch schema after the commit](bugs/retrain-fails-after-rollback.md)
 - [`rollback --retrain` never returned in a paused job](bugs/retrain-hangs-in-paused-job.md)
 - [`rollback --retrain` reported batches that a later rollback had skipped](bugs/skipped-retraining-reported-as-submitted.md)
 - [`rollback` served any stage's state to a worker](bugs/rollback-serves-any-stage.md)
+- [`submit_batch` dropped a masked array's mask](bugs/batch-mask-dropped.md)
 - [`validate --every` kept its batches after an update](bugs/periodic-validation-keeps-old-batches.md)
 - [copytruncate of two rows exited the feed](bugs/feed-copytruncate-two-rows.md)
 - [copytruncate stopped the feed permanently](bugs/feed-copytruncate-lost-rows.md)
