@@ -6,3 +6,4 @@
 - **Fix:** `grad_fn` counts as metadata, which the guard does not hide.
 - **Test:** `test_shard_state_does_not_depend_on_the_trial_image` in `tests/compute/test_revision_trial.py`.
 - **Cost:** none. Only revisions with `compute_version` change.
+- **Open:** if the rate at the switch equals the newly built rate, the executor that ran the trial still captures its parameter group as changed, and a new one does not. The probable cause is that the restored `betas` tuple is compared by identity.
