@@ -18,6 +18,7 @@ from livestage.compute.executor import CLIPPING_EPSILON, TorchStageExecutor
 from livestage.compute.guards.generators import align_draws
 from livestage.compute.guards.repetition import suppress_output
 from livestage.compute.partition.building import iterate_tensors
+from livestage.compute.step.dense_block import is_built_in_forecaster
 from livestage.compute.step.passes import MODEL_CODE_LOCK
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvalidInputError
@@ -136,10 +137,13 @@ class _Comparison:
         config = self._config
         # Only a `ModuleModel` defines its initial values independently of the split.
         is_defined = config.has_build_fixes and config.stage_layers and config.initial_snapshot is None
+        # The forecaster's first update replaces a snapshot's buffers with those of the job's options.
+        has_constant_buffers = is_built_in_forecaster(self._executors[0].built.model)
         for name, actual, expected in self._iterate_tensors():
             if is_defined and is_different(actual.detach(), expected.detach()):
                 raise _create_difference_error(f"the initial value of {name}", _BUILD_CAUSE)
-            _copy_values(expected, actual)
+            if isinstance(actual, torch.nn.Parameter) or not has_constant_buffers:
+                _copy_values(expected, actual)
             if expected.is_leaf:
                 expected.requires_grad_(actual.requires_grad)
         if not (config.has_build_fixes and config.stage_layers):

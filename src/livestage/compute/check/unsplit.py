@@ -26,6 +26,8 @@ from livestage.compute.step.passes import Phase, derive_seed
 from livestage.compute.training_mode import set_training_mode
 from livestage.protocol.job import JobConfig
 
+_CONSTANT_TYPES = {bool, int, float, np.ndarray, np.float64, torch.Tensor}
+
 
 class UnsplitModelError(Exception):
     """The unsplit model fails by itself, so there is no result to compare with."""
@@ -94,7 +96,7 @@ class UnsplitModel:
         for path, layer in stage.named_modules():
             for name, value in vars(layer).items() if path and type(modules.get(path)) is type(layer) else ():
                 types = set(map(type, tree_leaves(value)))
-                if types and types <= {bool, int, float, np.ndarray, np.float64, torch.Tensor}:
+                if name != "_buffers" and types and types <= _CONSTANT_TYPES:
                     attributes = vars(modules[path])
                     if repr(attributes.get(name)) != repr(value):  # An equal object may be a shared one.
                         with contextlib.suppress(RuntimeError):  # A hook recomputes a non-leaf tensor.
