@@ -313,6 +313,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Short gaps in all heartbeats caused failovers on saturated links](bugs/short-heartbeat-gaps-cause-failovers.md)
 - [Snapshots were deleted for one that could not be taken](bugs/snapshots-deleted-without-replacement.md)
 - [The API port had no handshake limits](bugs/api-port-handshake-limits.md)
+- [The acceptance test refused a forecaster's snapshot with another scale](bugs/acceptance-refuses-other-log-scale.md)
 - [The automatic revision restarted a schedule](bugs/upgrade-restarts-warm-restart-schedule.md)
 - [The certificates of Prometheus and the feed could run programs](bugs/clients-had-all-rights.md)
 - [The copy in logrotate's olddir was fed as a new file](bugs/feed-olddir-copy.md)
