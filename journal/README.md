@@ -178,9 +178,11 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A former coordinator kept its keys as a worker](bugs/former-coordinator-kept-keys.md)
 - [A fully masked batch with a finite loss was skipped](bugs/masked-batch-skips-finite-update.md)
 - [A gap in a time table shifted forecast times](bugs/feed-time-table-with-a-gap-gives-its-times.md)
+- [A holder that was 15% slower was not exchanged](bugs/slow-shard-holder-not-exchanged.md)
 - [A job of an earlier release kept eval mode or its predecessor's rate](bugs/old-job-keeps-modes-and-hyperparameters.md)
 - [A job with slow steps could not be rolled back](bugs/slow-step-prevents-rollback.md)
 - [A job without any batch stayed healthy](bugs/healthy-without-any-batch.md)
+- [A killed `tensorboard` command repeated points](bugs/killed-tensorboard-repeats-points.md)
 - [A lagging survivor on a read-only disk was never copied](bugs/restarted-lagging-survivor-with-read-only-disk.md)
 - [A layer that only masked rows used lost its momentum and decay](bugs/masked-microbatch-skips-parameter-update.md)
 - [A link to the current file was fed as a second file](bugs/feed-symbolic-link.md)
@@ -190,6 +192,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A loss module's assigned buffer was in no state](bugs/loss-module-buffer-reset-by-migration.md)
 - [A migration reset a counter in `__slots__`](bugs/slots-attribute-reset-by-migration.md)
 - [A migration reset a scheduler's closure](bugs/scheduler-closure-reset-by-migration.md)
+- [A nearly full disk could not be trimmed](bugs/trim-refused-on-nearly-full-disk.md)
 - [A new file lost the rows that it shared with a deleted one](bugs/feed-new-file-with-equal-rows.md)
 - [A new split dropped the attributes of a layer without tensors](bugs/resplit-drops-attributes.md)
 - [A node loaded a foreign authority](bugs/reload-mismatched-authority.md)
@@ -200,6 +203,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A released server returned to service without a later restart](bugs/drained-worker-returns-without-restart.md)
 - [A repeated carry-over trained on renumbered batches twice](bugs/repeated-carry-over-trains-twice.md)
 - [A repeated resubmit reported an omitted batch as accepted](bugs/repeated-resubmit-hides-omitted-batch.md)
+- [A repeated validation result was stored twice](bugs/repeated-validation-stored-twice.md)
 - [A restart ended a quarantine](bugs/restart-ends-quarantine.md)
 - [A restore changed which references shared an object](bugs/restore-changes-object-identity.md)
 - [A restore of every coordinator dropped the last acknowledgements](bugs/unwitnessed-acknowledgements.md)
@@ -243,6 +247,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A trim deleted the commit records that a holder needed to restart](bugs/trim-deletes-commits-that-holders-need.md)
 - [A trim made a concurrent log copy fail](bugs/trim-fails-log-copy.md)
 - [A truncated log copy verified as intact](bugs/truncated-log-copy-verifies.md)
+- [A validation chose an unreachable holder again](bugs/validation-retries-unreachable-holder.md)
 - [A validation trusted a holder's memory](bugs/validation-uses-corrupt-memory.md)
 - [A waiting rollback was blamed on links](bugs/rollback-blamed-on-links.md)
 - [A wrapper such as Lookahead could not be built with `compute_version`](bugs/optimizer-wrapper-without-base-constructor.md)
@@ -258,6 +263,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An equal file of another port was taken for a copy](bugs/feed-equal-port-taken-for-copy.md)
 - [An event timed a condition from its detection](bugs/ended-event-too-short.md)
 - [An export lacked the root module's extra state](bugs/root-extra-state-unexported.md)
+- [An export to a hung disk blamed the workers](bugs/hung-export-disk-blames-members.md)
 - [An id column with an unknown name merged its series](bugs/feed-unknown-id-column-divides-the-series.md)
 - [An idle counter's first burst stopped the feed](bugs/feed-first-burst-of-an-idle-counter-is-fed.md)
 - [An interrupted first `cluster up` could not restart](bugs/interrupted-cluster-up.md)
@@ -316,6 +322,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [The acceptance test refused a forecaster's snapshot with another scale](bugs/acceptance-refuses-other-log-scale.md)
 - [The automatic revision restarted a schedule](bugs/upgrade-restarts-warm-restart-schedule.md)
 - [The certificates of Prometheus and the feed could run programs](bugs/clients-had-all-rights.md)
+- [The client raised other libraries' exceptions](bugs/client-raises-other-exceptions.md)
 - [The copy in logrotate's olddir was fed as a new file](bugs/feed-olddir-copy.md)
 - [The corruption alert missed a new leader's count](bugs/corruption-alert-misses-new-leader.md)
 - [The cut row of a compressed part was trained on](bugs/feed-cut-row-of-compressed-file.md)
@@ -381,6 +388,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`log verify` skipped an added coordinator](bugs/log-verify-skips-added-coordinator.md)
 - [`olddir` split a series without ids in two](bugs/forecaster-olddir-split-series.md)
 - [`recover` failed for a model that counts its layers](bugs/recover-fails-with-layer-counter.md)
+- [`recover` gave up a snapshot after one connection reset](bugs/recover-discards-interrupted-snapshot.md)
 - [`recover` served a rebuilt stage's state to a worker of any stage](bugs/recover-serves-any-stage.md)
 - [`renew` was stuck after the expiry](bugs/renew-stuck-after-expiry.md)
 - [`rollback --retrain` failed on an old batch schema after the commit](bugs/retrain-fails-after-rollback.md)

@@ -121,3 +121,12 @@ def test_one_plan_leaves_every_stage_eight_holders_after_a_reclaim_of_forty(seed
     moves = plan_assignments(roster)
     stages = [moves.get(server.member.name, server.member.stage) for server in servers if server.is_staying]
     assert {stages.count(stage) for stage in range(24)} == {8, 9}
+
+
+@pytest.mark.parametrize(("busy_s", "is_exchanged"), [(0.85, True), (0.9, False)])
+def test_leading_holder_is_exchanged_with_one_that_is_15_percent_faster(busy_s, is_exchanged):
+    holders = create_holders(0, 10)
+    for index, server in enumerate(holders):
+        server.usual_busy_s = busy_s if index >= 8 else 1.0
+    arrange_slots(create_roster(holders), can_exchange=True)
+    assert (min(server.member.replica_index for server in holders[8:]) < 8) == is_exchanged

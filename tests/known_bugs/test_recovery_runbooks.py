@@ -147,7 +147,6 @@ def test_restored_sqlite_backup_is_usable(tmp_path):
         assert results[-1].values in ({}, {"old": b"1"})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a trim needs 256 MiB besides its snapshot")
 def test_trim_accepts_small_snapshot_on_nearly_full_disk(tmp_path):
     async def get_free_bytes(byte_count):
         return 200 << 20
@@ -174,9 +173,6 @@ def test_trim_accepts_small_snapshot_on_nearly_full_disk(tmp_path):
 
 
 @pytest.mark.cluster
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a download's duration counts against its retries"
-)
 def test_recover_repeats_interrupted_snapshot_download(tmp_path, monkeypatch):
     clock_offsets_s = []
 

@@ -1,5 +1,6 @@
 """The typed, synchronous client of the coordinators' HTTP API."""
 
+import numbers
 import os
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -32,6 +33,15 @@ DEFAULT_TIMEOUT_S = 30.0
 DEFAULT_DRAIN_DEADLINE_S = 60.0
 LONG_POLL_S = 2.0
 DRAIN_POLL_INTERVAL_S = 0.1
+
+
+def _convert_scalar(value: object) -> int | float | str:
+    """Return the built-in equivalent of a scalar that msgspec does not encode, such as NumPy's."""
+    if isinstance(value, numbers.Real):
+        return int(value) if isinstance(value, numbers.Integral) else float(value)
+    if isinstance(value, str):
+        return str(value)
+    raise InvalidInputError(f"the argument {value!r:.200} is a {type(value)}, expected a number or a string")
 
 
 class ApiClient:
@@ -85,7 +95,11 @@ class ApiClient:
         from livestage.protocol.batches import MAX_BATCH_BYTES, encode_batch
 
         payload = encode_batch(dict(batch)) if isinstance(batch, Mapping) else batch
-        if (size := memoryview(payload).nbytes) > MAX_BATCH_BYTES:
+        try:
+            size = memoryview(payload).nbytes
+        except TypeError:
+            raise InvalidInputError(f"batch is a {type(batch)}, expected a mapping or bytes") from None
+        if size > MAX_BATCH_BYTES:
             raise InvalidInputError(f"the batch has {size} bytes, and the limit is {MAX_BATCH_BYTES}")
         query = {"producer": producer, "sequence": sequence}
         deadline = compute_deadline(timeout_s)
@@ -306,7 +320,9 @@ class ApiClient:
                 return commits
 
     def _post(self, path: str, response_type: type[T], request: msgspec.Struct) -> T:
-        return self._call("POST", path, response_type, body=msgspec.json.encode(request))
+        return self._call(
+            "POST", path, response_type, body=msgspec.json.encode(request, enc_hook=_convert_scalar)
+        )
 
     def _call(
         self,

@@ -8,6 +8,7 @@ import os
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from multiprocessing.connection import Connection
@@ -24,6 +25,7 @@ from livestage.client.snapshot_sink import SnapshotSink
 from livestage.protocol.environment import Lane
 from livestage.protocol.errors import LivestageError
 from livestage.protocol.job import StageManifest
+from livestage.protocol.timeouts import TIMEOUTS
 from livestage.transfer.export import DownloadRequest
 
 MAX_PROCESS_COUNT = 8
@@ -54,6 +56,7 @@ class _RemoteDownload:
         self.remaining_bytes: int = sum(chunk.stop - chunk.start for chunk in chunks)
         self.sources: tuple[str, ...] = ()
         self.is_cancelled = False
+        self.report_time_s = time.monotonic()
         self._download_id = download_id
         self._send = send
         self._addresses = addresses
@@ -137,6 +140,16 @@ class DownloadPool:
         )
         return download
 
+    def list_blocked_stages(self) -> list[int]:
+        """Return the stages whose process has stopped reporting, as it does while a write hangs."""
+        latest = {download.request.stage: download for _, download in self._downloads.values()}
+        min_time_s = time.monotonic() - TIMEOUTS.silence_s
+        return [
+            stage
+            for stage, item in latest.items()
+            if not item.is_complete and item.report_time_s < min_time_s
+        ]
+
     def _watch_connection(self, connection: Connection) -> None:
         self._live_connections.append(connection)
         loop = asyncio.get_running_loop()
@@ -163,6 +176,7 @@ class DownloadPool:
 
     def _handle_report(self, report: DownloadReport) -> None:
         _, download = self._downloads[report.download_id]
+        download.report_time_s = time.monotonic()
         if download.is_cancelled:
             return
         if report.error is not None:

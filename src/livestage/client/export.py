@@ -173,6 +173,7 @@ class _ExportDriver:
     ) -> None:
         self._cluster = cluster
         self._peer = peer
+        self._pool = pool
         self._manifest = manifest
         self._changed = threading.Event()
         self._exporter = peer.call(
@@ -216,6 +217,11 @@ class _ExportDriver:
         finally:
             peer.call(lambda: exporter.fail(LivestageError("the export was interrupted")))
         if type(exporter.error) is LivestageError:
+            if stages := peer.call(self._pool.list_blocked_stages):
+                raise LivestageError(
+                    f"export failed: the local processes that write stages {stages} do not respond; "
+                    "check the disk of the output file"
+                )
             details = peer.describe_connection_errors()
             details += f". Status: {sources.summary}" if sources.summary else ""
             raise LivestageError(f"export failed: {exporter.error}{details}")

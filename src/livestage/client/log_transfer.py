@@ -225,9 +225,21 @@ def download_coordinator_initial_snapshot(
 
 
 def _download_file(client: ApiClient, route: str, path: Path, coordinator: str | None) -> None:
+    """A transfer can outlast the client's timeout, so the timeout starts again after an interrupted one."""
+    transfer_count = 0
+
     def write_response(response: BaseHTTPResponse) -> None:
+        nonlocal transfer_count
+        transfer_count += 1
         with open_private_file(path) as file:
             shutil.copyfileobj(response, file)
 
-    deadline = compute_deadline(client.timeout_s)
-    client.session.send_request("GET", route, write_response, deadline=deadline, coordinator=coordinator)
+    while True:
+        earlier_count, deadline = transfer_count, compute_deadline(client.timeout_s)
+        try:
+            return client.session.send_request(
+                "GET", route, write_response, deadline=deadline, coordinator=coordinator
+            )
+        except UnavailableError:
+            if not earlier_count < transfer_count < MAX_COPY_ATTEMPT_COUNT:
+                raise

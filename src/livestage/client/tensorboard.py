@@ -1,6 +1,7 @@
 """Copies a job's training loss and validation results to TensorBoard event files."""
 
 import itertools
+import os
 import re
 from pathlib import Path
 
@@ -9,6 +10,9 @@ import msgspec
 from livestage.client.api_client import ApiClient
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.validation import LOSS_NAME, ValidationResult
+from livestage.storage.files import LocalFileSystem, write_file_atomically
+
+_POSITION_FILE = "position.json"
 
 
 class _Position(msgspec.Struct):
@@ -16,6 +20,9 @@ class _Position(msgspec.Struct):
 
     step: int = 0
     validation: ValidationResult | None = None
+    event_file: str | None = None
+    event_file_bytes: int = 0
+    """What the last writer wrote beyond this size is not counted above, so the next one removes it."""
 
 
 def get_run_directory(client: ApiClient, log_directory: Path) -> Path:
@@ -32,14 +39,19 @@ class EventFileWriter:
         except ImportError as error:
             raise LivestageError(f"{error}: run `pip install tensorboard`") from error
         self._client = client
-        self._position_path = run_directory / "position.json"
+        self._run_directory, position_path = run_directory, run_directory / _POSITION_FILE
         try:
-            self._position = msgspec.json.decode(self._position_path.read_bytes(), type=_Position)
+            self._position = msgspec.json.decode(position_path.read_bytes(), type=_Position)
         except FileNotFoundError:
             self._position = _Position()
         except msgspec.DecodeError as error:
-            raise InvalidInputError(f"{self._position_path}: {error}; use another directory") from error
+            raise InvalidInputError(f"{position_path}: {error}; use another directory") from error
+        self._remove_uncounted_points()
+        earlier_paths = set(run_directory.glob("events*"))
         self._writer = Writer(str(run_directory))
+        self._writer.flush()
+        (self._event_path,) = set(run_directory.glob("events*")) - earlier_paths
+        self._save_position()
 
     def write_new_points(self) -> None:
         client, position = self._client, self._position
@@ -56,8 +68,13 @@ class EventFileWriter:
         self._save_position()
 
     def close(self) -> None:
-        self._save_position()
         self._writer.close()
+
+    def _remove_uncounted_points(self) -> None:
+        name, byte_count = self._position.event_file, self._position.event_file_bytes
+        for path in self._run_directory.glob("events*"):
+            if path.name == name and path.stat().st_size > byte_count:
+                os.truncate(path, byte_count)
 
     def _write_point(self, tag: str, value: float | None, step: int, unix_time: float) -> None:
         if value is not None:
@@ -65,6 +82,10 @@ class EventFileWriter:
 
     def _save_position(self) -> None:
         self._writer.flush()
-        temporary_path = self._position_path.with_suffix(".partial")
-        temporary_path.write_bytes(msgspec.json.encode(self._position))
-        temporary_path.replace(self._position_path)
+        position, file_system = self._position, LocalFileSystem(self._run_directory)
+        position.event_file, position.event_file_bytes = (
+            self._event_path.name,
+            self._event_path.stat().st_size,
+        )
+        file_system.sync_file(position.event_file)
+        write_file_atomically(file_system, _POSITION_FILE, [msgspec.json.encode(position)])

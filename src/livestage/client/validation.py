@@ -11,7 +11,7 @@ import math
 import random
 import re
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Coroutine, Iterable, Mapping
 from typing import Any, cast
 
@@ -49,6 +49,14 @@ class _AttemptError(LivestageError):
     """Another attempt can succeed."""
 
 
+class _UnreachableError(_AttemptError):
+    def __init__(self, causes: Mapping[str, str]) -> None:
+        super().__init__(
+            "; ".join(f"the connection to {name} failed: {text}" for name, text in causes.items())
+        )
+        self.holders = list(causes)
+
+
 class _BusyError(_AttemptError):
     pass
 
@@ -80,10 +88,13 @@ def validate_model(
     if not payloads:
         raise InvalidInputError("batches is empty; expected at least one batch")
     retry_count, busy_deadline = 0, time.monotonic() + timeout_s
+    failure_counts = Counter[str]()
     while True:
         try:
-            return client.store_validation(_run_attempt(client, payloads, name, timeout_s))
+            return client.store_validation(_run_attempt(client, payloads, name, timeout_s, failure_counts))
         except _AttemptError as error:
+            if isinstance(error, _UnreachableError):
+                failure_counts.update(error.holders)
             is_busy = isinstance(error, _BusyError)
             if time.monotonic() >= busy_deadline if is_busy else retry_count == MAX_RETRY_COUNT:
                 raise UnavailableError(f"validation failed: {error}") from None
@@ -100,7 +111,10 @@ def plan_batch(manifest: JobManifest, index: int, batch: bytes) -> StepSpec:
     return StepSpec(index, b"", row_count, plan)
 
 
-def _run_attempt(client: ApiClient, batches: list[bytes], name: str, timeout_s: float) -> ValidationResult:
+def _run_attempt(
+    client: ApiClient, batches: list[bytes], name: str, timeout_s: float, failure_counts: Counter[str]
+) -> ValidationResult:
+    """`failure_counts` has the number of attempts that could not reach each holder."""
     manifest = client.get_current_manifest()
     specs = [plan_batch(manifest, index, batch) for index, batch in enumerate(batches)]
     status = client.get_status()
@@ -108,7 +122,10 @@ def _run_attempt(client: ApiClient, batches: list[bytes], name: str, timeout_s: 
         raise _AttemptError(f"stages {lost_stages} have no live holder. Status: {status.summary}")
     with Peer(client.config.tls, manifest.job_id) as peer:
         peer.update_addresses(status)
-        attempt = _Attempt(client, peer.environment, status, timeout_s)
+        holders = [
+            min(reversed(names), key=failure_counts.__getitem__) for names in rank_export_sources(status)
+        ]
+        attempt = _Attempt(client, peer.environment, status, holders, timeout_s)
         try:
             peer.run_coroutine(
                 attempt.run_batches(manifest.revision or 0, list(zip(specs, batches, strict=True)))
@@ -141,7 +158,12 @@ class _Attempt:
     """Its methods run on the event loop of `environment`."""
 
     def __init__(
-        self, client: ApiClient, environment: AsyncioEnvironment, status: ClusterStatus, timeout_s: float
+        self,
+        client: ApiClient,
+        environment: AsyncioEnvironment,
+        status: ClusterStatus,
+        holders: list[str],
+        timeout_s: float,
     ) -> None:
         self.step = status.head
         self.fractions: dict[str, list[tuple[float, float]]] = defaultdict(list)
@@ -149,7 +171,7 @@ class _Attempt:
         self._environment = environment
         self._status = status
         self._timeout_s = timeout_s
-        self._holders = [names[-1] for names in rank_export_sources(status)]
+        self._holders = holders
         self._request_ids = itertools.count(1)
         self._pending_calls: dict[str, tuple[int, asyncio.Future[ValidationResponse]]] = {}
         self._exporter: Exporter | None = None
@@ -247,9 +269,10 @@ class _Attempt:
         """A poll follows its call on one connection, so its answer matters only if a message was lost."""
         while True:
             await asyncio.sleep(TIMEOUTS.silence_s)
+            errors = {holder: self._environment.get_peer_error(holder) for holder in self._pending_calls}
+            if causes := {holder: error for holder, error in errors.items() if error is not None}:
+                raise _UnreachableError(causes)
             for holder, (request_id, _) in self._pending_calls.items():
-                if (error := self._environment.get_peer_error(holder)) is not None:
-                    raise _AttemptError(f"the connection to {holder} failed: {error}")
                 self._environment.send(
                     holder, ValidationRequest(request_id, ValidationCall.POLL, memoryview(b""))
                 )

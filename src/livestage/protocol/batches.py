@@ -18,31 +18,41 @@ if TYPE_CHECKING:
 MAX_BATCH_BYTES = 64 * 2**20
 MAX_BATCH_HEADER_BYTES = 64 * 2**10
 _HEADER_LENGTH_BYTES = 8
+_MAX_ELEMENT_BYTES = 8
 _MAX_QUOTED_CHARACTERS = 200
 
 
 def encode_batch(arrays: "Mapping[str, NDArray[Any]]") -> bytes:
     """Serialize `arrays`. Equal names, dtypes, shapes and values give equal bytes."""
-    import numpy
     import safetensors.numpy
 
-    for name, array in arrays.items():
-        if isinstance(array, numpy.ma.MaskedArray) and array.mask.any():
-            raise InvalidInputError(
-                f"batch tensor {name!r} has masked elements, and a batch stores no mask; pass "
-                "array.filled(value), and the mask as another tensor if the model needs it"
-            )
-    # safetensors copies an array's memory as it is, which would scramble a transposed or sliced view.
-    contiguous = {name: numpy.asarray(array, order="C") for name, array in arrays.items()}
-    for name, array in contiguous.items():
-        if array.dtype.kind not in "biuf":
-            raise InvalidInputError(
-                f"batch tensor {name!r}: dtype is {array.dtype}, expected a numeric dtype"
-            )
+    contiguous = {name: _convert_array(name, array) for name, array in arrays.items()}
     _get_row_count({name: array.shape for name, array in contiguous.items()})
     payload: bytes = safetensors.numpy.save(contiguous)
     _check_size(payload)
     return payload
+
+
+def _convert_array(name: object, value: object) -> "NDArray[Any]":
+    import numpy
+
+    if not isinstance(name, str):
+        raise InvalidInputError(f"batch: the tensor name {_quote(name)} is a {type(name)}, expected a string")
+    if isinstance(value, numpy.ma.MaskedArray) and value.mask.any():
+        raise InvalidInputError(
+            f"batch tensor {name!r} has masked elements, and a batch stores no mask; pass "
+            "array.filled(value), and the mask as another tensor if the model needs it"
+        )
+    try:
+        # safetensors copies an array's memory as it is, which would scramble a transposed or sliced view.
+        array = numpy.asarray(value, order="C")
+    except (RuntimeError, TypeError, ValueError) as error:
+        raise InvalidInputError(f"batch tensor {name!r} is not convertible to an array: {error}") from error
+    if array.dtype.kind not in "biuf" or array.dtype.itemsize > _MAX_ELEMENT_BYTES:
+        raise InvalidInputError(
+            f"batch tensor {name!r}: dtype is {array.dtype}, expected a numeric dtype of at most 64 bits"
+        )
+    return array
 
 
 def decode_batch(payload: bytes) -> "dict[str, NDArray[Any]]":

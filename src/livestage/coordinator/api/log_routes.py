@@ -19,7 +19,7 @@ from livestage.coordinator.api.http import (
     repeat_authorization,
 )
 from livestage.coordinator.errors import UnavailableError
-from livestage.coordinator.log.base_snapshot import RESERVED_DISK_BYTES
+from livestage.coordinator.log.base_snapshot import RESERVED_DISK_BYTES, compute_required_bytes
 from livestage.coordinator.machine import Coordinator
 from livestage.coordinator.snapshots.keeper import SnapshotKeeper
 from livestage.protocol import api
@@ -123,8 +123,8 @@ class LogRoutes:
         )
 
     async def _receive_snapshot(self, request: web.Request) -> None:
-        free_bytes = await self._keeper.free_space((request.content_length or 0) + RESERVED_DISK_BYTES)
-        max_bytes = max(0, free_bytes - RESERVED_DISK_BYTES)
+        free_bytes = await self._keeper.free_space(compute_required_bytes(request.content_length or 0))
+        max_bytes = max(free_bytes // 2, free_bytes - RESERVED_DISK_BYTES)
         unsynced_bytes = 0
         with open_private_file(self._directory / _UPLOAD_FILE) as file:
             async for block in iterate_body(request, max_bytes):

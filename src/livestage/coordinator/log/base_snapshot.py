@@ -37,6 +37,11 @@ BASE_SNAPSHOT_PATH = f"{LOG_DIRECTORY}/{BASE_SNAPSHOT_FILE}"
 _PARTIAL_PATH = BASE_SNAPSHOT_PATH + ".partial"
 
 
+def compute_required_bytes(snapshot_bytes: int) -> int:
+    """Return the free space that receiving a snapshot needs. A trim must remain possible on a full disk."""
+    return snapshot_bytes + min(snapshot_bytes, RESERVED_DISK_BYTES)
+
+
 def compute_scrub_interval(manifest: JobManifest) -> float:
     return max(MIN_SCRUB_INTERVAL_S, manifest.state_bytes / SCRUB_BYTES_PER_S)
 
@@ -87,7 +92,7 @@ class BaseSnapshot:
         elif self.problem is not None and live_peers:
             self.continue_copy(list(live_peers))
         elif sources and (
-            free_bytes is None or free_bytes >= self.count_missing_bytes() + RESERVED_DISK_BYTES
+            free_bytes is None or free_bytes >= compute_required_bytes(self.count_missing_bytes())
         ):
             self.continue_copy(sources, is_optional=True)
 

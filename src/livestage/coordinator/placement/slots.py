@@ -9,7 +9,7 @@ from livestage.coordinator.placement.promotion import LINK_CLASS_RATIO
 from livestage.coordinator.placement.roster import Roster, Server
 from livestage.coordinator.placement.shard_layout import fill_slots
 
-MIN_SPEED_RATIO = 1.25
+MIN_SPEED_RATIO = 1.15
 MIN_GAIN_S = 0.01
 """Two holders exchange their slots only if their times for a shard differ by both of these."""
 

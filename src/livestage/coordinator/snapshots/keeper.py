@@ -16,7 +16,11 @@ from livestage.coordinator.api.http import OPERATION_TIMEOUT_S, await_callback
 from livestage.coordinator.context import TICK_INTERVAL_S
 from livestage.coordinator.errors import UnavailableError
 from livestage.coordinator.leader.controls import find_trim_refusal
-from livestage.coordinator.log.base_snapshot import RESERVED_DISK_BYTES, compute_scrub_interval
+from livestage.coordinator.log.base_snapshot import (
+    RESERVED_DISK_BYTES,
+    compute_required_bytes,
+    compute_scrub_interval,
+)
 from livestage.coordinator.machine import Coordinator
 from livestage.coordinator.snapshots import policy
 from livestage.coordinator.snapshots.directory import SnapshotDirectory
@@ -221,7 +225,7 @@ class SnapshotKeeper:
             await asyncio.to_thread(self.directory.delete_snapshot, step)
         await asyncio.to_thread(self.directory.free_space, MIN_FREE_BYTES, retained)
         if missing_bytes := self._coordinator.get_node().base_snapshot.count_missing_bytes():
-            await self.free_space(RESERVED_DISK_BYTES + missing_bytes)
+            await self.free_space(compute_required_bytes(missing_bytes))
 
     async def _apply_retention(self) -> None:
         """A refusal delays no snapshot. The next attempt waits, since each reads the whole snapshot."""

@@ -12,6 +12,8 @@ from livestage.protocol.metadata import Transaction
 from livestage.protocol.validation import ValidationResult
 
 MAX_LATEST_RESULT_COUNT = 16
+COMPARED_RESULT_COUNT = 1000
+"""A repeat of one of the newest results is recognized."""
 _CURVE_KEY = "events/curve"
 _DIGEST_FIELD = "digest"
 """Of a stored curve point's other fields. An earlier release ignores it, and drops it when it writes."""
@@ -40,10 +42,11 @@ class ValidationHistory(PagedHistory[ValidationResult, list[ValidationResult]]):
         super().__init__(store, writer, "validations", ValidationResult, list[ValidationResult])
 
     async def append_result(self, result: ValidationResult) -> ValidationResult:
-        """Return `result` with its number. A repeat of a name's latest result is not stored again."""
+        """Return `result` with its number. A repeat is not stored again."""
         while True:
             head = await self.read_head()
-            for stored in head.observation:
+            newest = await self.read_items(0, head.item_count + 1, COMPARED_RESULT_COUNT)
+            for stored in (*head.observation, *newest):
                 if stored == replace(result, number=stored.number):
                     return stored
             result = replace(result, number=head.item_count + 1)

@@ -9,7 +9,6 @@ from unittest import mock
 import numpy
 import pytest
 from msgspec.structs import replace
-from safetensors import SafetensorError
 
 from livestage.client import api_client, download_pool, export
 from livestage.client.tensorboard import EventFileWriter
@@ -19,7 +18,6 @@ from livestage.testbed.cluster import LocalCluster
 from livestage.transfer.export import rank_export_sources
 from tests.client.test_download_pool import FakeClient
 from tests.coordinator.test_history_integrity import RESULT, MemoryStore
-from tests.known_bugs.triggers import parametrize_trigger
 from tests.operations.helpers import commit_batches, create_batch, create_job
 
 HUNG_WRITE_SOURCE = (
@@ -36,35 +34,39 @@ def offline_client(monkeypatch):
     return api_client.ApiClient(None)
 
 
-@parametrize_trigger("a NumPy scalar raises TypeError", TypeError)
-@pytest.mark.parametrize("method", ["scale_learning_rate", "drain_workers"])
-def test_numpy_scalar_is_accepted_or_refused(offline_client, method, has_trigger):
-    arguments = [["server-0"]] if method == "drain_workers" else []
-    with contextlib.suppress(LivestageError):
-        getattr(offline_client, method)(*arguments, numpy.float64(0.5) if has_trigger else 0.5)
+def test_numpy_scalars_are_sent_like_built_in_ones(offline_client):
+    for number, name in ((numpy.float32(0.5), numpy.str_("server-0")), (0.5, "server-0")):
+        offline_client.scale_learning_rate(number)
+        offline_client.drain_workers([name], number)
+        offline_client.skip_step(numpy.int64(3) if type(number) is numpy.float32 else 3)
+    bodies = [call.kwargs["body"] for call in offline_client.session.send_request.call_args_list]
+    assert bodies[:6] == bodies[6:]
+    with pytest.raises(LivestageError, match="expected a number or a string"):
+        offline_client.scale_learning_rate(numpy.ones(2))
 
 
-@pytest.mark.xfail(strict=True, raises=(SafetensorError, ValueError), reason="a library's error is passed on")
-@pytest.mark.parametrize("array", [numpy.ones(2, "longdouble"), [[1.0], [1.0, 2.0]]], ids=["dtype", "ragged"])
-def test_invalid_batch_raises_a_livestage_error(offline_client, array):
+@pytest.mark.parametrize(
+    "batch",
+    [{"load": numpy.ones(2, "longdouble")}, {"load": [[1.0], [1.0, 2.0]]}, {0: [1.0]}, [numpy.ones(2)]],
+    ids=["dtype", "ragged", "name", "list"],
+)
+def test_invalid_batch_raises_a_livestage_error(offline_client, batch):
     with pytest.raises(LivestageError):
-        offline_client.submit_batch({"load": array}, "test", 1)
+        offline_client.submit_batch(batch, "test", 1)
 
 
-@parametrize_trigger("a repeat is compared only with the latest result of its name")
-def test_repeated_validation_is_stored_once(has_trigger):
+def test_repeated_validation_is_stored_once():
     async def store_results(steps):
         history = ValidationHistory(MemoryStore(), "c0")
         for step in steps:
             await history.append_result(replace(RESULT, step=step))
         return await history.read_items(0, 9, 9)
 
-    results = asyncio.run(store_results([1, 2, 1] if has_trigger else [1, 1, 2]))
+    results = asyncio.run(store_results([1, 1, 2, 1]))
     assert [result.step for result in results] == [1, 2]
 
 
-@parametrize_trigger("the position is saved only after all points are written")
-def test_killed_tensorboard_run_repeats_no_point(tmp_path, has_trigger):
+def test_killed_tensorboard_run_repeats_no_point(tmp_path):
     loaders = pytest.importorskip("tensorboard.backend.event_processing.event_file_loader")
     commits = [SimpleNamespace(step=step, loss=1.0, committed_unix_s=1.0) for step in range(1, 5)]
     client = mock.Mock(iterate_validations=list, get_log_info=lambda: SimpleNamespace(first_step=1, head=4))
@@ -73,7 +75,7 @@ def test_killed_tensorboard_run_repeats_no_point(tmp_path, has_trigger):
     with pytest.raises(SystemExit):
         killed.write_new_points()
     # After SIGKILL, the file has the points that the writer's thread has flushed.
-    (killed._writer if has_trigger else killed).close()
+    killed._writer.close()
     client.get_commits = lambda first_step: commits[first_step - 1 :]
     with contextlib.closing(EventFileWriter(client, tmp_path)) as writer:
         writer.write_new_points()
@@ -83,7 +85,6 @@ def test_killed_tensorboard_run_repeats_no_point(tmp_path, has_trigger):
     assert sorted(event.step for event in events if event.summary.value) == [1, 2, 3, 4]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a hung write is reported as an absent member")
 def test_export_to_a_hung_disk_blames_no_member(tmp_path, monkeypatch):
     monkeypatch.setattr(export, "choose_process_count", lambda stages: 2)
     monkeypatch.setattr(download_pool, "_PROGRAM", HUNG_WRITE_SOURCE + download_pool._PROGRAM)
@@ -92,10 +93,10 @@ def test_export_to_a_hung_disk_blames_no_member(tmp_path, monkeypatch):
             FakeClient(stack, tmp_path), tmp_path / "snapshot", full_state=True, timeout_s=5
         )
     assert "no member" not in str(caught.value)
+    assert "disk of the output" in str(caught.value)
 
 
 @pytest.mark.cluster
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every attempt chooses the same holder")
 def test_validation_avoids_an_unreachable_holder(tmp_path, monkeypatch):
     causes = []
 
