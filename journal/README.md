@@ -180,6 +180,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A gap in a time table shifted forecast times](bugs/feed-time-table-with-a-gap-gives-its-times.md)
 - [A holder that was 15% slower was not exchanged](bugs/slow-shard-holder-not-exchanged.md)
 - [A job of an earlier release kept eval mode or its predecessor's rate](bugs/old-job-keeps-modes-and-hyperparameters.md)
+- [A job with batches and no members never started](bugs/start-gate-without-members.md)
 - [A job with slow steps could not be rolled back](bugs/slow-step-prevents-rollback.md)
 - [A job without any batch stayed healthy](bugs/healthy-without-any-batch.md)
 - [A killed `tensorboard` command repeated points](bugs/killed-tensorboard-repeats-points.md)
@@ -190,6 +191,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A log copy omitted steps that the next trim deleted](bugs/log-copy-omits-steps.md)
 - [A long outage of polls stopped the feed](bugs/feed-long-poll-outage-is-fed.md)
 - [A loss module's assigned buffer was in no state](bugs/loss-module-buffer-reset-by-migration.md)
+- [A lost `trim.json` was never repaired](bugs/missing-trim-marker.md)
 - [A migration reset a counter in `__slots__`](bugs/slots-attribute-reset-by-migration.md)
 - [A migration reset a scheduler's closure](bugs/scheduler-closure-reset-by-migration.md)
 - [A nearly full disk could not be trimmed](bugs/trim-refused-on-nearly-full-disk.md)

@@ -80,9 +80,6 @@ def test_spare_returns_after_history_choice(fleet):
     assert fleet.simulation.scheduler.run_until(fleet.get_status, RESUME_LIMIT_S), "no coordinator leads"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="after a batch, only members open the start gate"
-)
 def test_coordinators_restart_before_first_worker():
     with create_simulation() as simulation:
         cluster = simulation.cluster
@@ -115,7 +112,6 @@ def test_log_is_readable_with_full_leader_disk():
         assert [entry.record.step for entry in entries] == [head]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a log without trim.json expects step 1")
 def test_missing_trim_marker_is_repaired(trimmed_simulation):  # noqa: F811
     cluster = trimmed_simulation.cluster
     cluster.kill_node(follower := get_followers(trimmed_simulation)[0])

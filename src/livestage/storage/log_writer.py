@@ -51,7 +51,7 @@ class LogWriter:
         if directory:
             file_system.create_directory(directory)
         try:
-            self.first_step = self.segments.read_first_step()
+            self.first_step = self._read_first_step()
         except CorruptDataError:
             self.first_step = min(self.segments.list_segment_starts(), default=1)
         self.last_step = self.first_step - 1
@@ -158,6 +158,17 @@ class LogWriter:
 
     def _get_path(self, name: str) -> str:
         return posixpath.join(self._directory, name)
+
+    def _read_first_step(self) -> int:
+        """If the trim marker is lost, the absent segments that the base snapshot covers count as trimmed."""
+        if (first_step := self.segments.read_first_step()) > 1:
+            return first_step
+        try:
+            covered_step = max(1, self.read_base_step() - log_format.TRIM_MARGIN_STEPS)
+        except (InvalidInputError, OSError):
+            return 1
+        first_start = min(self.segments.list_segment_starts(), default=1)
+        return min(first_start, log_format.get_segment_start(covered_step))
 
     def _write_first_step(self, first_step: int) -> None:
         data = msgspec.json.encode(log_format.create_trim_marker(first_step))

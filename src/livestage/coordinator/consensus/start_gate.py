@@ -73,8 +73,9 @@ class StartGate:
         return {m.name: m.stage for m in state.members if m.name not in state.settings.revoked}
 
     def _get_known_workers(self) -> set[str]:
-        """A copy of a new job can precede the registration of any worker."""
-        listed = set(self._context.config.workers) if self._copy.lineage.is_new else set()
+        """A copy can precede the registration of any worker, even if it has batches."""
+        is_incomplete = self._copy.lineage.is_new or not self._copy.get_state().members
+        listed = set(self._context.config.workers) if is_incomplete else set()
         return listed.difference(self._copy.get_state().settings.revoked).union(self._get_member_stages())
 
     def _list_unheard_workers(self) -> list[str]:
