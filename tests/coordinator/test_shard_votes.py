@@ -102,6 +102,22 @@ def test_adjacent_stages_must_agree(field: str) -> None:
 
 
 @pytest.mark.parametrize(
+    ("fields", "can_commit"),
+    [({"backward_output": WRONG}, False), ({"piece_digests": (WRONG, WRONG)}, True)],
+    ids=["other_stream", "equal_stream"],
+)
+def test_stream_of_an_outvoted_holder_counts_only_if_it_equals_the_confirmed_one(
+    fields: dict[str, object], can_commit: bool
+) -> None:
+    votes = [create_vote(0, 1), create_vote(1, 1)]
+    outvoted = change_shard(votes[1], **fields)
+    consumer = change_shard(SECOND, backward_input=outvoted.shards[0].backward_output)
+    tallies = [create_tally(FIRST, FIRST, consumer, consumer), create_tally(outvoted, *votes, *votes)]
+    assert tallies[1].find_outvoted_workers() == ["w0"]
+    assert (find_commit(tallies) is not None) == can_commit
+
+
+@pytest.mark.parametrize(
     ("vote", "is_faulty"),
     [
         (change_shard(SECOND, forward_output=WRONG, backward_input=WRONG), True),

@@ -100,11 +100,9 @@ def test_model_trains_as_unsplit_or_is_refused(tmp_path, job):
         create_case(
             "train_override", "train() is not called", create_job(module_class="FrozenNormalization")
         ),
-        create_case(
-            "sharded_attribute",
-            "shards discard an attribute that the update assigns",
+        pytest.param(
             create_job(models.LateAnnealingHook, 2, 2, module_class="WithFirst", layer="Gate"),
-            raises=InvalidInputError,
+            id="sharded_attribute",
         ),
     ],
 )

@@ -146,7 +146,8 @@ class AttributeState:
         text = encode_values({"value": encode_attribute(value, self.graph, tensors, has_canonical_nans=True)})
         return compute_stream_digest([text.encode(), *map(read_tensor_bytes, tensors)])
 
-    def capture(self, has_canonical_nans: bool = False) -> StoredAttributes:
+    def capture(self, has_canonical_nans: bool = False, keeps_unread: bool = False) -> StoredAttributes:
+        """Use `keeps_unread` if no pass has run since `restore`, so that the passes' reads are unknown."""
         changes, identities = self.graph.find_changes(), Identities()
         schedule_paths = {change.path for change in changes if change.path.startswith(SCHEDULE_ROOTS)}
         input_paths = {change.path for change in changes if self._is_step_input(change)} - schedule_paths
@@ -171,7 +172,8 @@ class AttributeState:
                 or any(change is item for item in moved)
             )
             # A cache is written before it is read, but a carried length or flag vouches for it.
-            is_kept = is_input or ((input_paths or self._was_read(change)) and not change.holds_graph)
+            may_be_read = keeps_unread or input_paths or self._was_read(change)
+            is_kept = is_input or (may_be_read and not change.holds_graph)
             tensor_count = len(tensors)
             try:
                 data = encode_attribute(

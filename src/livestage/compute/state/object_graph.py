@@ -53,6 +53,13 @@ def _is_same_value(first: object, second: object) -> bool:
     )
 
 
+def _is_same_tuple(first: object, second: object) -> bool:
+    """A restored tuple is a copy, so its identity depends on a process's history too."""
+    if type(first) is tuple and type(second) is tuple:
+        return len(first) == len(second) and all(map(_is_same_tuple, first, second))
+    return _is_same_value(first, second) and (type(first) is not float or repr(first) == repr(second))
+
+
 class Change(NamedTuple):
     node: "Node"
     name: str | None
@@ -63,6 +70,12 @@ class Change(NamedTuple):
     @property
     def path(self) -> str:
         return self.node.path if self.name is None else f"{self.node.path}.{self.name}"
+
+    @property
+    def only_copies_tuples(self) -> bool:
+        if isinstance(self.node, ContainerNode):
+            return _is_same_tuple(tuple(self.initial), tuple(self.value))
+        return _is_same_tuple(self.initial, self.value)
 
     @property
     def holds_graph(self) -> bool:
@@ -445,7 +458,8 @@ class ObjectGraph:
     def find_changes(self, nodes: Iterable[Node] | None = None) -> list[Change]:
         """Return the differences from the initial contents, in an order that every process shares."""
         suspects = self._list_suspects() if nodes is None else self._select_suspects(nodes)
-        return [change for node in suspects for change in node.find_changes()]
+        changes = (change for node in suspects for change in node.find_changes())
+        return [change for change in changes if not (self._is_extended and change.only_copies_tuples)]
 
     def restore_initial(self) -> None:
         for node in self._list_suspects():

@@ -245,7 +245,7 @@ class RevisionMerge:
         scheduler = self._optimizer.scheduler
         if BASELINE_KEY in values or scheduler is None or values["types"] != self._optimizer.get_type_names():
             return []
-        recomputed = decode_values(self._schedule.advance_scheduler(update_count)[0].settings)["scheduler"]
+        recomputed = decode_values(self._schedule.advance_scheduler(update_count).settings)["scheduler"]
         return list_counter_offsets(scheduler, values["scheduler"], self._settings["scheduler"], recomputed)
 
     def _is_schedule_unchanged(self, values: dict[str, Any], old_settings: dict[str, Any]) -> bool:
@@ -262,7 +262,7 @@ class RevisionMerge:
         self, values: dict[str, Any], continued: StoredAttributes, is_edited: bool, update_count: int
     ) -> bool:
         """Return `False`, with the attributes in any state, if the stored scheduler must continue instead."""
-        advanced, is_deterministic = self._schedule.advance_scheduler(update_count)
+        advanced = self._schedule.advance_scheduler(update_count)
         others = StoredAttributes(
             [item for item in continued.values if not item[0].startswith(SCHEDULER_ROOT)], continued.tensors
         )
@@ -272,7 +272,7 @@ class RevisionMerge:
             and values["types"] == self._optimizer.get_type_names()
             and (
                 is_edited
-                or not is_deterministic
+                or not advanced.is_deterministic
                 or not all(path.startswith(SCHEDULE_ROOTS) for path in changed_paths)
                 or self._schedule.depends_on(others, update_count)
             )

@@ -21,6 +21,8 @@ from livestage.compute.state.optimizer import StageOptimizer
 from livestage.compute.state.values import decode_values, encode_values
 from livestage.protocol.errors import InvalidInputError
 
+CHECKPOINT_INTERVAL = 1024
+"""Every recomputation stores and restores the schedule at each multiple of this position."""
 _MAX_COMPARED_STEP_COUNT = 1000
 _MISSING_VALUE_ERRORS = (AttributeError, LookupError, TypeError)
 """Raised by a scheduler that uses a value which only a step sets, or the trained state."""
@@ -48,6 +50,8 @@ class ScheduleVersion(NamedTuple):
     changes: StoredAttributes
     settings: str
     """The encoded result of `StageOptimizer.get_settings`."""
+    is_deterministic: bool = True
+    """Whether it depends on nothing but the position."""
 
 
 class Schedule:
@@ -63,8 +67,9 @@ class Schedule:
         """`generators` are the model's global ones."""
         self._optimizer, self._attributes, self._generators = optimizer, attributes, generators
         self._module_state = module_state
-        self.initial = self._last_version = ScheduleVersion(0, StoredAttributes(), self._encode_settings())
-        """The switch to a revision continues from the last version, which is that of the trial."""
+        self.initial = ScheduleVersion(0, StoredAttributes(), self._encode_settings())
+        self._checkpoint = self.initial
+        """The switch to a revision starts from that of the trial, which a new executor computes too."""
 
     def _encode_settings(self) -> str:
         return encode_values(self._optimizer.get_settings())
@@ -74,27 +79,31 @@ class Schedule:
         if self._optimizer.load_scheduler_state(decode_values(version.settings)["scheduler"]):
             self._attributes.restore(version.changes)
 
-    def advance_scheduler(self, position: int) -> tuple[ScheduleVersion, bool]:
-        """Return the result of `position` steps, and whether it depends on nothing but the position."""
+    def advance_scheduler(self, position: int) -> ScheduleVersion:
+        """Return the result of `position` steps. It does not depend on earlier calls."""
         if (scheduler := self._optimizer.scheduler) is None or isinstance(scheduler, ReduceLROnPlateau):
-            return self.initial, scheduler is None
-        start = self._last_version if self._last_version.position <= position else self.initial
+            return self.initial._replace(is_deterministic=scheduler is None)
+        if self._checkpoint.position > position:
+            self._checkpoint = self.initial
+        try:
+            while (stop := self._checkpoint.position + CHECKPOINT_INTERVAL) <= position:
+                self._checkpoint = self._advance_version(self._checkpoint, stop)
+            return self._advance_version(self._checkpoint, position)
+        except ValueError as error:
+            raise InvalidInputError(
+                f"the schedule must extend beyond the {position} updates of the stored state: {error}"
+            ) from error
+        except _MISSING_VALUE_ERRORS:
+            return self.initial._replace(is_deterministic=False)
+
+    def _advance_version(self, start: ScheduleVersion, position: int) -> ScheduleVersion:
         self.restore_version(start)
-        with self._isolate_scheduler():
+        with self._isolate_scheduler(seed=start.position):
             generator_states = self._encode_generator_states()
-            try:
-                self._take_steps(start.position, position)
-            except ValueError as error:
-                raise InvalidInputError(
-                    f"the schedule must extend beyond the {position} updates of the stored state: {error}"
-                ) from error
-            except _MISSING_VALUE_ERRORS:
-                return self.initial, False
-            is_deterministic = self._encode_generator_states() == generator_states
-        version = ScheduleVersion(position, self._attributes.capture(), self._encode_settings())
-        if is_deterministic:
-            self._last_version = version
-        return version, is_deterministic
+            self._take_steps(start.position, position)
+            is_deterministic = start.is_deterministic and self._encode_generator_states() == generator_states
+        changes = self._attributes.capture(keeps_unread=True)
+        return ScheduleVersion(position, changes, self._encode_settings(), is_deterministic)
 
     def depends_on(self, attributes: StoredAttributes, position: int) -> bool:
         """Return whether the scheduler takes other steps with `attributes`, such as a stored loss."""
@@ -114,9 +123,9 @@ class Schedule:
         return results[0] != results[1]
 
     @contextlib.contextmanager
-    def _isolate_scheduler(self) -> Iterator[None]:
+    def _isolate_scheduler(self, seed: int = 0) -> Iterator[None]:
         with (
-            seed_generators(0, self._generators),
+            seed_generators(seed, self._generators),
             SubstitutedInputs(0, 0).intercept(),
             suppress_output(),
             self._attributes.track_reads(),

@@ -427,7 +427,7 @@ class StageState:
         """Return the attributes as they are now, or refuse a change that cannot be stored."""
         if spec.loss_mode is LossMode.MICROBATCH_MEAN:
             return self._stored_attributes
-        return self.attributes.capture()
+        return self.attributes.capture(keeps_unread=spec.is_sharded and self._config.has_compute_fixes)
 
     def _update_blockwise(
         self, adam: BlockwiseAdam, spec: StepSpec, loss: float, divisor: float, gradients: Gradients
