@@ -11,7 +11,7 @@ from torch.optim import lr_scheduler
 from livestage.compute.state.attribute_values import MAX_ATTRIBUTE_CHARACTERS
 from livestage.protocol.job import LegacyRevision
 from tests.compute.pipeline import LocalPipeline
-from tests.compute.revisions import create_configured_job, update_pipeline
+from tests.compute.revisions import PlainTraining, create_configured_job, update_pipeline
 from tests.compute.settings_models import Configured
 from tests.compute.test_revision_merge import (
     FIRST_BATCHES,
@@ -54,6 +54,40 @@ class OwnCounter(lr_scheduler.LRScheduler):
             group["lr"] = rate / self.count
 
 
+class WarmupWrapper(lr_scheduler.LRScheduler):
+    """Like `GradualWarmupScheduler`, it stops counting when it starts to delegate."""
+
+    def __init__(self, optimizer, gamma=0.8):
+        self.inner = lr_scheduler.ExponentialLR(optimizer, gamma)
+        super().__init__(optimizer)
+
+    def get_lr(self):
+        return [rate * (self.last_epoch + 1) / 2 for rate in self.base_lrs]
+
+    def step(self):
+        (super() if self.last_epoch < 1 else self.inner).step()
+
+    def state_dict(self):
+        return super().state_dict() | {"inner": self.inner.state_dict()}
+
+    def load_state_dict(self, state):
+        self.inner.load_state_dict(state["inner"])
+        super().load_state_dict(state | {"inner": self.inner})
+
+
+class RestartingScheduler(lr_scheduler.LRScheduler):
+    """It resets `last_epoch`, so only the rate shows the number of restarts."""
+
+    def __init__(self, optimizer, gamma=0.8):
+        self.gamma = gamma
+        super().__init__(optimizer)
+
+    def step(self):
+        self.last_epoch = (self.last_epoch + 1) % 3
+        for group in self.optimizer.param_groups:
+            group["lr"] *= self.gamma
+
+
 class ObservingScheduler(lr_scheduler.LRScheduler):
     def __init__(self, optimizer, action):
         self.action, self.history = action, []
@@ -90,6 +124,8 @@ SCHEDULERS = {
     "warm_restarts": lambda optimizer: lr_scheduler.CosineAnnealingWarmRestarts(optimizer, 2, 2),
     "advanced": create_advanced_scheduler,
     "own_counter": OwnCounter,
+    "warmup_wrapper": WarmupWrapper,
+    "restarting": RestartingScheduler,
     **{action: functools.partial(ObservingScheduler, action=action) for action in ACTIONS},
 }
 
@@ -98,12 +134,14 @@ class Scheduled(Configured):
     source_modules = (__name__, *Configured.source_modules)
 
     def create_optimizer(self, module):
+        if self.options["optimizer"] == "counting":
+            return torch.optim.Adam(module.parameters(), 0.1, eps=1e-3)
         optimizer_class = NamedTupleSGD if self.options["optimizer"] == "named_tuple" else torch.optim.SGD
         optimizer = optimizer_class(module.parameters(), 0.1, 0.9)
         return UninitializedWrapper(optimizer) if self.options["optimizer"] == "wrapper" else optimizer
 
     def create_scheduler(self, optimizer):
-        return SCHEDULERS[self.options["scheduler"]](optimizer)
+        return SCHEDULERS[self.options["scheduler"]](optimizer, **self.options.get("arguments", {}))
 
 
 class CachingLayer(torch.nn.Module):
@@ -148,12 +186,36 @@ def test_revision_continues_the_scheduler(tmp_path, scheduler, is_legacy):
 
 
 @pytest.mark.parametrize("is_legacy", [False, True])
-@pytest.mark.parametrize("scheduler", ["warm_restarts", "own_counter", "clear_state", "write_weight"])
+@pytest.mark.parametrize(
+    "scheduler",
+    ["warm_restarts", "own_counter", "clear_state", "write_weight", "warmup_wrapper", "restarting"],
+)
 def test_successor_continues_the_scheduler(tmp_path, scheduler, is_legacy):
     pipeline, _ = start_pipelines(scheduler=scheduler, is_legacy=is_legacy)
     successor = start_successor(tmp_path, pipeline, model=Scheduled)
     run_steps(LATER_BATCHES, pipeline, successor)
     assert_same_bits(successor, pipeline, tmp_path)
+
+
+@pytest.mark.parametrize("is_upgraded", [False, True])
+@pytest.mark.parametrize("optimizer", ["sgd", "counting"])
+@pytest.mark.parametrize("scheduler", ["warmup_wrapper", "restarting"])
+def test_new_schedule_of_a_legacy_job_continues_at_its_update_count(
+    tmp_path, scheduler, optimizer, is_upgraded
+):
+    options = {"scheduler": scheduler, "optimizer": optimizer, "weighs_loss": False}
+    pipeline = LocalPipeline(create_configured_job(Scheduled, is_legacy=True, **options))
+    plain = PlainTraining(pipeline.job, pipeline.load_weights(tmp_path))
+    if (scheduler, optimizer) != ("restarting", "sgd"):  # There, the step number is the only count.
+        pipeline.run_step(FIRST_BATCHES[0], is_skipped=True)
+    run_steps(FIRST_BATCHES, pipeline, plain)
+    if is_upgraded:
+        update_pipeline(pipeline, 1, LegacyRevision(0, {}))
+    run_steps(LATER_BATCHES[:1], pipeline, plain)
+    update_pipeline(pipeline, 2, arguments={"gamma": 0.5})
+    plain.replace_optimizer(arguments={"gamma": 0.5})
+    run_steps(LATER_BATCHES[1:], pipeline, plain)
+    plain.assert_same_weights(pipeline, tmp_path)
 
 
 @pytest.mark.parametrize("is_legacy", [False, True])

@@ -3,6 +3,7 @@
 from typing import Any
 
 from msgspec.structs import replace
+from torch.optim import lr_scheduler
 
 from livestage.compute.state.baseline import Baseline
 from livestage.compute.state.groups import find_changed_keys
@@ -54,18 +55,32 @@ def list_unscheduled_keys(values: dict[str, Any], is_unchanged: bool) -> set[str
     return keys if is_unchanged or values["scheduler"] is None else keys - HYPERPARAMETERS
 
 
-def list_counter_offsets(
-    scheduler: object, stored: dict[str, Any], initial: dict[str, Any], recomputed: dict[str, Any]
-) -> list[int]:
-    """Return `stored` minus `recomputed` for each counter that differs, unless a hyperparameter differs."""
-    changed_keys = find_changed_keys(stored, recomputed)
-    if not changed_keys <= select_running_values(scheduler, stored).keys():
+def has_other_hyperparameters(scheduler: object, stored: dict[str, Any], recomputed: dict[str, Any]) -> bool:
+    return not find_changed_keys(stored, recomputed) <= select_running_values(scheduler, stored).keys()
+
+
+def list_counter_offsets(stored: Any, initial: Any, recomputed: Any) -> list[int]:
+    """Return `stored` minus `recomputed` for each counter that differs, also in a wrapped scheduler."""
+    if type(stored) is type(recomputed) is int:
+        return [] if recomputed in (stored, initial) else [stored - recomputed]
+    if not (isinstance(stored, dict) and isinstance(recomputed, dict)):
         return []
+    initial = initial if isinstance(initial, dict) else {}
     return [
-        stored[key] - recomputed[key]
-        for key in sorted(changed_keys)
-        if type(stored[key]) is type(recomputed.get(key)) is int and recomputed[key] != initial.get(key)
+        offset
+        for key in sorted(stored, key=repr)
+        for offset in list_counter_offsets(stored[key], initial.get(key), recomputed.get(key))
     ]
+
+
+def has_pytorch_counter(values: dict[str, Any], scheduler: object) -> bool:
+    """Return whether PyTorch's code has counted the stored scheduler's steps. `scheduler` is the new one.
+
+    Another `step` method may reset its counter, or leave the counting to a wrapped scheduler.
+    """
+    name = values["types"][1]
+    kind = type(scheduler) if type(scheduler).__name__ == name else getattr(lr_scheduler, name, None)
+    return getattr(getattr(kind, "step", None), "__module__", None) == lr_scheduler.__name__
 
 
 def _count_scheduler_steps(stored: dict[str, Any], initial: dict[str, Any]) -> int | None:
@@ -80,13 +95,12 @@ def _count_scheduler_steps(stored: dict[str, Any], initial: dict[str, Any]) -> i
     return None
 
 
-def estimate_update_count(
-    values: dict[str, Any], old_settings: dict[str, Any], image: ImageBuffer
-) -> int | None:
-    """The scheduler's count comes first, so that its schedule continues. Plain SGD has no count."""
-    count = _count_scheduler_steps(values["scheduler"] or {}, old_settings["scheduler"] or {})
-    if count is not None:
-        return count
+def count_scheduler_steps(values: dict[str, Any], old_settings: dict[str, Any]) -> int | None:
+    return _count_scheduler_steps(values["scheduler"] or {}, old_settings["scheduler"] or {})
+
+
+def count_optimizer_steps(values: dict[str, Any], image: ImageBuffer) -> int | None:
+    """Plain SGD has no count."""
     counts = [value for name, value in values["optimizer"].items() if name.startswith("step/")]
     counts += [
         image.get_tensor(entry)

@@ -10,8 +10,13 @@ from livestage.compute.state.object_graph import GROUPS_ROOT, SCHEDULE_ROOTS
 from livestage.compute.state.optimizer import StageOptimizer
 from livestage.compute.state.reconfiguration import select_running_values
 from livestage.compute.state.resplit_attributes import AttributeMerger
-from livestage.compute.state.revision_merge import BASELINE_KEY, REGROUPED_KEY, UNSCHEDULED_KEY
-from livestage.compute.state.stage_state import ATTRIBUTES_KEY, UPDATE_COUNT_KEY, StageState
+from livestage.compute.state.revision_merge import (
+    BASELINE_KEY,
+    REGROUPED_KEY,
+    UNSCHEDULED_KEY,
+    UPDATE_COUNT_KEY,
+)
+from livestage.compute.state.stage_state import ATTRIBUTES_KEY, StageState
 from livestage.compute.state.values import ExactValues, decode_values, encode_values
 from livestage.compute.tensors import read_tensor_bytes
 from livestage.protocol.errors import InvalidInputError

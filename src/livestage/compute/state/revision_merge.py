@@ -23,10 +23,14 @@ from livestage.compute.state.baseline import (
     InitialValues,
     compute_tensor_digest,
 )
-from livestage.compute.state.groups import SCHEDULER_KEY, merge_group, merge_groups
+from livestage.compute.state.groups import SCHEDULER_KEY, find_changed_keys, merge_group, merge_groups
 from livestage.compute.state.images import ImageBuffer
 from livestage.compute.state.legacy_images import (
+    count_optimizer_steps,
+    count_scheduler_steps,
     estimate_baseline,
+    has_other_hyperparameters,
+    has_pytorch_counter,
     list_counter_offsets,
     list_unscheduled_keys,
 )
@@ -44,6 +48,8 @@ BASELINE_KEY = "baseline"
 """In an image's values: an encoded `Baseline`. A revision without `compute_version` wrote none."""
 UNSCHEDULED_KEY = "unscheduled"
 """In an image's values: the keys of parameter groups that code other than the scheduler has changed."""
+UPDATE_COUNT_KEY = "updates"
+"""In an image's values, with `compute_version`: the optimizer's steps, with those of a predecessor job."""
 REGROUPED_KEY = "regrouped"
 """In the values that a new split assembles: the groups are those of several stages."""
 
@@ -70,6 +76,8 @@ class Differences(NamedTuple):
     """Those that continue."""
     old_settings: dict[str, Any]
     unscheduled_keys: set[str]
+    is_upgrade: bool
+    """The image is a legacy revision's, whose code and options are this one's."""
 
 
 class RevisionMerge:
@@ -114,7 +122,7 @@ class RevisionMerge:
         """`revision_number` is that of the image, or `None` for another job's."""
         stored = self._select_attributes(stored)
         keys = tuple((path, name) for path, name, _ in stored.values)
-        old, unscheduled_keys = self._find_baseline(values, keys, revision_number)
+        old, unscheduled_keys, is_upgrade = self._find_baseline(values, keys, revision_number)
         new = self._initial.create_baseline(keys)
         old_attributes, new_attributes = old.index_attributes(), new.index_attributes()
         buffer_names = self._find_changed_buffers(image, old, new)
@@ -127,7 +135,7 @@ class RevisionMerge:
             changed_keys = {key for key in changed_keys if other_attributes.get(key) == new_attributes[key]}
         buffers = self._get_new_buffers(frozenset(buffer_names)) if buffer_names else {}
         attributes = self._merge_attributes(stored, {key: old_attributes[key] for key in changed_keys})
-        return Differences(buffers, attributes, decode_values(old.settings), unscheduled_keys)
+        return Differences(buffers, attributes, decode_values(old.settings), unscheduled_keys, is_upgrade)
 
     def _select_attributes(self, stored: StoredAttributes) -> StoredAttributes:
         """The new code may lack an object of the old one."""
@@ -143,16 +151,19 @@ class RevisionMerge:
 
     def _find_baseline(
         self, values: dict[str, Any], keys: tuple[AttributeKey, ...], revision_number: int | None
-    ) -> tuple[Baseline, set[str]]:
+    ) -> tuple[Baseline, set[str], bool]:
         if BASELINE_KEY in values:
-            return Baseline.decode(values[BASELINE_KEY]), set(values[UNSCHEDULED_KEY])
+            return Baseline.decode(values[BASELINE_KEY]), set(values[UNSCHEDULED_KEY]), False
         legacy, baseline = self._context.legacy_revision, self._initial.create_baseline(keys)
         is_unchanged = False
         if legacy is None or legacy.number != revision_number:
             baseline = estimate_baseline(baseline, self._optimizer, values)
         elif not (is_unchanged := not legacy.options_patch):
             baseline = self._describe_variant(keys, is_legacy=True)
-        return baseline, set() if self._has_private_optimizer else list_unscheduled_keys(values, is_unchanged)
+        unscheduled_keys = (
+            set() if self._has_private_optimizer else list_unscheduled_keys(values, is_unchanged)
+        )
+        return baseline, unscheduled_keys, is_unchanged
 
     def _build_variant_baseline(self, keys: tuple[AttributeKey, ...], is_legacy: bool) -> Baseline:
         """Describe a build with the legacy revision's options, or else one with another seed."""
@@ -212,8 +223,8 @@ class RevisionMerge:
 
         A schedule that is a function of the position is recomputed, since its code may have changed.
         """
-        optimizer, (_, continued, old_settings, unscheduled_keys) = self._optimizer, differences
-        if self._list_counter_offsets(values, update_count):  # No count reproduces the stored scheduler.
+        optimizer, (_, continued, old_settings, unscheduled_keys, _) = self._optimizer, differences
+        if self._has_irreproducible_scheduler(differences, values, update_count):
             unscheduled_keys = unscheduled_keys | {SCHEDULER_KEY}
         has_history = self._is_schedule_unchanged(values, old_settings) or not self._recompute_schedule(
             values, continued, SCHEDULER_KEY in unscheduled_keys, update_count
@@ -234,19 +245,66 @@ class RevisionMerge:
         )
         return unscheduled_keys & {*continued_keys, SCHEDULER_KEY}
 
-    def correct_update_count(self, values: dict[str, Any], estimate: int) -> int:
+    def find_update_count(
+        self, differences: Differences, values: dict[str, Any], image: ImageBuffer, step: int | None
+    ) -> tuple[int, bool]:
+        """Return the count, and whether it depends on `step`, which is the image's if that is known."""
+        if UPDATE_COUNT_KEY in values or self._optimizer.optimizer is None:
+            return values.get(UPDATE_COUNT_KEY, 0), False
+        scheduler_count = count = count_scheduler_steps(values, differences.old_settings)
+        if count is None or not has_pytorch_counter(values, self._optimizer.scheduler):
+            count = count_optimizer_steps(values, image)
+        estimate = next((item for item in (count, step, scheduler_count) if item is not None), 0)
+        try:
+            return self._correct_update_count(values, estimate), count is None
+        except InvalidInputError:  # The schedule started later than the optimizer, or steps were skipped.
+            return estimate if scheduler_count is None else scheduler_count, count is None
+
+    def _correct_update_count(self, values: dict[str, Any], estimate: int) -> int:
         """Return the count at which the scheduler has a legacy image's counters, or else `estimate`."""
         for offset in self._list_counter_offsets(values, estimate):
             if estimate + offset >= 0 and not self._list_counter_offsets(values, estimate + offset):
                 return estimate + offset
         return estimate
 
+    def _has_legacy_scheduler(self, values: dict[str, Any]) -> bool:
+        """Return whether the image is a legacy one with the classes of this optimizer and scheduler."""
+        has_types = (
+            self._optimizer.scheduler is not None and values["types"] == self._optimizer.get_type_names()
+        )
+        return has_types and BASELINE_KEY not in values
+
     def _list_counter_offsets(self, values: dict[str, Any], update_count: int) -> list[int]:
-        scheduler = self._optimizer.scheduler
-        if BASELINE_KEY in values or scheduler is None or values["types"] != self._optimizer.get_type_names():
+        if not self._has_legacy_scheduler(values):
             return []
+        scheduler, stored = self._optimizer.scheduler, values["scheduler"]
         recomputed = decode_values(self._schedule.advance_scheduler(update_count).settings)["scheduler"]
-        return list_counter_offsets(scheduler, values["scheduler"], self._settings["scheduler"], recomputed)
+        if has_pytorch_counter(values, scheduler) and has_other_hyperparameters(
+            scheduler, stored, recomputed
+        ):
+            return []
+        return list_counter_offsets(stored, self._settings["scheduler"], recomputed)
+
+    def _has_irreproducible_scheduler(
+        self, differences: Differences, values: dict[str, Any], update_count: int
+    ) -> bool:
+        """Return whether `update_count` steps miss a legacy image's values, although no setting differs."""
+        if not self._has_legacy_scheduler(values):
+            return False
+        scheduler, stored = self._optimizer.scheduler, values["scheduler"]
+        advanced = self._schedule.advance_scheduler(update_count)
+        recomputed = decode_values(advanced.settings)
+        if (
+            differences.is_upgrade
+            and advanced.is_deterministic
+            and not has_pytorch_counter(values, scheduler)
+        ):
+            pairs = zip(values["groups"], recomputed["groups"], strict=False)
+            keys = {key for pair in pairs for key in find_changed_keys(*pair)} - differences.unscheduled_keys
+            return bool(keys or find_changed_keys(stored, recomputed["scheduler"]))
+        return not has_other_hyperparameters(scheduler, stored, recomputed["scheduler"]) and bool(
+            list_counter_offsets(stored, self._settings["scheduler"], recomputed["scheduler"])
+        )
 
     def _is_schedule_unchanged(self, values: dict[str, Any], old_settings: dict[str, Any]) -> bool:
         """Recomputing the schedule of a job that has run for months takes seconds."""

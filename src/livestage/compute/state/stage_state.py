@@ -34,7 +34,6 @@ from livestage.compute.state.conversion import (
 from livestage.compute.state.groups import find_unscheduled_keys
 from livestage.compute.state.images import MAX_POOLED_IMAGE_COUNT, ImageBuffer, ImagePool
 from livestage.compute.state.initial_weights import read_weights
-from livestage.compute.state.legacy_images import estimate_update_count
 from livestage.compute.state.module_state import ModuleState
 from livestage.compute.state.object_graph import GROUPS_ROOT, SCHEDULER_ROOT, ObjectGraph, get_user_package
 from livestage.compute.state.optimizer import StageOptimizer
@@ -43,6 +42,7 @@ from livestage.compute.state.reconfiguration import Reconfiguration
 from livestage.compute.state.revision_merge import (
     BASELINE_KEY,
     UNSCHEDULED_KEY,
+    UPDATE_COUNT_KEY,
     RevisionContext,
     RevisionMerge,
 )
@@ -68,8 +68,6 @@ ATTRIBUTES_KEY = "attributes"
 """In an image's values, if any attribute has changed."""
 _REVISION_KEY = "revision"
 """In an image's values: the revision of its last update, unless that is 0."""
-UPDATE_COUNT_KEY = "updates"
-"""In an image's values, with `compute_version`: the optimizer's steps, with those of a predecessor job."""
 
 
 class StageState:
@@ -231,7 +229,7 @@ class StageState:
         entries, values = trailer.layout.entries, decode_values(trailer.values)
         is_own_revision = values.get(_REVISION_KEY, 0) == self._revision_number
         if self._config.has_compute_fixes and not (is_own_revision and BASELINE_KEY in values):
-            self._continue_image(image, is_successor=False, assumed_update_count=0)
+            self._continue_image(image, is_successor=False, step=None)
             return
         stored = tuple(entry for entry in entries if entry.kind not in self._list_variable_kinds())
         if stored != self._fixed_entries:
@@ -260,7 +258,7 @@ class StageState:
     def _list_variable_kinds(self) -> list[TensorKind]:
         return [TensorKind.ATTRIBUTE, *([] if self.has_fixed_layout else [TensorKind.OPTIMIZER])]
 
-    def _continue_image(self, image: StateImage, is_successor: bool, assumed_update_count: int) -> None:
+    def _continue_image(self, image: StateImage, is_successor: bool, step: int | None) -> None:
         """Load the image of another revision or job. It stays the current version until the next update."""
         trailer = read_trailer(image.data)
         values, stored = decode_values(trailer.values), trailer.layout.entries
@@ -279,8 +277,6 @@ class StageState:
         differences = self.merge.find_differences(
             source, values, _read_attributes(source, values), revision_number
         )
-        count = values.get(UPDATE_COUNT_KEY, None if self.optimizer.optimizer is not None else 0)
-        count = estimate_update_count(values, differences.old_settings, source) if count is None else count
         buffer = convert_image(source, entries, differences.buffers)
         self._layout = buffer.layout
         self.module_state.bind_parameters(buffer)
@@ -294,12 +290,10 @@ class StageState:
         )
         if not self.has_fixed_layout:
             self._bind_optimizer_tensors(buffer)
-        self._update_count = self.merge.correct_update_count(
-            values, assumed_update_count if count is None else count
-        )
+        self._update_count, is_assumed = self.merge.find_update_count(differences, values, source, step)
         self._unscheduled_keys = self.merge.apply_differences(differences, values, self._update_count)
         self._set_version(buffer, image, self.attributes.capture())
-        self._has_assumed_update_count = count is None
+        self._has_assumed_update_count = is_assumed
 
     def _add_optimizer_values(self, values: dict[str, Any]) -> None:
         """A frozen stage that had no optimizer starts one, at the position of the job's step."""
@@ -312,7 +306,7 @@ class StageState:
 
     def initialize_successor(self, image: StateImage, step: int) -> None:
         """Make version 0 from a full-state export of `step`, in a job with `compute_version`."""
-        self._continue_image(image, is_successor=True, assumed_update_count=step)
+        self._continue_image(image, is_successor=True, step=step)
         tensors = {entry: self._buffer.get_tensor(entry) for entry in self._fixed_entries}
         target = self._write_tensors(tensors, self.optimizer.get_tensors(), self._stored_attributes)
         self.load(target.publish({}))
@@ -320,7 +314,7 @@ class StageState:
     def assume_update_count(self, step: int) -> None:
         """Called before `step`. If a legacy image has no count, every earlier step counts as an update."""
         if self._has_assumed_update_count:
-            self._continue_image(self.image, is_successor=False, assumed_update_count=step - 1)
+            self._continue_image(self.image, is_successor=False, step=step - 1)
 
     def reconfigure_values(self, stored: dict[str, Any]) -> dict[str, Any]:
         """Without `compute_version`: return another revision's or job's values with this one's settings."""
