@@ -21,7 +21,6 @@ from livestage.protocol.records import LossMode, StepPlan, StepSpec
 from livestage.protocol.replication import BatchStored
 from livestage.protocol.revisions import create_revision
 from livestage.testbed.cluster import LocalCluster
-from livestage.testbed.processes import ClusterError
 from tests.commands import ROOT, run_command
 from tests.known_bugs.triggers import parametrize_trigger
 from tests.operations.helpers import commit_batches, create_batch, create_job
@@ -64,7 +63,7 @@ def test_batch_of_the_old_schema_never_runs_with_the_new_one(has_trigger):
         assert history.head < batch_step or history.commits[batch_step].spec.full_plan.revision is None
 
 
-@parametrize_trigger("after a failed replay, the executor still uses the superseded revision", ModelError)
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_returning_worker_builds_its_stage_without_the_earlier_code(monkeypatch, has_trigger):
     """The calls are those of a worker that replays its disk, and then copies the state from a holder."""
     monkeypatch.setenv("PYTHONPATH", str(ROOT), prepend=":")
@@ -80,15 +79,12 @@ def test_returning_worker_builds_its_stage_without_the_earlier_code(monkeypatch,
         contextlib.closing(RevisedExecutor(installations, 0)) as executor,
     ):
         executor.initialize()
-        with contextlib.suppress(LivestageError):
+        with pytest.raises(ModelError) if has_trigger else contextlib.suppress(LivestageError):
             executor.begin_step(StepSpec(1, b"", 4, StepPlan(2, LossMode.WHOLE_BATCH)), create_batch(1))
         executor.prepare()
 
 
 @pytest.mark.cluster
-@pytest.mark.xfail(
-    strict=True, raises=ClusterError, reason="a worker exits without its last revision's python"
-)
 def test_returning_worker_starts_without_the_earlier_python(tmp_path):
     (python := tmp_path / "python").write_text(f'#!/bin/sh\nexec {shlex.quote(sys.executable)} "$@"\n')
     python.chmod(0o755)
@@ -110,9 +106,6 @@ def test_returning_worker_starts_without_the_earlier_python(tmp_path):
 
 
 @pytest.mark.cluster
-@pytest.mark.xfail(
-    strict=True, raises=TimeoutError, reason="an oversized activation is dropped without a halt"
-)
 def test_batch_with_an_oversized_activation_is_refused_or_can_be_skipped(tmp_path, monkeypatch):
     """The nodes' limit is 1 MiB instead of 1 GiB, and each microbatch has an activation of 2 MiB."""
     (tmp_path / "small_frames.py").write_text(SMALL_FRAME_MODEL_SOURCE.format(test_pid=os.getpid()))

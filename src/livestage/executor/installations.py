@@ -1,5 +1,7 @@
 """A template for each revision that a worker needs, and an executor that follows its steps' revisions."""
 
+import contextlib
+import functools
 import threading
 from collections.abc import Callable
 
@@ -35,12 +37,10 @@ class TemplateInstallations:
         self._saved_revision = revision
         self._proposal: Proposal | None = None
         self._lock = threading.Lock()
-        # A local cluster's worker has inherited the initial model's imports.
-        self._templates = {
-            revision: ExecutorTemplate(
-                apply_revision(manifest, revision), core_count, should_fork=revision is None
-            )
-        }
+        self._templates: dict[Revision | None, ExecutorTemplate] = {}
+        with contextlib.suppress(TemplateRefusalError):  # `find_refusal` reports it.
+            # A local cluster's worker has inherited the initial model's imports.
+            self._start_template(revision, should_fork=revision is None)
         self._standbys: dict[tuple[Revision | None, int], ExecutorProcess] = {}
         """By revision and stage, the newest last."""
 
@@ -62,7 +62,11 @@ class TemplateInstallations:
         if revision is not None and revision == self.current != self._saved_revision:
             self._saved_revision = revision
             self._save_revision(revision)
-        return self._get_template(revision).wait_for_refusal() or self._fixed_refusal
+        try:
+            template = self._get_template(revision)
+        except TemplateRefusalError as error:  # A later revision may name another `python`.
+            return str(error)
+        return template.wait_for_refusal() or self._fixed_refusal
 
     def start_standby(self, revision: Revision, stage: int) -> None:
         process = ExecutorProcess(self._get_template(revision), stage)
@@ -111,12 +115,15 @@ class TemplateInstallations:
             if not (revision == self.current or is_proposed or self._is_superseded(revision)):
                 raise ExecutorExitError(f"revision {get_revision_number(revision)} was withdrawn")
             if revision not in self._templates:
-                try:
-                    manifest = apply_revision(self._manifest, revision)
-                    self._templates[revision] = ExecutorTemplate(manifest, self._core_count)
-                except LivestageError as error:
-                    raise TemplateRefusalError(str(error)) from error
+                self._start_template(revision)
             return self._templates[revision]
+
+    def _start_template(self, revision: Revision | None, should_fork: bool = False) -> None:
+        try:
+            manifest = apply_revision(self._manifest, revision)
+            self._templates[revision] = ExecutorTemplate(manifest, self._core_count, should_fork=should_fork)
+        except LivestageError as error:
+            raise TemplateRefusalError(str(error)) from error
 
 
 class RevisedExecutor(ProcessExecutor):
@@ -127,15 +134,25 @@ class RevisedExecutor(ProcessExecutor):
         self._installations = installations
         self._revision = installations.current
 
+    def prepare(self) -> None:
+        self._run_with_fallback(super().prepare)
+
     def load(self, image: StateImage) -> None:
+        self._run_with_fallback(functools.partial(super().load, image))
+
+    def _run_with_fallback(self, call: Callable[[], None]) -> None:
+        """Only a step needs the code of a superseded revision, which may have been removed."""
         if self._process is None or self._process.has_exited():
             self._revision = self._installations.current
         try:
-            super().load(image)
+            call()
         except ModelError:
             if self._revision == self._installations.current:
                 raise
-            self._switch_process(self._installations.current, image)
+            self._revision = self._installations.current
+            self.interrupt()
+            self._get_process(should_restart=True)
+            call()
 
     def begin_step(self, spec: StepSpec, batch: Buffer) -> None:
         if spec.full_plan.revision != self._revision:

@@ -23,13 +23,14 @@ from livestage.executor.channel import Channel, ChannelClosedError, Envelope
 from livestage.executor.lifetime import STACK_DUMP_SIGNAL, ignore_drain_signals
 from livestage.executor.messages import PRESERVED_ERRORS, Failure, ImageReference, Reply, Request
 from livestage.protocol.digests import Buffer
-from livestage.protocol.errors import InvariantError
+from livestage.protocol.errors import InvalidInputError, InvariantError
 from livestage.protocol.executors import TemplateRefusalError
 from livestage.protocol.job import JobManifest
 from livestage.protocol.releases import is_of_first_release
 from livestage.protocol.state import StateDescriptor, StateImage
 from livestage.storage.memory import retain_freed_memory
 from livestage.storage.shared_memory import SharedMemory
+from livestage.transport import frames
 
 _MAX_OOM_SCORE_ADJUSTMENT = 1000
 
@@ -97,7 +98,13 @@ class _StageServer:
             self._images.pop(image_id, None)
         self._pool.external_image_count = request.external_image_count
         try:
-            return self._call_method(request, envelope)
+            reply, payload, descriptors = self._call_method(request, envelope)
+            if len(payload) > frames.MAX_PAYLOAD_BYTES:  # No peer could receive it, so the step must fail.
+                raise InvalidInputError(
+                    f"the output of {request.method} has {len(payload)} bytes, but a stage sends at most "
+                    f"{frames.MAX_PAYLOAD_BYTES} at once; use fewer rows, or raise microbatch_count"
+                )
+            return reply, payload, descriptors
         except BaseException as error:  # Model code can call `sys.exit`.
             names = (name for name, error_type in PRESERVED_ERRORS.items() if isinstance(error, error_type))
             text = traceback.format_exc().encode(errors="backslashreplace").decode()
