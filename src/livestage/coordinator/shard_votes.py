@@ -6,7 +6,6 @@ See journal/shard-quorums.md.
 
 import functools
 import itertools
-from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from typing import Generic, NamedTuple, TypeVar
 
@@ -16,7 +15,7 @@ from livestage.coordinator import votes
 from livestage.coordinator.votes import Quorum, StageVotes
 from livestage.protocol.digests import combine_digests
 from livestage.protocol.messages import Vote
-from livestage.protocol.quorum import QUORUM_SIZE
+from livestage.protocol.quorum import QUORUM_SIZE, SEPARATE_HOSTS, Hosts, get_servers
 from livestage.protocol.records import StepPlan
 from livestage.protocol.shards import ShardResult, SumResult, join_output_digests
 
@@ -38,37 +37,46 @@ def is_sum_contradicted(result: SumResult, other: SumResult) -> bool:
 class _Computations(Generic[Result]):
     """The results for one shard or one sum, each with the workers that computed it."""
 
-    def __init__(self, is_contradicted: Callable[[Result, Result], bool]) -> None:
+    def __init__(self, is_contradicted: Callable[[Result, Result], bool], hosts: Hosts) -> None:
         self.workers: dict[Result, set[str]] = {}
         self._is_contradicted: Callable[[Result, Result], bool] = is_contradicted
+        self._hosts = hosts
+
+    def count_servers(self, result: Result) -> int:
+        """Workers of one server share its defects, so they do not confirm each other."""
+        return len(get_servers(self.workers[result], self._hosts))
 
     def list_agreed_results(self, computation_count: int) -> list[Result]:
         """Even where one computation is enough, it is not if another contradicts it."""
         agreed = [
             result
-            for result, names in self.workers.items()
-            if len(names) >= computation_count and (len(names) > 1 or not self._list_conflicts(result))
+            for result in self.workers
+            if (count := self.count_servers(result)) >= computation_count
+            and (count > 1 or not self._list_conflicts(result))
         ]
-        return sorted(agreed, key=lambda result: -len(self.workers[result]))
+        return sorted(agreed, key=lambda result: -self.count_servers(result))
 
     def has_tie(self) -> bool:
         return any(map(self._list_conflicts, self.workers))
 
     def iterate_outvoted_workers(self) -> Iterator[str]:
-        """Yield the workers whose output two others contradict, and none confirms, for equal inputs."""
+        """Yield the workers whose output two servers contradict, and no other confirms, for equal inputs."""
         for result, names in self.workers.items():
-            pairs = itertools.combinations(self._list_conflicts(result), 2)
-            if len(names) == 1 and not all(itertools.starmap(self._is_contradicted, pairs)):
+            conflicts = self._list_conflicts(result)
+            is_opposed = votes.has_agreeing_servers(conflicts, self._is_contradicted, self._hosts)
+            if is_opposed and self.count_servers(result) == 1:
                 yield from names
 
-    def _list_conflicts(self, result: Result) -> list[Result]:
-        """Return each result that contradicts `result`, once for each of its workers."""
+    def _list_conflicts(self, result: Result) -> list[tuple[str, Result]]:
+        """Return each worker that contradicts `result`, with its own result."""
         others = self.workers.items()
-        return [other for other, names in others if self._is_contradicted(result, other) for _ in names]
+        return [
+            (name, other) for other, names in others if self._is_contradicted(result, other) for name in names
+        ]
 
 
 class ConfirmedResults(NamedTuple):
-    """The results behind one stage's commit that two workers computed, by shard and by slice."""
+    """The results behind one stage's commit that two servers computed, by shard and by slice."""
 
     shards: dict[int, ShardResult]
     sums: dict[int, SumResult]
@@ -89,12 +97,18 @@ class StageTally:
     """One stage's counted votes, grouped by what they attest."""
 
     def __init__(
-        self, stage_votes: StageVotes, parent_digest: bytes, plan: StepPlan, computation_count: int
+        self,
+        stage_votes: StageVotes,
+        parent_digest: bytes,
+        plan: StepPlan,
+        computation_count: int,
+        hosts: Hosts = SEPARATE_HOSTS,
     ) -> None:
         self.votes = stage_votes
+        self.hosts = hosts
         self.state_groups = votes.group_votes(stage_votes, parent_digest)
-        self.shards = [_Computations(is_shard_contradicted) for _ in range(plan.shard_count)]
-        self._sums = [_Computations(is_sum_contradicted) for _ in range(plan.slice_count)]
+        self.shards = [_Computations(is_shard_contradicted, hosts) for _ in range(plan.shard_count)]
+        self._sums = [_Computations(is_sum_contradicted, hosts) for _ in range(plan.slice_count)]
         self._parent_digest = parent_digest
         self._plan = plan
         self._computation_count = computation_count
@@ -121,7 +135,7 @@ class StageTally:
         is_split = any(len(item.workers) > 1 for items in (self.shards, self._sums) for item in items)
         if is_split or votes.is_split(self.votes, self.state_groups):
             return True
-        if not has_all_computations(self.votes, self._plan, self._computation_count):
+        if not has_all_computations(self.votes, self._plan, self._computation_count, self.hosts):
             return False
         return not self.find_agreements(tuple(next(iter(shard.workers)) for shard in self.shards))
 
@@ -143,8 +157,8 @@ class StageTally:
                 return []
             sums.append(found)
         confirmed_results = ConfirmedResults(
-            {r.shard: r for r in shard_results if len(self.shards[r.shard].workers[r]) > 1},
-            {r.slice_index: r for r in sums if len(self._sums[r.slice_index].workers[r]) > 1},
+            {r.shard: r for r in shard_results if self.shards[r.shard].count_servers(r) > 1},
+            {r.slice_index: r for r in sums if self._sums[r.slice_index].count_servers(r) > 1},
         )
         sums_digest = combine_digests(item.sum_digest for item in sums)
         outputs = join_output_digests((item.forward_output, item.backward_output) for item in shard_results)
@@ -168,23 +182,29 @@ def is_vote_well_formed(vote: Vote, plan: StepPlan) -> bool:
 
 
 def iterate_unconfirmed_groups(
-    stage_votes: StageVotes, plan: StepPlan, computation_count: int
+    stage_votes: StageVotes, plan: StepPlan, computation_count: int, hosts: Hosts = SEPARATE_HOSTS
 ) -> Iterator[int]:
-    """Yield the index of each shard, and then the reducer group of each sum, that too few votes have."""
-    counts = Counter(item.shard for vote in stage_votes.values() for item in vote.shards)
-    yield from (shard for shard in range(plan.shard_count) if counts[shard] < computation_count)
-    counts = Counter(item.slice_index for vote in stage_votes.values() for item in vote.sums)
-    yield from (
-        index % plan.shard_count for index in range(plan.slice_count) if counts[index] < computation_count
-    )
+    """Yield the index of each shard, and then the reducer group of each sum, that too few servers have."""
+    shard_workers: list[list[str]] = [[] for _ in range(plan.shard_count)]
+    sum_workers: list[list[str]] = [[] for _ in range(plan.slice_count)]
+    for name, vote in stage_votes.items():
+        for result in vote.shards:
+            shard_workers[result.shard].append(name)
+        for sum_result in vote.sums:
+            sum_workers[sum_result.slice_index].append(name)
+    for index, names in (*enumerate(shard_workers), *enumerate(sum_workers)):
+        if len(get_servers(names, hosts)) < computation_count:
+            yield index % plan.shard_count
 
 
-def has_all_computations(stage_votes: StageVotes, plan: StepPlan, computation_count: int) -> bool:
+def has_all_computations(
+    stage_votes: StageVotes, plan: StepPlan, computation_count: int, hosts: Hosts = SEPARATE_HOSTS
+) -> bool:
     """Return whether the votes are enough for a commit if they agree."""
     result_count = sum(len(vote.shards) for vote in stage_votes.values())
     if len(stage_votes) < QUORUM_SIZE or result_count < computation_count * plan.shard_count:
         return False
-    return next(iterate_unconfirmed_groups(stage_votes, plan, computation_count), None) is None
+    return next(iterate_unconfirmed_groups(stage_votes, plan, computation_count, hosts), None) is None
 
 
 def are_streams_consistent(upstream: ShardResult, downstream: ShardResult) -> bool:

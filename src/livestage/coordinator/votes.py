@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import NamedTuple, TypeVar
 
 from livestage.protocol.messages import Vote
-from livestage.protocol.quorum import QUORUM_SIZE
+from livestage.protocol.quorum import QUORUM_SIZE, SEPARATE_HOSTS, Hosts, get_servers
 from livestage.protocol.records import Reduction, StageResult
 
 T = TypeVar("T")
@@ -99,8 +99,20 @@ def is_vote_faulty(vote: Vote, parent_digest: bytes, result: StageResult, reduct
     return vote.reduction.encode() == reduction.encode() and vote.result.state_digest != result.state_digest
 
 
-def find_outvoted_workers(votes: StageVotes, parent_digest: bytes) -> list[str]:
-    """Return the workers whose output two others contradict, and none confirms, for equal inputs."""
+def has_agreeing_servers(
+    results: Iterable[tuple[str, T]], is_contradicted: Callable[[T, T], bool], hosts: Hosts
+) -> bool:
+    """Return whether two of the workers' `results` are of different servers, and do not contradict."""
+    return any(
+        len(get_servers((name, other_name), hosts)) > 1 and not is_contradicted(result, other)
+        for (name, result), (other_name, other) in itertools.combinations(results, 2)
+    )
+
+
+def find_outvoted_workers(
+    votes: StageVotes, parent_digest: bytes, hosts: Hosts = SEPARATE_HOSTS
+) -> list[str]:
+    """Return the workers whose output two servers contradict, and no other confirms, for equal inputs."""
 
     def is_contradicted(vote: Vote, other: Vote) -> bool:
         return is_vote_faulty(vote, parent_digest, other.result, other.reduction)
@@ -108,9 +120,9 @@ def find_outvoted_workers(votes: StageVotes, parent_digest: bytes) -> list[str]:
     valid = {name: vote for name, vote in votes.items() if vote.parent_digest == parent_digest}
     outvoted = []
     for name, vote in valid.items():
-        conflicts = [other for other in valid.values() if is_contradicted(vote, other)]
-        is_alone = sum(other.result == vote.result for other in valid.values()) == 1
-        if is_alone and not all(itertools.starmap(is_contradicted, itertools.combinations(conflicts, 2))):
+        conflicts = [item for item in valid.items() if is_contradicted(vote, item[1])]
+        servers = get_servers((other for other in valid if valid[other].result == vote.result), hosts)
+        if len(servers) == 1 and has_agreeing_servers(conflicts, is_contradicted, hosts):
             outvoted.append(name)
     return outvoted
 

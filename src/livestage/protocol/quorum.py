@@ -1,10 +1,19 @@
 """The number of servers on which every promise rests, and which workers share a server."""
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
+from types import MappingProxyType
 
 QUORUM_SIZE = 2
 """A step commits once holders on this many servers have stored the same result of each stage."""
+
+Hosts = Mapping[str, str]
+"""The server of each worker. One that it lacks is a server by itself."""
+SEPARATE_HOSTS: Hosts = MappingProxyType({})
+
+
+def get_servers(names: Iterable[str], hosts: Hosts) -> set[str]:
+    return {hosts.get(name, name) for name in names}
 
 
 def get_host(address: str) -> str:

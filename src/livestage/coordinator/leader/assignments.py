@@ -9,14 +9,14 @@ from dataclasses import dataclass, field
 
 from livestage.coordinator.context import Context
 from livestage.coordinator.leader.committer import Committer
-from livestage.coordinator.leader.fleet import Fleet, StageWorkers, WorkerState
+from livestage.coordinator.leader.fleet import Fleet, StageWorkers, WorkerState, count_hosts
 from livestage.coordinator.leader.health import Health, has_reported_fault
 from livestage.coordinator.leader.step_clock import StepClock
 from livestage.coordinator.members import DrainKind
 from livestage.coordinator.placement import shard_layout
 from livestage.coordinator.schema import StoredState
 from livestage.protocol.messages import NO_VERSION, Role, Vote
-from livestage.protocol.quorum import QUORUM_SIZE
+from livestage.protocol.quorum import QUORUM_SIZE, Hosts, get_servers
 from livestage.protocol.records import CommitRecord
 from livestage.protocol.shards import StageAssignment, StepAssignment
 from livestage.protocol.timeouts import OVERDUE_STEP_FACTOR, TIMEOUTS, compute_backoff
@@ -52,7 +52,7 @@ class Assignments:
         self._health = health
         self._layouts: dict[int, list[StageAssignment]] = {}
         """By stage, the assignments of the even and the odd steps that have not started."""
-        self._layout_holders: dict[int, tuple[list[str], list[str]]] = {}
+        self._layout_holders: dict[int, tuple[list[str], list[str], Hosts]] = {}
         self._steps: dict[int, list[_StageWork]] = {}
         self._departure_times: dict[str, float] = {}
         """When placement last asked for each departing holder."""
@@ -181,11 +181,12 @@ class Assignments:
         indexes = {w.member.name: w.member.replica_index for w in _prefer_holders(staying, timely)}
         slots = shard_layout.fill_slots(indexes, job.leading_holder_count, job.data_parallel_size)
         trailing = [worker.member.name for worker in staying if worker.member.name not in indexes]
-        if (slots, trailing) != self._layout_holders.get(index):
-            self._layout_holders[index] = (slots, trailing)
+        hosts = self._fleet.stages[index].get_hosts()
+        if (slots, trailing, hosts) != self._layout_holders.get(index):
+            self._layout_holders[index] = (slots, trailing, hosts)
             self._layouts[index] = [
                 shard_layout.create_assignment(
-                    slots, trailing, job.data_parallel_size, job.computations_per_shard, step
+                    slots, trailing, job.data_parallel_size, job.computations_per_shard, step, hosts
                 )
                 for step in range(2)
             ]
@@ -208,18 +209,17 @@ class Assignments:
         connected = [w for w in holders if w.member.name not in work.cut_off_holders]
         names = [worker.member.name for worker in _prefer_holders(holders, connected)]
         # A fault in an earlier step must not keep a holder from work that this step lacks holders for.
-        if len(preferred := [name for name in names if not self.is_avoided(name)]) >= max(
-            QUORUM_SIZE, *counts
-        ):
+        preferred, hosts = [name for name in names if not self.is_avoided(name)], stage.get_hosts()
+        if len(get_servers(preferred, hosts)) >= max(QUORUM_SIZE, *counts):
             names = preferred
         retained = {w.member.name for w in stage.holders if not w.is_responsive or w in holders}
         planned = work.planned
         is_usual = max(counts) == job.computations_per_shard and not work.is_overdue
-        if is_usual and _is_complete(planned, set(names), max(counts)):
+        if is_usual and _is_complete(planned, set(names), max(counts), hosts):
             work.current = planned
         else:
             current = shard_layout.retain_holders(work.current, retained)
-            work.current = shard_layout.repair_assignment(current, names, counts)
+            work.current = shard_layout.repair_assignment(current, names, counts, hosts)
             if is_next_step and self._overdue_count:
                 work.current = shard_layout.promote_checkers(work.current)
 
@@ -233,9 +233,13 @@ class Assignments:
 
 def _prefer_holders(holders: list[WorkerState], preferred: list[WorkerState]) -> list[WorkerState]:
     """Return `preferred` if they can commit a step alone."""
-    return preferred if len(preferred) >= QUORUM_SIZE else holders
+    return preferred if count_hosts(preferred) >= QUORUM_SIZE else holders
 
 
-def _is_complete(assignment: StageAssignment, holders: set[str], computation_count: int) -> bool:
+def _is_complete(
+    assignment: StageAssignment, holders: set[str], computation_count: int, hosts: Hosts
+) -> bool:
     groups = assignment.list_shard_holders()
-    return all(len(names) >= computation_count and holders.issuperset(names) for names in groups)
+    return all(map(holders.issuperset, groups)) and all(
+        len(get_servers(names, hosts)) >= computation_count for names in (*groups, *assignment.reducers)
+    )

@@ -18,7 +18,7 @@ from livestage.coordinator.log.access import LogAccess
 from livestage.coordinator.schema import StoredState
 from livestage.protocol.errors import check_invariant
 from livestage.protocol.messages import Vote
-from livestage.protocol.quorum import QUORUM_SIZE
+from livestage.protocol.quorum import QUORUM_SIZE, Hosts
 from livestage.protocol.records import CommitRecord, Rollback, StepPlan
 from livestage.protocol.text import format_stages
 from livestage.protocol.timeouts import TIMEOUTS, compute_backoff
@@ -76,12 +76,15 @@ class _VoteSet:
         ):
             self.quorum_waits_s[stage] = now - first_time
 
-    def get_tallies(self, counted: StepVotes, parent_digests: list[bytes]) -> list[shard_votes.StageTally]:
-        """A stage's tally is reused until its counted votes change."""
+    def get_tallies(
+        self, counted: StepVotes, parent_digests: list[bytes], hosts: list[Hosts]
+    ) -> list[shard_votes.StageTally]:
+        """A stage's tally is reused until its counted votes or their servers change."""
         for stage, stage_votes in enumerate(counted):
-            if stage not in self._tallies or self._tallies[stage].votes != stage_votes:
+            tally = self._tallies.get(stage)
+            if tally is None or (tally.votes, tally.hosts) != (stage_votes, hosts[stage]):
                 self._tallies[stage] = shard_votes.StageTally(
-                    stage_votes, parent_digests[stage], self.plan, self._computation_count
+                    stage_votes, parent_digests[stage], self.plan, self._computation_count, hosts[stage]
                 )
         return list(self._tallies.values())
 
@@ -125,9 +128,8 @@ class Committer:
         if plan.shard_count == 1:
             return set()
         computation_count = self._context.job.computations_per_shard
-        return set(
-            shard_votes.iterate_unconfirmed_groups(self._get_stage_votes(stage), plan, computation_count)
-        )
+        stage_votes, hosts = self._get_stage_votes(stage), self._fleet.stages[stage].get_hosts()
+        return set(shard_votes.iterate_unconfirmed_groups(stage_votes, plan, computation_count, hosts))
 
     def has_enough_votes(self) -> bool:
         vote_set = self._vote_sets.get((self._state.head + 1, self._state.generation))
@@ -163,7 +165,8 @@ class Committer:
             return []
         counted, parent_digests = self.get_counted_votes(), self._get_parent_digests()
         vote_set = self._vote_sets[state.head + 1, state.generation]
-        if tallies := vote_set.get_tallies(counted, parent_digests) if vote_set.is_sharded else []:
+        hosts = self._list_hosts()
+        if tallies := vote_set.get_tallies(counted, parent_digests, hosts) if vote_set.is_sharded else []:
             stages = shard_votes.find_disagreeing_stages(tallies)
         else:
             stages = votes.find_disagreeing_stages(counted, parent_digests)
@@ -197,7 +200,7 @@ class Committer:
         return [
             VoteCheck(name, state.head + 1, is_faulty=True)
             for stage in self.tied_stages
-            for name in votes.find_outvoted_workers(counted[stage], parent_digests[stage])
+            for name in votes.find_outvoted_workers(counted[stage], parent_digests[stage], hosts[stage])
             + (tallies[stage].find_outvoted_workers() if tallies else [])
         ]
 
@@ -292,13 +295,17 @@ class Committer:
         vote_set = self._vote_sets[self._state.head + 1, self._state.generation]
         parent_digests, agreements = self._get_parent_digests(), []
         if vote_set.is_sharded:
-            agreements = shard_votes.find_commit(vote_set.get_tallies(counted, parent_digests)) or []
+            tallies = vote_set.get_tallies(counted, parent_digests, self._list_hosts())
+            agreements = shard_votes.find_commit(tallies) or []
             quorums = [item.quorum for item in agreements]
         else:
             quorums = votes.find_commit(counted, parent_digests) or []
         if not quorums or not all(self._fleet.is_quorum(quorum.voters) for quorum in quorums):
             return None
         return quorums, [item.confirmed_results for item in agreements]
+
+    def _list_hosts(self) -> list[Hosts]:
+        return [stage.get_hosts() for stage in self._fleet.stages]
 
     def _get_parent_digests(self) -> list[bytes]:
         if self._state.head == 0:

@@ -17,7 +17,7 @@ from livestage.protocol.errors import check_invariant
 from livestage.protocol.heartbeats import IDLE_HEARTBEAT_INTERVAL_S, compute_heartbeat_interval
 from livestage.protocol.messages import NO_VERSION, Heartbeat, Role, Vote
 from livestage.protocol.nodes import MAX_ZONE_LENGTH
-from livestage.protocol.quorum import QUORUM_SIZE, get_host, has_hosts_for_quorums
+from livestage.protocol.quorum import QUORUM_SIZE, Hosts, get_host, has_hosts_for_quorums
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.storage import log_format
 
@@ -101,6 +101,9 @@ class StageWorkers:
 
     def get_live_holders(self) -> list[WorkerState]:
         return [worker for worker in self.holders if worker.is_live]
+
+    def get_hosts(self) -> Hosts:
+        return {worker.member.name: worker.host for worker in self.holders}
 
     def is_short_of_holders(self) -> bool:
         return count_hosts(self.get_live_holders()) < QUORUM_SIZE

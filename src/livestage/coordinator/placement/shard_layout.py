@@ -4,8 +4,10 @@ With K shards, *slot* i is position i // K among the sources of shard i % K. Com
 `computations_per_shard` x K slots, the *leading* ones.
 """
 
+import itertools
 from collections.abc import Collection, Mapping, Sequence
 
+from livestage.protocol.quorum import SEPARATE_HOSTS, Hosts, get_servers
 from livestage.protocol.shards import StageAssignment, WorkerGroups
 
 
@@ -31,9 +33,16 @@ def fill_slots(replica_indexes: Mapping[str, int], leading_count: int, shard_cou
 
 
 def create_assignment(
-    slots: Sequence[str], trailing_holders: Sequence[str], shard_count: int, computation_count: int, step: int
+    slots: Sequence[str],
+    trailing_holders: Sequence[str],
+    shard_count: int,
+    computation_count: int,
+    step: int,
+    hosts: Hosts = SEPARATE_HOSTS,
 ) -> StageAssignment:
     """Each of `trailing_holders` checks a shard for which nobody waits, so its speed is still measured."""
+    if computation_count > 1:
+        slots = _separate_servers(slots, shard_count, hosts)
     holder_count, leading_count = len(slots), min(computation_count, len(slots)) * shard_count
     sources = [list(slots[shard::shard_count]) for shard in range(shard_count)]
     checkers: list[list[str]] = [[] for _ in range(shard_count)]
@@ -48,7 +57,25 @@ def create_assignment(
     reducers = [(first + second)[:computation_count] for first, second in zip(sources, checkers, strict=True)]
     for index, name in enumerate(trailing_holders):
         checkers[-1 - index % shard_count].append(name)
-    return _freeze_assignment(sources, checkers, reducers)
+    assignment = _freeze_assignment(sources, checkers, reducers)
+    return _complete_assignment(assignment, slots, [computation_count] * shard_count, hosts)
+
+
+def _separate_servers(slots: Sequence[str], shard_count: int, hosts: Hosts) -> list[str]:
+    """Exchange holders behind the first replica, so that a shard's first two sources are on two servers."""
+    names = list(slots)
+
+    def is_separate(name: str, slot: int) -> bool:
+        return slot >= 2 * shard_count or len(get_servers((name, names[slot - shard_count]), hosts)) > 1
+
+    for slot, other in itertools.permutations(range(shard_count, len(names)), 2):
+        if (
+            not is_separate(names[slot], slot)
+            and is_separate(names[other], slot)
+            and is_separate(names[slot], other)
+        ):
+            names[slot], names[other] = names[other], names[slot]
+    return names
 
 
 def _freeze_assignment(*fields: list[list[str]]) -> StageAssignment:
@@ -56,9 +83,12 @@ def _freeze_assignment(*fields: list[list[str]]) -> StageAssignment:
 
 
 def _complete_assignment(
-    assignment: StageAssignment, holders: Sequence[str], required_counts: Sequence[int]
+    assignment: StageAssignment, holders: Sequence[str], required_counts: Sequence[int], hosts: Hosts
 ) -> StageAssignment:
-    """Add work until `required_counts[j]` of `holders` compute shard j and the sums of reducer group j."""
+    """Add work until `required_counts[j]` of `holders` compute shard j and the sums of reducer group j.
+
+    They are on as many servers, as far as `holders` allow.
+    """
     sources, checkers, reducers = (
         [list(names) for names in groups]
         for groups in (assignment.sources, assignment.checkers, assignment.reducers)
@@ -68,31 +98,39 @@ def _complete_assignment(
     def get_load(name: str) -> tuple[int, int]:
         return sum(name in names for names in sources + checkers), sum(name in names for names in reducers)
 
-    def choose_holder(excluded: Collection[str]) -> str:
-        return min((name for name in holders if name not in excluded), key=get_load)
+    def list_additions(group: Collection[str], candidates: Sequence[str], count: int) -> list[str]:
+        """Return the `candidates` that add a server, or else a holder, of which `group` has too few."""
+        members = available.intersection(group)
+        servers = get_servers(members, hosts)
+        if len(servers) >= count:
+            return []
+        remote = [name for name in candidates if not get_servers([name], hosts) <= servers]
+        return remote or [name for name in candidates if name not in members and len(members) < count]
 
     for shard_sources, shard_checkers in zip(sources, checkers, strict=True):
         if holders and available.isdisjoint(shard_sources):
-            name = next((name for name in shard_checkers if name in available), None) or choose_holder(())
+            name = next((name for name in shard_checkers if name in available), None) or min(
+                holders, key=get_load
+            )
             shard_checkers[:] = [other for other in shard_checkers if other != name]
             shard_sources.append(name)
     for shard, required_count in enumerate(required_counts):
-        count = min(required_count, len(holders))
-        while len(available.intersection(sources[shard] + checkers[shard])) < count:
-            checkers[shard].append(choose_holder(sources[shard] + checkers[shard]))
-        missing_count = count - len(available.intersection(reducers[shard]))
-        candidates = [
-            n for n in sources[shard] + checkers[shard] if n in available and n not in reducers[shard]
-        ]
-        reducers[shard] += candidates[: max(0, missing_count)]
+        while additions := list_additions(sources[shard] + checkers[shard], holders, required_count):
+            checkers[shard].append(min(additions, key=get_load))
+        candidates = [name for name in sources[shard] + checkers[shard] if name in available]
+        while additions := list_additions(reducers[shard], candidates, required_count):
+            reducers[shard].append(additions[0])
     return _freeze_assignment(sources, checkers, reducers)
 
 
 def repair_assignment(
-    assignment: StageAssignment, holders: Sequence[str], required_counts: Sequence[int]
+    assignment: StageAssignment,
+    holders: Sequence[str],
+    required_counts: Sequence[int],
+    hosts: Hosts = SEPARATE_HOSTS,
 ) -> StageAssignment:
     """Like `_complete_assignment`, but a source that its shard does not need starts its new shard at once."""
-    repaired = _complete_assignment(assignment, holders, required_counts)
+    repaired = _complete_assignment(assignment, holders, required_counts, hosts)
     sources = list(repaired.sources)
     for shard, names in enumerate(assignment.sources):
         for name in reversed(names[required_counts[shard] :]):
