@@ -9,7 +9,7 @@ from typer.testing import CliRunner
 
 from livestage.cli import feed
 from livestage.client.errors import UnavailableError
-from livestage.compute.sources import MODEL_CODE_PROBE, compute_code_digest
+from livestage.compute.sources import MODEL_CODE_PROBE, compute_code_digest, describe_library
 from livestage.protocol.errors import InvalidInputError
 from tests.feed.receivers import HEADER, JOB, FakeCluster, ValueModel, format_rows
 
@@ -117,6 +117,46 @@ def test_feed_with_other_model_code_stops_and_loses_no_row(spool, run_feed):
         assert len(client.batches) == 2
     (spool / "a.csv").unlink()
     client.update_job(job)
+    run_feed(client)
+    assert client.list_values() == list(range(1000, 1016))
+
+
+@pytest.mark.parametrize("change", ["class", "options", "package", "library"])
+def test_update_that_the_process_cannot_follow_rejects_no_row(spool, run_feed, monkeypatch, change):
+    def update_job():
+        model = {"class": f"{__name__}:AbsentModel", "package": f"{__name__}:EditedModel"}.get(change)
+        options = {"absent": 1} if change == "options" else job.options
+        updated = msgspec.structs.replace(job, model=model or job.model, options=options)
+        client.update_job(updated, compute_code_digest(EditedModel) if change == "package" else None)
+        client.get_current_manifest().fingerprint["library numpy"] = "2" if change == "library" else "1"
+
+    class EditedModel(OffsetModel):
+        """Stands for a class whose digest is first computed after the files have changed."""
+
+        source_modules = (__name__, "tests.feed.csv_files")
+
+    monkeypatch.setitem(globals(), "EditedModel", EditedModel)
+    client = FakeClient(job := create_offset_job(0))
+    client.get_current_manifest().fingerprint["library numpy"] = "1"
+    client.actions[2] = update_job
+    with pytest.raises(InvalidInputError, match="revision 1"):
+        run_feed(client)
+    assert len(client.batches) == 2
+    (spool / "a.csv").unlink()
+    client.update_job(job)
+    run_feed(client)
+    assert client.list_values() == list(range(1000, 1016))
+
+
+def test_feed_refuses_to_start_with_another_helper_module(spool, run_feed, tmp_path, monkeypatch):
+    (tmp_path / "feed_helper.py").write_text("SCALE = 1")
+    monkeypatch.syspath_prepend(tmp_path)
+    client = FakeClient(create_offset_job(0))
+    fingerprint = client.get_current_manifest().fingerprint
+    fingerprint["library feed_helper"] = "(files other)"
+    with pytest.raises(InvalidInputError, match="library feed_helper"):
+        run_feed(client)
+    fingerprint["library feed_helper"] = describe_library("feed_helper")
     run_feed(client)
     assert client.list_values() == list(range(1000, 1016))
 

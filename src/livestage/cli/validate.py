@@ -72,7 +72,7 @@ def validate_model(
     def validate_once() -> None:
         nonlocal manifest, batches
         current = client.get_current_manifest()
-        check_model_code(current)
+        check_model_code(current, manifest)
         if (current.config.model, current.config.options) != (manifest.config.model, manifest.config.options):
             manifest, batches = current, build_batches(current.config, open_source(source))
         result = client.validate_model(

@@ -80,6 +80,11 @@ def _find_version(name: str) -> str:
         return ", ".join(map(importlib.metadata.version, distributions))
 
 
+def is_unversioned_library(name: str) -> bool:
+    """Return whether `name` is installed and is the user's own code, such as a file beside the model."""
+    return _find_origin(name) is not None and not _find_version(name)
+
+
 def _list_imports(name: str) -> Iterator[str]:
     for path, _ in _list_files(name):
         with contextlib.suppress(SyntaxError, ValueError):  # Such a file was not imported.

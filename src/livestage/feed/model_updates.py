@@ -1,6 +1,7 @@
 """Keeps the model that builds batches on this host equal to the job's."""
 
-from collections.abc import Callable
+import contextlib
+from collections.abc import Callable, Iterator, Mapping
 
 from livestage.feed.batchers import Batcher
 from livestage.protocol.errors import InvalidInputError
@@ -11,22 +12,49 @@ class ModelCodeError(InvalidInputError):
     """Unlike an error of `build_batch`, it rejects no row."""
 
 
-def check_model_code(manifest: JobManifest) -> None:
+def check_model_code(manifest: JobManifest, earlier: JobManifest | None = None) -> None:
     """Raise `ModelCodeError` unless this process has the model code of `manifest`.
 
+    `earlier` is the manifest whose code it has already imported. The files no longer show what that was.
     A built-in model is exempt, since its code changes with each release and hosts are upgraded one by one.
     """
     if (model := manifest.config.model).startswith("livestage."):
         return
     # These import PyTorch, which the built-in forecaster's feed avoids.
+    from livestage.compute import sources
+    from livestage.compute.manifest import LIBRARY_PROBE_PREFIX
     from livestage.compute.model import import_model_class
-    from livestage.compute.sources import MODEL_CODE_PROBE, compute_code_digest
 
-    if compute_code_digest(import_model_class(model)) != manifest.fingerprint[MODEL_CODE_PROBE]:
+    expected = manifest.fingerprint
+
+    def compare_probes(actual: Mapping[str, str]) -> None:
+        for probe, value in actual.items():
+            is_code = probe == sources.MODEL_CODE_PROBE or probe.startswith(LIBRARY_PROBE_PREFIX)
+            if is_code and value != expected.get(probe, value):
+                raise ModelCodeError(
+                    f"revision {manifest.revision or 0} has other model code ({probe}) than this process has "
+                    f"for {model!r}, which may build other batches; start this command again, with that code "
+                    "installed"
+                )
+
+    compare_probes({} if earlier is None else earlier.fingerprint)
+    with _blame_model_code(manifest):
+        loaded = {sources.MODEL_CODE_PROBE: sources.compute_code_digest(import_model_class(model))}
+    for probe in expected:
+        name = probe.removeprefix(LIBRARY_PROBE_PREFIX)
+        if name != probe and sources.is_unversioned_library(name):
+            loaded[probe] = sources.describe_library(name)
+    compare_probes(loaded)
+
+
+@contextlib.contextmanager
+def _blame_model_code(manifest: JobManifest) -> Iterator[None]:
+    try:
+        yield
+    except InvalidInputError as error:
         raise ModelCodeError(
-            f"revision {manifest.revision or 0} has other model code than this process has for {model!r}, "
-            "which may build other batches; start this command again, with that code installed"
-        )
+            f"the model of revision {manifest.revision or 0} does not load: {error}"
+        ) from error
 
 
 class ModelTracker:
@@ -49,10 +77,12 @@ class ModelTracker:
         earlier, current = self._manifest, self._get_manifest(timeout_s)
         if (current.revision or 0) <= (earlier.revision or 0):
             return False
-        check_model_code(current)
+        check_model_code(current, earlier)
         self._manifest, job = current, current.config
         if is_changed := (job.model, job.options) != (earlier.config.model, earlier.config.options):
-            if type(updated := self._create_batcher(job)) is not type(self._batcher):
+            with _blame_model_code(current):
+                updated = self._create_batcher(job)
+            if type(updated) is not type(self._batcher):
                 raise ModelCodeError(f"revision {current.revision} has another kind of model, {job.model!r}")
             self._batcher.copy_model(updated)
             self._batcher.notices.report_once(f"the next batches are those of revision {current.revision}")
