@@ -34,6 +34,9 @@ FAST_STEPS = Settings(
     checkpoint_interval_steps=1000,
     steps_per_segment=256,
 )
+KEEPS_OBSOLETE_WRITES = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a slow follower's disk queue keeps every obsolete batch"
+)
 REPEATS_FAILED_READ = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="a coordinator's start repeats a read that fails with EIO"
 )
@@ -99,10 +102,7 @@ def test_new_leader_without_worker_links() -> None:
         assert_commits_resume(simulation, fault_time)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a slow follower's queue keeps every obsolete batch"
-)
-@pytest.mark.parametrize("device", ["disk", "link"])
+@pytest.mark.parametrize("device", [pytest.param("disk", marks=KEEPS_OBSOLETE_WRITES), "link"])
 def test_slow_follower_becomes_necessary(monkeypatch: pytest.MonkeyPatch, device: str) -> None:
     """The follower needs under 1 s for a batch."""
     batch_bytes = 50_000
@@ -121,9 +121,6 @@ def test_slow_follower_becomes_necessary(monkeypatch: pytest.MonkeyPatch, device
         assert_commits_resume(simulation)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="batches that were never accepted count as pending forever"
-)
 def test_queue_after_unaccepted_batches(monkeypatch: pytest.MonkeyPatch) -> None:
     batch_bytes, batch_count = 1000, 8
     monkeypatch.setattr(sequencer, "MAX_PENDING_BYTES", batch_count * batch_bytes)
@@ -146,9 +143,6 @@ def test_queue_after_unaccepted_batches(monkeypatch: pytest.MonkeyPatch) -> None
         assert_commits_resume(simulation)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="without a majority, the leader keeps the body of each retry"
-)
 def test_memory_of_repeated_submissions() -> None:
     with create_simulation() as simulation:
         simulation.warm_up()
@@ -224,7 +218,7 @@ def test_long_log_copy_while_a_coordinator_is_down() -> None:
     "prefix",
     [
         pytest.param("log/0", id="log"),
-        pytest.param("pending/", id="batch", marks=REPEATS_FAILED_READ),
+        pytest.param("pending/", id="batch"),
         pytest.param("store-0", id="store_copy", marks=REPEATS_FAILED_READ),
     ],
 )

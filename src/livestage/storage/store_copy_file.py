@@ -13,10 +13,12 @@ from msgspec.structs import replace
 from livestage.protocol.environment import FileSystem
 from livestage.protocol.errors import CorruptDataError
 from livestage.protocol.witness import Witness
+from livestage.storage.files import read_small_file
 from livestage.storage.headers import HEADER_PREFIX_SIZE, HeaderFormat
 
 STORE_COPY_FORMAT_VERSION = 2
 STORE_COPY_FILES = ("store-0.copy", "store-1.copy")
+UNREADABLE_SUFFIX = ".unreadable"
 MAX_APPENDED_BYTES = 4 << 20
 _MIN_FILE_BYTES = 16 << 10
 _END_MARKER = bytes(HEADER_PREFIX_SIZE)
@@ -38,6 +40,20 @@ class _Record(Struct, frozen=True):
 
 
 _FORMAT = HeaderFormat(b"LSSTORE\0", STORE_COPY_FORMAT_VERSION, _Record)
+
+
+def rename_unreadable_copies(file_system: FileSystem) -> list[str]:
+    """Return the problems. The writer then creates new files, and keeps bytes that may be intact."""
+    problems = []
+    for path in STORE_COPY_FILES:
+        try:
+            read_small_file(file_system, path)
+        except FileNotFoundError:
+            continue
+        except CorruptDataError as error:
+            file_system.rename(path, path + UNREADABLE_SUFFIX)
+            problems.append(f"{error}; renamed it to {path}{UNREADABLE_SUFFIX}")
+    return problems
 
 
 def read_store_copy(file_system: FileSystem) -> tuple[CopyContents, list[str]]:

@@ -11,6 +11,7 @@ from livestage.transport.connection import MAX_QUEUED_BYTES, MAX_QUEUED_FRAMES, 
 from livestage.transport.frames import (
     Channel,
     EncodedFrame,
+    Hello,
 )
 from livestage.transport.identity import (
     Identity,
@@ -22,7 +23,7 @@ class Link:
     peer: str
     channel: Channel
     connections: list[Connection] = field(default_factory=list)
-    """The first one carries outgoing messages."""
+    """The first one carries outgoing messages. Those to the process at the peer's address come first."""
     waiting: deque[tuple[float, EncodedFrame]] = field(default_factory=deque)
     waiting_bytes: int = 0
     dial_task: asyncio.Task[None] | None = None
@@ -50,6 +51,9 @@ class ConnectionState:
     revocation_entries: tuple[str, ...] = ()
     permitted_types: frozenset[type[Message]] | None = None
     """Set once the connection is established."""
+    hello: Hello | None = None
+    is_displaced: bool = False
+    """The process that dialed has the peer's name, and is not known to be the one at the peer's address."""
     connection_id: int = 0
     is_stripe: bool = False
     stripe_set: stripes.StripeSet | None = None

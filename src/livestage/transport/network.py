@@ -3,6 +3,9 @@
 A connection is *open* after the TCP handshake, *authenticated* after the TLS handshake, and *established*
 once the peer's `Hello` is accepted. The dialer sends messages as soon as it has authenticated the peer.
 It also adds stripes to a connection once either side sends a `Segment` on it.
+
+After a node has moved, a process on its old host can connect with the same name. Messages go to the process
+at the node's address. If the `Hello` frames do not show which one that is, dialing the address does.
 """
 
 import asyncio
@@ -85,6 +88,9 @@ class Network:
         self._deliver = deliver
         self._log_event = log_event
         self._addresses: dict[str, str] = {}
+        self._own_address = ""
+        self._dialed_sessions: dict[str, str] = {}
+        """Of the process that last answered at each peer's address."""
         self._revoked_names: frozenset[str] = frozenset()
         self._live_links: dict[str, Link] = {}
         self._bulk_links: dict[str, Link] = {}
@@ -105,6 +111,7 @@ class Network:
         self._listener = Listener(
             address, listen_host, self._tls, self._accept_stream, on_error, self.run_callback
         )
+        self._own_address = f"{address.rpartition(':')[0]}:{self._listener.port}"
         return self._listener.port
 
     def close(self) -> None:
@@ -118,10 +125,13 @@ class Network:
             connection.close()
 
     def set_address(self, peer: str, address: str) -> None:
-        previous, self._addresses[peer] = self._addresses.get(peer, address), address
-        if previous != address:  # A process with that name can still run at the previous address.
-            for links in (self._live_links, self._bulk_links):
-                for connection in list(links[peer].connections) if peer in links else ():
+        previous, self._addresses[peer] = self._addresses.get(peer), address
+        if previous is None:
+            self._order_connections(peer)
+        elif previous != address:  # A process with that name can still run at the previous address.
+            self._dialed_sessions.pop(peer, None)
+            for link in self._list_links(peer):
+                for connection in list(link.connections):
                     connection.close()
 
     def set_revoked(self, names: Sequence[str]) -> None:
@@ -179,6 +189,7 @@ class Network:
             connection_id=state.connection_id,
             is_stripe=state.is_stripe,
             is_client=self._is_client,
+            address=self._own_address,
         )
         connection.send_frame(encode_frame(hello))
         if link is not None and not connection.is_closed and not state.is_stripe:
@@ -248,7 +259,7 @@ class Network:
             raise InvalidInputError(f"{name} has job_id = {hello.job_id[:128]!r}: expected {self._job_id!r}")
         if hello.is_client and role is CertificateRole.COORDINATOR:
             role = CertificateRole.OPERATOR
-        state.permitted_types = PERMITTED_TYPES[role]
+        state.permitted_types, state.hello = PERMITTED_TYPES[role], hello
         self._unestablished.discard(connection)
         self._errors.pop(name, None)
         if state.link is None:
@@ -259,6 +270,9 @@ class Network:
             state.connection_id, state.is_stripe = hello.connection_id, hello.is_stripe
             if not state.is_stripe:
                 self._attach_connection(connection, state.link)
+        elif not state.is_stripe and connection in state.link.connections:
+            self._dialed_sessions[name] = hello.session
+            self._order_connections(name)
         if state.is_stripe:
             self._attach_stripe(connection, state, state.link)
 
@@ -285,12 +299,34 @@ class Network:
             and self._states[link.connections[0]].open_time > state.open_time - SIMULTANEOUS_DIAL_S
         )
         link.connections.insert(int(is_simultaneous), connection)
-        for replaced in link.connections[MAX_CONNECTIONS_PER_LINK:]:
-            replaced.close()
+        self._order_connections(link.peer)
+        if state.is_displaced and link.dial_task is None:
+            link.dial_task = self._start_task(self._probe_address(link))
         waiting, link.waiting, link.waiting_bytes = link.waiting, deque(), 0
         for _, frame in waiting:
             if link.connections:
                 self._send_frame(link.connections[0], frame)
+
+    def _order_connections(self, peer: str) -> None:
+        """Put displaced connections last. They are used if the peer cannot be dialed, as behind a proxy."""
+        links = self._list_links(peer)
+        states = [self._states[connection] for link in links for connection in link.connections]
+        has_one_process = len({state.hello.session for state in states if state.hello is not None}) == 1
+        for state in states:
+            if state.hello is None or peer not in self._addresses:
+                continue
+            is_dialed_process = state.hello.session == self._dialed_sessions.get(peer)
+            has_address = state.handshake_ended is not None or state.hello.address == self._addresses[peer]
+            state.is_displaced = not (is_dialed_process or (has_address and has_one_process))
+        for link in links:
+            preferred = [item for item in link.connections if not self._states[item].is_displaced]
+            displaced = [item for item in link.connections if self._states[item].is_displaced]
+            link.connections[:] = preferred + displaced
+            for replaced in preferred[MAX_CONNECTIONS_PER_LINK:] + displaced[MAX_CONNECTIONS_PER_LINK:]:
+                replaced.close()
+
+    def _list_links(self, peer: str) -> list[Link]:
+        return [links[peer] for links in (self._live_links, self._bulk_links) if peer in links]
 
     def _get_link(self, peer: str, channel: Channel) -> Link:
         links = self._live_links if channel is Channel.LIVE else self._bulk_links
@@ -312,6 +348,20 @@ class Network:
                 except _DIAL_ERRORS as error:
                     self._log_problem("dial_failed", link.peer, f"{self._addresses[link.peer]}: {error}")
                 link.drop_waiting_frames(time.monotonic() - MAX_WAITING_AGE_S)
+        finally:
+            link.dial_task = None
+
+    async def _probe_address(self, link: Link) -> None:
+        """Dial although `link` has a connection, to reach the process that is at the peer's address now."""
+        address = self._addresses[link.peer]
+        try:
+            tcp_socket = await sockets.connect_socket(address)
+            if address == self._addresses[link.peer]:
+                await self._start_handshake(tcp_socket, link, secrets.randbits(63), is_stripe=False).wait()
+            else:
+                tcp_socket.close()
+        except _DIAL_ERRORS as error:
+            self._log_problem("dial_failed", link.peer, f"{address}: {error}")
         finally:
             link.dial_task = None
 
@@ -384,6 +434,9 @@ class Network:
             ):
                 connection.close()
         for links in (self._live_links, self._bulk_links):
+            for link in links.values():
+                if link.connections and self._states[link.connections[0]].is_displaced and not link.dial_task:
+                    link.dial_task = self._start_task(self._probe_address(link))
             for link in [link for link in links.values() if not link.connections and not link.dial_task]:
                 if now - link.dial_time > IDLE_TIMEOUT_S:
                     del links[link.peer]

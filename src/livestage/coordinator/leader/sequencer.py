@@ -3,6 +3,7 @@
 import itertools
 import math
 import statistics
+from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
@@ -17,7 +18,9 @@ from livestage.coordinator.errors import (
     ConflictError,
     ResultCallback,
     SequenceConflictError,
+    UnavailableError,
 )
+from livestage.coordinator.leader.push_window import PushWindow
 from livestage.coordinator.log.access import LogAccess
 from livestage.coordinator.log.batch_replica import MAX_CONCURRENT_DOWNLOADS
 from livestage.coordinator.log.pending_batches import PendingBatches
@@ -30,12 +33,13 @@ from livestage.protocol.records import EMPTY_BATCH, BatchRecord, CommitRecord
 from livestage.protocol.replication import BatchStored, FetchBatch, StoreBatch
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.storage.log import LogEntry
-from livestage.transfer.batch_fetcher import MAX_PUSHED_BATCH_BYTES
 
 MAX_PENDING_BYTES = 512 << 20
 MAX_PRODUCER_COUNT = 4096
 MAX_BATCHES_PER_TRANSACTION = 24
 MAX_ARCHIVED_PER_TRANSACTION = 48
+MAX_REQUESTS_PER_BATCH = 4
+"""A producer repeats a request that timed out, so only the newest ones still have a recipient."""
 _RESERVED_MESSAGE = "the next step is reserved for a pending rollback"
 
 
@@ -48,6 +52,12 @@ class _Replication:
     """Coordinator name to the incarnation that acknowledged."""
     sent_times: dict[str, float] = field(default_factory=dict)
     callbacks: list[ResultCallback[int]] = field(default_factory=list)
+
+    def add_callback(self, callback: ResultCallback[int]) -> None:
+        self.callbacks.append(callback)
+        if len(self.callbacks) > MAX_REQUESTS_PER_BATCH:
+            message = f"no majority of coordinators has stored the batch of step {self.record.step} yet"
+            self.callbacks.pop(0)(UnavailableError(message))
 
 
 class Sequencer:
@@ -74,6 +84,7 @@ class Sequencer:
         self._is_step_reserved = False
         """The only batch that waits is the empty one of a pending rollback, whose commit stores it."""
         self._inheritances: list[tuple[Inheritance, ResultCallback[None]]] = []
+        self._push_windows: defaultdict[str, PushWindow] = defaultdict(PushWindow)
 
     def submit_batch(
         self, producer: str, sequence: int, payload: memoryview, row_count: int, callback: ResultCallback[int]
@@ -84,7 +95,8 @@ class Sequencer:
         if self._inheritances:
             callback(BackpressureError("a predecessor job's sequence numbers are being stored"))
         elif last is not None and sequence <= last_sequence:
-            self._handle_resubmission(last, sequence, batch_digest, payload, callback)
+            self._restore_batch(batch_digest, payload)
+            self._handle_resubmission(last, sequence, batch_digest, callback)
         elif self._is_retraining_producer(producer):
             callback(
                 ConflictError(f"producer {producer!r} is in use by the leader, for `rollback --retrain`")
@@ -155,6 +167,7 @@ class Sequencer:
             self._inheritances.append((inheritance, callback))
 
     def handle_batch_stored(self, sender: str, message: BatchStored) -> None:
+        self._push_windows[sender].handle_acknowledgement(message.step)
         batch = self._batches.get(message.step)
         if batch is not None and batch.record.batch_digest == message.batch_digest:
             batch.stored_by[sender] = message.incarnation
@@ -227,9 +240,25 @@ class Sequencer:
             return BackpressureError(_RESERVED_MESSAGE)
         if self._last_step - self._state.head >= (max_count := self._context.config.max_pending_batches):
             return BackpressureError(f"max_pending_batches ({max_count}) is reached")
-        if self._pending.byte_count + byte_count > MAX_PENDING_BYTES:
+        free_bytes = MAX_PENDING_BYTES - byte_count
+        if self._pending.byte_count > free_bytes and self._count_pending_bytes() > free_bytes:
             return BackpressureError(f"pending batches have reached the limit of {MAX_PENDING_BYTES} bytes")
         return None
+
+    def _list_unarchived_batches(self) -> list[BatchRecord]:
+        committed = [record.batch for record in self._state.commits.values()]
+        return committed + [batch.record for batch in self._batches.values()]
+
+    def _count_pending_bytes(self) -> int:
+        """Exclude what earlier terms never accepted: only the commits of further batches discard that."""
+        batches = self._list_unarchived_batches()
+        return sum(len(self._pending.get_payload(batch.step, batch.batch_digest) or b"") for batch in batches)
+
+    def _restore_batch(self, batch_digest: bytes, payload: memoryview) -> None:
+        """The producer's copy replaces one that every coordinator has lost."""
+        for batch in self._list_unarchived_batches():
+            if batch.batch_digest == batch_digest:
+                self._pending.store_batch(batch.step, batch_digest, payload)
 
     def _append_batch(
         self, record: BatchRecord, payload: memoryview, callbacks: list[ResultCallback[int]]
@@ -300,25 +329,20 @@ class Sequencer:
     def _send_copy(self, batch: _Replication, name: str, payload: memoryview) -> None:
         """Only the first request has the payload, since the link may be too slow for repeats of it."""
         step, batch_digest = batch.record.step, batch.record.batch_digest
-        is_pushed = name not in batch.sent_times and len(payload) <= MAX_PUSHED_BATCH_BYTES
-        batch.sent_times[name] = self._context.get_time()
+        is_first_request, now_time = name not in batch.sent_times, self._context.get_time()
+        batch.sent_times[name] = now_time
         if name == self._context.name:
             reply = BatchStored(self._context.incarnation, step, batch_digest)
             self._pending.store_batch(
                 step, batch_digest, payload, lambda: self.handle_batch_stored(name, reply)
             )
-        elif is_pushed:
+        elif is_first_request and self._push_windows[name].admit_batch(step, len(payload), now_time):
             self._context.environment.send(name, StoreBatch(step, batch_digest, payload))
         else:
             self._context.environment.send(name, FetchBatch(step, batch_digest))
 
     def _handle_resubmission(
-        self,
-        last: BatchRecord,
-        sequence: int,
-        batch_digest: bytes,
-        payload: memoryview,
-        callback: ResultCallback[int],
+        self, last: BatchRecord, sequence: int, batch_digest: bytes, callback: ResultCallback[int]
     ) -> None:
         def answer(record: BatchRecord | LivestageError) -> None:
             if isinstance(record, LivestageError):
@@ -330,8 +354,6 @@ class Sequencer:
                 )
                 callback(SequenceConflictError(message, last.sequence))
             else:
-                if record.step:  # The producer's copy replaces one that every coordinator has lost.
-                    self._pending.store_batch(record.step, batch_digest, payload)
                 callback(record.step)
 
         def answer_accepted(record: BatchRecord, result: int | LivestageError) -> None:
@@ -352,7 +374,7 @@ class Sequencer:
                 if step <= self._state.tail:
                     answer(record)
                 else:
-                    self._batches[step].callbacks.append(partial(answer_accepted, record))
+                    self._batches[step].add_callback(partial(answer_accepted, record))
                 return
         start = min(latest_step, self._state.head)
         self._log.find_batch_record(start, last.producer, sequence, count_later_steps, answer)
