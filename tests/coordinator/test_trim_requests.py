@@ -56,7 +56,7 @@ def test_peers_copy_a_newer_base_once_they_run_and_have_the_space() -> None:
         snapshot = len(header).to_bytes(8, "little") + header
         leader, (source, absent) = cluster.get_leader(), get_followers(simulation)
         cluster.kill_node(absent)
-        leader.process.machine.context.storage = StorageStatus(free_bytes=1 << 20)
+        leader.process.machine.context.storage = StorageStatus(free_bytes=cluster.manifest.state_bytes)
         assert request_trim(simulation, source, step).refusal is None
         write_file_atomically(source.disk, "log/base.safetensors", [snapshot])
         assert call_method(simulation, "trim_log", node=source) == 9
