@@ -2,6 +2,8 @@
 
 from collections import deque
 
+from livestage.coordinator.disk_lane import DiskLane
+from livestage.coordinator.readiness import Readiness
 from livestage.protocol.coordinator_set import CoordinatorSet
 from livestage.protocol.environment import Environment
 from livestage.protocol.job import JobManifest
@@ -40,6 +42,8 @@ class Context:
         self.last_disk_problem = ""
         self.storage = StorageStatus()
         self.unreachable_store_members: tuple[str, ...] = ()
+        self.disk_lane = DiskLane(environment, self.get_time)
+        self.readiness = Readiness(self.incarnation, self.get_time)
         self._tick_raw_s = environment.get_time()
         self._tick_s = 0.0
         self._revision: Revision | None = None

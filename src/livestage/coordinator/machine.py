@@ -17,6 +17,7 @@ from livestage.coordinator.errors import (
 from livestage.coordinator.health import assess_cluster, list_conditions
 from livestage.coordinator.leader import drains
 from livestage.coordinator.leader.commands import CommandRequest, add_command_once
+from livestage.coordinator.leader.evidence import StopEvidence
 from livestage.coordinator.leader.status import collect_facts
 from livestage.coordinator.leader.term import Leader
 from livestage.coordinator.log.base_snapshot import SnapshotVerifier
@@ -331,6 +332,10 @@ class Coordinator:
 
         self._run_request(drain, callback)
 
+    def request_evidence(self, nodes: Sequence[str]) -> StopEvidence:
+        """The result is valid until the term ends."""
+        return StopEvidence(self._get_working_leader(), self.get_node().peers, nodes)
+
     def get_drain_status(self, workers: Sequence[str]) -> list[DrainStatus]:
         leader = self._get_working_leader()
         _check_workers(leader, workers)
@@ -408,7 +413,7 @@ class Coordinator:
     ) -> None:
         """Repeat the call, with the result's version, until the result is complete."""
         self._run_confirmed_request(
-            lambda leader: leader.coordinator_changes.handle_request(request), callback
+            lambda leader: leader.coordinator_changes.handle_request(request, self.get_status), callback
         )
 
     def recover_stages(

@@ -63,6 +63,7 @@ class Node:
     ) -> None:
         self._context = context
         self._store = store
+        self._file_system = file_system
         self._on_elected = on_elected
         self._on_deposed = on_deposed
         self.peers = Peers(context)
@@ -127,6 +128,8 @@ class Node:
             self._announcer.handle_tick(self.has_caught_up, has_other_leader)
         self.copy.handle_tick()
         self.term_confirmer.handle_tick()
+        if (heartbeat := self.peers.get_live_coordinators().get(self.election.leader or "")) is not None:
+            self._context.disk_lane.run_probe(heartbeat.requested_probe, self._file_system)
         self.send_heartbeats()
 
     def handle_message(self, sender: str, message: messages.Message) -> None:
@@ -167,6 +170,8 @@ class Node:
             last_batch_step=self._local_log.last_batch_step,
             status=self._local_log.get_status(),
             compute_version=COMPUTE_VERSION,
+            requested_probe=context.readiness.coordinator_probe,
+            passed_probe=context.disk_lane.passed_probe,
             heard_coordinators=tuple(self.peers.get_live_peers()),
             worker_count=self.peers.count_workers(),
             disk_problem_count=context.disk_problem_count,

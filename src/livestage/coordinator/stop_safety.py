@@ -1,6 +1,6 @@
 """Whether nodes may be stopped together now: training continues, and the others keep all data."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 from livestage.coordinator.health import get_majority
 from livestage.coordinator.links import describe_missing_links
@@ -15,7 +15,11 @@ STORE_PREFIX = "etcd/"
 """A name without a prefix means the host: its coordinator and its etcd member have the same name."""
 
 
-def assess_stop(facts: ClusterFacts, nodes: Sequence[str]) -> StopAssessment:
+def assess_stop(
+    facts: ClusterFacts, nodes: Sequence[str], problems: Mapping[str, str] | None = None
+) -> StopAssessment:
+    """`problems` has the holders and coordinators that lack the evidence of `coordinator.readiness`."""
+    problems = problems or {}
     groups = {
         "": {worker.name for worker in facts.workers},
         COORDINATOR_PREFIX: {coordinator.name for coordinator in facts.coordinators},
@@ -28,16 +32,16 @@ def assess_stop(facts: ClusterFacts, nodes: Sequence[str]) -> StopAssessment:
         names.intersection(node.removeprefix(prefix) for node in nodes) for prefix, names in groups.items()
     )
     reasons = (
-        *_check_workers(facts, workers),
-        *_check_coordinators(facts, coordinators),
+        *_check_workers(facts, workers, problems),
+        *_check_coordinators(facts, coordinators, problems),
         *_check_store(facts, members),
     )
     if not reasons and (coordinators or members):
-        reasons = tuple(_check_successor(facts, workers, coordinators, members))
+        reasons = tuple(check_successor(facts, workers, coordinators, members))
     return StopAssessment(not reasons, reasons)
 
 
-def _check_successor(
+def check_successor(
     facts: ClusterFacts, stopped_workers: set[str], stopped_coordinators: set[str], stopped_members: set[str]
 ) -> Iterator[str]:
     """One of the remaining coordinators, which may be the leader, must have the links to lead."""
@@ -58,18 +62,23 @@ def _check_successor(
     yield f"No remaining coordinator could lead: {'; '.join(problems)}. Restore the network first."
 
 
-def _check_workers(facts: ClusterFacts, stopped: set[str]) -> Iterator[str]:
+def _describe_problems(problems: Mapping[str, str], names: Iterable[str]) -> str:
+    return "".join(f" {name} {problems[name]}." for name in sorted(names) if name in problems)
+
+
+def _check_workers(facts: ClusterFacts, stopped: set[str], problems: Mapping[str, str]) -> Iterator[str]:
     leaving = stopped | {worker.name for worker in facts.workers if worker.is_draining or worker.problem}
     hosts = facts.get_worker_hosts()
     lost_stages = [stage.stage for stage in facts.stages if facts.head and not stage.holders]
     for stage in facts.stages:
         names = sorted(stopped.intersection((*stage.holders, *stage.learners, *stage.offline)))
-        remaining_count = stage.count_copies(set(stage.holders) - leaving, hosts)
+        remaining_count = stage.count_copies(set(stage.holders) - leaving - problems.keys(), hosts)
         lost_neighbors = [index for index in lost_stages if abs(index - stage.stage) == 1]
         if names and remaining_count < QUORUM_SIZE:
             yield (
                 f"Stage {stage.stage} would keep {remaining_count} of the {QUORUM_SIZE} holders that "
                 f"commits need. Run `livestage drain {' '.join(names)}` first."
+                + _describe_problems(problems, set(stage.holders) - stopped)
             )
         elif names and lost_neighbors:
             yield (
@@ -78,10 +87,13 @@ def _check_workers(facts: ClusterFacts, stopped: set[str]) -> Iterator[str]:
             )
 
 
-def _check_coordinators(facts: ClusterFacts, stopped: set[str]) -> Iterator[str]:
+def _check_coordinators(facts: ClusterFacts, stopped: set[str], problems: Mapping[str, str]) -> Iterator[str]:
     names = {item.name for item in facts.voters}
-    incomplete = {item.name for item in facts.voters if not item.has_complete_log}
-    return _check_majority("coordinators with a complete log", len(names), stopped & names, incomplete)
+    incomplete = {item.name for item in facts.voters if not item.has_complete_log or item.name in problems}
+    for reason in _check_majority(
+        "coordinators with a complete log", len(names), stopped & names, incomplete
+    ):
+        yield reason + _describe_problems(problems, names - stopped)
 
 
 def _check_store(facts: ClusterFacts, stopped: set[str]) -> Iterator[str]:
@@ -92,7 +104,12 @@ def _check_store(facts: ClusterFacts, stopped: set[str]) -> Iterator[str]:
         yield reason + advice
     remaining = [item for item in facts.store_members if item.name not in stopped | unfit]
     majority = get_majority(len(facts.store_members))
-    if stopped and len(remaining) >= majority > max(_count_connected(item, remaining) for item in remaining):
+    if stopped:
+        yield from check_store_links(remaining, majority)
+
+
+def check_store_links(remaining: list[StoreMemberStatus], majority: int) -> Iterator[str]:
+    if len(remaining) >= majority > max(_count_connected(item, remaining) for item in remaining):
         names = format_names([item.name for item in remaining])
         yield f"The etcd members of {names} lack the links to elect a leader. Restore their peer ports first."
 

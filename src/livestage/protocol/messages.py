@@ -35,6 +35,14 @@ class BulkMessage(Message, frozen=True):
     """A message that uses the bulk connection, so that it never queues ahead of live traffic."""
 
 
+class ReadinessProbe(Struct, frozen=True, array_like=True):
+    """A leader's request that a node sync a file and reach its peers. The default is no request."""
+
+    incarnation: int = 0
+    request_time: float = 0.0
+    """On the clock of the leader's `incarnation`."""
+
+
 # Worker to coordinator.
 
 
@@ -151,6 +159,10 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     """Since the process started. 0 once it has a view, since only its registration needs it."""
     compute_version: int = 0
     """The highest that the sender can read."""
+    passed_probe: ReadinessProbe | None = None
+    """`None` from earlier releases, which run no probes."""
+    is_disk_stalled: bool = False
+    """A write that votes wait for has not returned for `TIMEOUTS.hang_s`."""
 
 
 class Vote(Message, frozen=True):
@@ -251,6 +263,7 @@ class View(Message, frozen=True, kw_only=True):
     proposal: Proposal | None = None
     rollback: Rollback | None = None
     """Of a rollback that has neither committed nor been cancelled. Holders download its state."""
+    probe: ReadinessProbe = ReadinessProbe()
 
     @property
     def is_holder(self) -> bool:

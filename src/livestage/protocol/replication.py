@@ -1,7 +1,7 @@
 """Messages by which coordinators replicate batches and the metadata store."""
 
 from livestage.protocol.coordinator_set import CoordinatorSet
-from livestage.protocol.messages import BulkMessage, Message
+from livestage.protocol.messages import BulkMessage, Message, ReadinessProbe
 from livestage.protocol.status import CoordinatorStatus
 from livestage.protocol.witness import Position, Witness
 
@@ -38,6 +38,9 @@ class CoordinatorHeartbeat(Message, frozen=True, kw_only=True):
     last_disk_problem: str
     compute_version: int = 0
     """The highest that the sender can read."""
+    requested_probe: ReadinessProbe = ReadinessProbe()
+    passed_probe: ReadinessProbe | None = None
+    """`None` from earlier releases, which run no probes."""
 
 
 class TrimRequest(Message, frozen=True):

@@ -12,6 +12,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from livestage.coordinator.health import get_majority
+from livestage.coordinator.stop_safety import check_store_links
 from livestage.coordinator.stores.base import StoreUnavailableError
 from livestage.coordinator.stores.etcd_comparison import PROBE_TIMEOUT_S
 from livestage.coordinator.stores.etcd_gateway import EtcdGateway
@@ -130,13 +131,16 @@ class EtcdMembership:
         if len(healthy) < get_majority(len(remaining)):
             reasons = "; ".join(f"{name}: {problem}" for name, problem in problems.items() if problem)
             raise LivestageError(f"no healthy majority of etcd members would remain: {reasons}")
+        healthy_statuses = [statuses[member.get_name()] for member in healthy]
+        if reason := next(check_store_links(healthy_statuses, get_majority(len(remaining))), None):
+            raise LivestageError(reason)
         return healthy
 
     async def _probe_voters(self) -> dict[str, StoreMemberStatus]:
         endpoints = tuple(url for member in self._list_voters() for url in member.client_urls[:1])
         prober = EtcdMemberProber(replace(self._config, endpoints=endpoints), self._job_id)
         try:
-            return {status.name: status for status in await prober.probe_members()}
+            return {status.name: status for status in await prober.probe_links()}
         finally:
             await prober.close()
 

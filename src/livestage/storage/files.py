@@ -64,6 +64,16 @@ def write_file_atomically(file_system: FileSystem, path: str, parts: Sequence[Bu
         raise
 
 
+def sync_probe_file(file_system: FileSystem) -> None:
+    """Write, sync and delete a temporary file, which shows that the disk can store data."""
+    path = "probe" + TEMPORARY_SUFFIX
+    try:
+        file_system.write(path, 0, [b"\0"])
+        file_system.sync_file(path)
+    finally:
+        file_system.delete(path)
+
+
 def publish_file(file_system: FileSystem, temporary_path: str, path: str) -> None:
     """Sync `temporary_path`, then durably rename it to `path` in the same directory."""
     file_system.sync_file(temporary_path)

@@ -18,13 +18,13 @@ class LinkProbes:
         self._request_times: dict[str, float] = {}
         """The oldest request to each member since its last answer."""
         self._payload_times: dict[str, float] = {}
-        self._answered_members: set[str] = set()
+        self.answer_times: dict[str, float] = {}
         self._longest_delay_s = 0.0
 
     def retain_members(self, names: Collection[str]) -> None:
         self._request_times = {name: time for name, time in self._request_times.items() if name in names}
         self._payload_times = {name: time for name, time in self._payload_times.items() if name in names}
-        self._answered_members.intersection_update(names)
+        self.answer_times = {name: time for name, time in self.answer_times.items() if name in names}
 
     def record_request(self, name: str, now: float) -> None:
         self._request_times.setdefault(name, now)
@@ -38,10 +38,10 @@ class LinkProbes:
     def record_answer(self, name: str, now: float, step_time_s: float) -> None:
         """A member's first answer includes the connection setup, so it is no sample of the delay."""
         request_time = self._request_times.pop(name, None)
-        if request_time is not None and name in self._answered_members:
+        if request_time is not None and name in self.answer_times:
             delay_s = min(now - request_time, max(step_time_s, TIMEOUTS.lag_s))
             self._longest_delay_s = max(delay_s, self._longest_delay_s)
-        self._answered_members.add(name)
+        self.answer_times[name] = now
 
     def is_answer_overdue(self, name: str, now: float) -> bool:
         """An answer can be queued behind payloads, so each payload restarts the timeout."""
@@ -57,4 +57,4 @@ class LinkProbes:
 
     def is_reachable(self, name: str, now: float) -> bool:
         unanswered_s = now - self._request_times.get(name, now)
-        return name in self._answered_members and unanswered_s < TIMEOUTS.silence_s
+        return name in self.answer_times and unanswered_s < TIMEOUTS.silence_s

@@ -36,6 +36,7 @@ from livestage.worker import actions
 from livestage.worker.actions import Action, DiskTask, Event, MessageReceived, Outbox, Task, TaskFinished
 from livestage.worker.context import StageContext
 from livestage.worker.coordinator_list import CoordinatorList
+from livestage.worker.readiness import ReadinessProber, SyncProbeFile
 from livestage.worker.report import FileKind, Report
 from livestage.worker.revision_keeper import RevisionKeeper
 from livestage.worker.session import StageSession
@@ -81,6 +82,7 @@ class WorkerMachine:
         self._report = Report(self._outbox, refusal)
         self._revisions = RevisionKeeper(self._outbox, self._report, revision)
         self._witnesses = WitnessKeeper(self._outbox)
+        self._readiness = ReadinessProber(self._outbox)
         self._coordinators = CoordinatorList(self._outbox, config.coordinators)
         self._leader: str | None = None
         self._disk_stage: int | None = None
@@ -139,6 +141,9 @@ class WorkerMachine:
                 self._start_drain(timeout_s)
         if self.phase is WorkerPhase.CLAIMING:
             self._claim_files()
+        self._readiness.observe_disk()
+        if self.session is not None:
+            self._readiness.continue_probe(self.session.view.probe, self.session.streams)
         self._report_changes()
         return self._outbox.take_actions()
 
@@ -217,6 +222,8 @@ class WorkerMachine:
             self._witnesses.finish_write(event.task, event.result)
             if event.task.waiting_coordinator is not None:
                 self._outbox.send(event.task.waiting_coordinator, self._create_heartbeat())
+        elif isinstance(event.task, SyncProbeFile):
+            self._readiness.finish_sync(event.result)
         elif isinstance(event.task, actions.InstallationTask):
             self._revisions.handle_task(event, self.session)
         elif self.session is not None:
@@ -278,7 +285,15 @@ class WorkerMachine:
             failure = session.stepper.failure
             if view.role is Role.LEARNER and session.stepper.version >= view.retention_floor:
                 version = session.get_durable_version()
-        state = (view.term, view.epoch, view.role, len(view.members), version, failure)
+        state = (
+            view.term,
+            view.epoch,
+            view.role,
+            len(view.members),
+            version,
+            failure,
+            self._readiness.passed_probe,
+        )
         if state != self._reported_state:
             self._reported_state = state
             self._send_heartbeat(is_broadcast=False)
@@ -327,6 +342,9 @@ class WorkerMachine:
             rollback=session.create_rollback_report() if session else None,
             counters=report.counters,
             compute_version=COMPUTE_VERSION,
+            passed_probe=self._readiness.passed_probe,
+            # The step record of a rollback has the whole state.
+            is_disk_stalled=self._readiness.is_disk_stalled and not (view and view.rollback),
             proposal_result=self._revisions.proposal_result,
             witness=self._witnesses.durable_witness,
             coordinator_set_version=self._coordinators.version,

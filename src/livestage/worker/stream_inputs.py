@@ -28,6 +28,15 @@ class StreamInputs:
     def has_reached_neighbors(self) -> bool:
         return all(self._subscriptions[MAIN_STREAM, key].has_reached_stage for key in self._directions)
 
+    def poll_neighbors(self) -> None:
+        for direction in self._directions:
+            self._subscriptions[MAIN_STREAM, direction].poll_stage()
+
+    def has_answers_since(self, start_time: float) -> bool:
+        return all(
+            self._subscriptions[MAIN_STREAM, key].has_answer_since(start_time) for key in self._directions
+        )
+
     def handle_view(self, view: View) -> None:
         for subscription in self._subscriptions.values():
             subscription.handle_view(view)

@@ -92,6 +92,14 @@ class Subscription:
     def is_cut_off(self) -> bool:
         return self._position.is_awaited and max(self._poll_count, self._retry_count) > 1
 
+    def poll_stage(self) -> None:
+        self._request_announcements(self._replicas)
+
+    def has_answer_since(self, start_time: float) -> bool:
+        """Like `has_reached_stage`, but only an answer after `start_time` counts."""
+        times = self._probes.answer_times
+        return not self._replicas or any(times.get(name, -math.inf) > start_time for name in self._replicas)
+
     def accepts_message(self, sender: str, message: Announce | StreamPayload) -> bool:
         """A new source restarts at the first missing payload, so ignoring other senders loses nothing."""
         return message.source_stage == self._source_stage and sender in self._members

@@ -56,6 +56,23 @@ class Probes:
         self._full_probe_deadline = max(self._full_probe_deadline, time.monotonic() + duration_s)
         await asyncio.gather(asyncio.sleep(duration_s), self.run_probes())
 
+    async def find_unheard_members(self) -> dict[str, tuple[str, ...]]:
+        """Return by etcd member the peers from which it has received no data after this call."""
+        if self._etcd is None:
+            return {}
+        config = replace(self._config.store, endpoints=tuple(self._list_store_endpoints()))
+        prober = EtcdMemberProber(config, self._coordinator.manifest.job_id)
+        try:
+            members = await prober.probe_links()
+        finally:
+            await prober.close()
+        return {
+            member.name: tuple(other.name for other in members if other is not member)
+            if member.problem
+            else member.unreachable_members
+            for member in members
+        }
+
     async def run_probes(self) -> None:
         """Return after a round that started after this call. Concurrent calls share one."""
         started_count = self._started_count

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from functools import partial
 from typing import Annotated
 
@@ -26,6 +27,7 @@ from livestage.coordinator.consensus.peers import WORKER_TIMEOUT_S
 from livestage.coordinator.context import TICK_INTERVAL_S
 from livestage.coordinator.errors import BackpressureError, NotLeaderError, UnavailableError
 from livestage.coordinator.machine import Coordinator
+from livestage.coordinator.readiness import MAX_EVIDENCE_WAIT_S, PROBE_OVERDUE_S
 from livestage.coordinator.stop_safety import assess_stop
 from livestage.coordinator.stores.etcd_gateway import validate_endpoints
 from livestage.coordinator.stores.etcd_members import MAX_PROBE_DURATION_S
@@ -184,17 +186,32 @@ class ClusterRoutes:
         return web.Response(body=(await self._sampler.get_sample()).json, content_type="application/json")
 
     async def _assess_stop(self, request: web.Request) -> web.Response:
-        """The answer counts only on nodes that were alive after the request arrived."""
+        """The answer counts only on nodes that passed a readiness probe after the request arrived."""
         nodes = (await parse_json_body(request, api.NodesRequest)).nodes
         self._check_leadership()
         term = self._coordinator.get_term()
-        worker_names = {worker.name for worker in (await self._sampler.get_sample()).status.workers}
-        detection_s = FAILURE_DETECTION_S if worker_names.issuperset(nodes) else LINK_DETECTION_S
-        await self._probes.run_full_probes(detection_s)
-        await await_callback(self._coordinator.confirm_leadership)
-        if self._coordinator.get_term() != term:
-            raise UnavailableError(f"term {term} ended while the nodes were checked")
-        assessment = assess_stop((await self._sampler.get_sample()).status, nodes)
+        evidence, deadline = self._coordinator.request_evidence(nodes), time.monotonic() + MAX_EVIDENCE_WAIT_S
+        unheard: dict[str, tuple[str, ...]] = {}
+        if evidence.has_only_workers:
+            await self._probes.run_full_probes(FAILURE_DETECTION_S)
+        else:
+            _, unheard = await asyncio.gather(
+                self._probes.run_full_probes(LINK_DETECTION_S), self._probes.find_unheard_members()
+            )
+        while True:
+            await await_callback(self._coordinator.confirm_leadership)
+            status = (await self._sampler.get_sample()).status
+            if status.term != term:
+                raise UnavailableError(f"term {term} ended while the nodes were checked")
+            members = tuple(
+                replace(item, unreachable_members=item.unreachable_members + unheard.get(item.name, ()))
+                for item in status.store_members
+            )
+            facts = replace(status, store_members=members)
+            assessment = assess_stop(facts, nodes, evidence.find_problems())
+            if assessment.is_safe == assess_stop(facts, nodes).is_safe or time.monotonic() > deadline:
+                break
+            await asyncio.sleep(TIMEOUTS.lag_s)
         if assessment.is_safe:
             await await_callback(self._coordinator.confirm_with_majority)
         return create_json_response(assessment)
@@ -287,6 +304,11 @@ class ClusterRoutes:
 
     async def _drain_workers(self, request: web.Request) -> web.Response:
         body = await parse_json_body(request, api.DrainRequest)
+        if body.is_dry_run:
+            evidence = self._coordinator.request_evidence(body.workers)
+            deadline = time.monotonic() + PROBE_OVERDUE_S + TIMEOUTS.lag_s
+            while evidence.find_problems() and time.monotonic() < deadline:
+                await asyncio.sleep(TICK_INTERVAL_S)
         statuses: list[DrainStatus] = await await_callback(
             lambda done: self._coordinator.drain_workers(
                 body.workers, body.deadline_s, body.is_dry_run, done, _get_order(request, body)

@@ -18,7 +18,7 @@ from livestage.coordinator.consensus.lineage import AbandonedTerm, Lineage
 from livestage.coordinator.context import Context
 from livestage.coordinator.schema import StoredState
 from livestage.protocol.coordinator_set import CoordinatorSet
-from livestage.protocol.environment import FileSystem, Lane
+from livestage.protocol.environment import FileSystem
 from livestage.protocol.errors import check_invariant
 from livestage.protocol.replication import StoreUpdate
 from livestage.protocol.witness import NO_WITNESS, Position, Witness
@@ -259,6 +259,6 @@ class StoreCopy:
             context.report_disk_problem(self.write_problem)
 
         self._is_writing = True
-        context.environment.submit(
-            Lane.DISK, lambda: self._writer.write_contents(contents, is_rewrite), handle_success, handle_error
+        context.disk_lane.submit_function(
+            lambda: self._writer.write_contents(contents, is_rewrite), handle_success, handle_error
         )

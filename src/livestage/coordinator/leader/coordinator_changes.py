@@ -5,11 +5,17 @@ therefore change only in a transaction before which a majority of the new voters
 a step waits, for about one heartbeat, no batch is accepted and no record is archived.
 """
 
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
 from livestage.coordinator import schema
-from livestage.coordinator.consensus.peers import Peers
+from livestage.coordinator.consensus.peers import WORKER_TIMEOUT_S, Peers
 from livestage.coordinator.context import Context
 from livestage.coordinator.errors import ConflictError
+from livestage.coordinator.readiness import MAX_EVIDENCE_WAIT_S
 from livestage.coordinator.schema import StoredState, encode_value
+from livestage.coordinator.stop_safety import check_successor
 from livestage.coordinator.transactions import Draft
 from livestage.protocol.coordinator_set import (
     CoordinatorChangeProgress,
@@ -17,6 +23,7 @@ from livestage.protocol.coordinator_set import (
     CoordinatorSet,
     plan_next_set,
 )
+from livestage.protocol.status import ClusterFacts
 from livestage.protocol.text import format_names
 from livestage.protocol.timeouts import TIMEOUTS
 
@@ -30,24 +37,51 @@ class CoordinatorChanges:
         """The context has a new set earlier: as soon as this coordinator's copy has it."""
         self._proposal: CoordinatorSet | None = None
         self._proposal_deadline = 0.0
+        self._probe: tuple[float, int, int] | None = None
+        """The time at which the next change of voters was first requested, with the head and tail then."""
+        self._request_time = 0.0
 
-    def handle_request(self, request: CoordinatorChangeRequest) -> CoordinatorChangeProgress:
-        current = self._effective_set
+    def handle_request(
+        self, request: CoordinatorChangeRequest, get_facts: Callable[[], ClusterFacts]
+    ) -> CoordinatorChangeProgress:
+        current, now = self._effective_set, self._context.get_time()
+        if now - self._request_time > TIMEOUTS.demotion_s:  # The command that requested the probe has ended.
+            self._probe = None
+        self._request_time = now
         if self._proposal is not None or request.version != current.version:
             return CoordinatorChangeProgress(current.version)
         if (proposal := plan_next_set(current, request)) is None:
             return CoordinatorChangeProgress(current.version, is_complete=True)
         if proposal.voters != current.voters:
+            if self._probe is None:
+                request_time = self._context.readiness.request_coordinator_probe()
+                self._probe = (request_time, self._state.head, self._state.tail)
+            wait_s = now - self._probe[0]
             problems = {name: problem for name in proposal.voters if (problem := self._find_problem(name))}
+            is_final = wait_s > MAX_EVIDENCE_WAIT_S or not proposal.is_majority(
+                set(proposal.voters) - set(problems)
+            )
+            problems = self._find_missing_evidence(proposal, *self._probe) | problems
             reasons = "; ".join(f"{name} {problem}" for name, problem in problems.items())
             has_majority = proposal.is_majority(name for name in proposal.voters if name not in problems)
-            if len(proposal.voters) < len(current.voters) and not has_majority:
+            if len(proposal.voters) < len(current.voters) and not has_majority and is_final:
                 raise ConflictError(
                     "no healthy majority of coordinators would remain: "
                     f"{reasons or 'add another coordinator first'}"
                 )
             if not has_majority or problems.keys() - current.voters:
                 return CoordinatorChangeProgress(current.version, waiting_for=reasons)
+            if self._context.name not in proposal.voters:
+                if wait_s <= WORKER_TIMEOUT_S + TIMEOUTS.lag_s:  # Followers then report every lost link.
+                    return CoordinatorChangeProgress(current.version)
+                facts = get_facts()
+                remaining = tuple(item for item in facts.coordinators if item.name in proposal.voters)
+                if reason := next(
+                    check_successor(replace(facts, coordinators=remaining), set(), {facts.leader}, set()),
+                    None,
+                ):
+                    raise ConflictError(reason)
+        self._probe = None
         self._proposal, self._proposal_deadline = proposal, self._context.get_time() + TIMEOUTS.silence_s
         return CoordinatorChangeProgress(current.version)
 
@@ -84,6 +118,16 @@ class CoordinatorChanges:
             and heartbeat.status.last_log_step >= state.archived_step
             and heartbeat.last_batch_step >= state.tail
         ]
+
+    def _find_missing_evidence(
+        self, proposal: CoordinatorSet, request_time: float, head: int, tail: int
+    ) -> dict[str, str]:
+        readiness, heartbeats = self._context.readiness, self._peers.get_live_coordinators()
+        return {
+            name: problem
+            for name in proposal.voters
+            if (problem := readiness.find_coordinator_problem(heartbeats.get(name), request_time, head, tail))
+        }
 
     def _find_problem(self, name: str) -> str | None:
         heartbeat = self._peers.get_live_coordinators().get(name)

@@ -55,6 +55,10 @@ def start_recovery(roster: Roster, stage_index: int) -> None:
         roster.recovering_stages.add(stage_index)
 
 
+def _list_ready_holders(stage: StageServers) -> list[Server]:
+    return [holder for holder in stage.get_staying_holders() if holder.is_ready]
+
+
 class DrainForecast:
     """Estimates releases. It adds to `roster` the learners that placement would add."""
 
@@ -109,7 +113,7 @@ class DrainForecast:
 
     def _forecast_stage(self, index: int, time_left_s: float) -> tuple[float, str | None]:
         stage, state_bytes = self._roster.stages[index], self._manifest.stages[index].state_bytes
-        staying, leading_count = stage.get_staying_holders(), self._roster.leading_count
+        staying, leading_count = _list_ready_holders(stage), self._roster.leading_count
         has_quorum = count_hosts(staying) >= QUORUM_SIZE
         if has_quorum and len(staying) >= leading_count:
             return 0.0, None
@@ -156,7 +160,7 @@ class DrainForecast:
         holder_count: int = QUORUM_SIZE,
     ) -> float:
         """Return the time until `stage` has `holder_count` staying holders, which can be infinite."""
-        staying = stage.get_staying_holders()
+        staying = _list_ready_holders(stage)
         missing_count = max(holder_count - len(staying), QUORUM_SIZE - count_hosts(staying))
         if len(members := stage.list_staying_members()) > count_hosts(members) == 1:
             return math.inf

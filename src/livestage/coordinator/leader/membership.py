@@ -64,6 +64,8 @@ class Membership:
         self._edits: list[Callable[[Roster, Draft], None]] = []
         self._faulty_steps: dict[str, int] = {}
         self._forecast: DrainForecast | None = None
+        self._drain_probes: dict[int, tuple[set[str], float]] = {}
+        """By stage, its draining holders, and the time of the probe that followed the newest drain."""
         self._is_pass_requested = False
         self._pass_head = state.head
         self._pass_time, self._placement_time = -math.inf, context.get_time()
@@ -136,6 +138,8 @@ class Membership:
         return roster
 
     def create_forecast(self, roster: Roster) -> DrainForecast:
+        for index in range(len(roster.stages)):
+            self._observe_readiness(roster, index, self._context.readiness.find_overdue_time(index))
         return DrainForecast(roster, self._migrations, self._clock.step_period_s, self._context.manifest)
 
     def get_forecast(self) -> DrainForecast:
@@ -155,6 +159,7 @@ class Membership:
         for edit in self._edits:
             edit(roster, draft)
         self._apply_reports(roster)
+        self._probe_draining_stages(roster)
         self._apply_rules(roster, self._pass_time)
         self._assignments.request_departures(roster.departure_requests)
         members = tuple(server.member for server in roster.servers.values())
@@ -179,6 +184,21 @@ class Membership:
                 self._context.report_incident(
                     "quarantine", f"{member.name} computed a wrong result for step {step}"
                 )
+
+    def _probe_draining_stages(self, roster: Roster) -> None:
+        previous_probes, self._drain_probes = self._drain_probes, {}
+        for index, stage in enumerate(roster.stages):
+            if names := {server.member.name for server in stage.holders if server.member.drain}:
+                previous_names, request_time = previous_probes.get(index, (set(), 0.0))
+                if not names <= previous_names:
+                    request_time = self._context.readiness.request_stage_probe(index)
+                self._drain_probes[index] = (names, request_time)
+                self._observe_readiness(roster, index, request_time)
+
+    def _observe_readiness(self, roster: Roster, index: int, request_time: float) -> None:
+        for worker in self._fleet.stages[index].holders + self._fleet.stages[index].learners:
+            problem = self._context.readiness.find_holder_problem(worker.report, request_time)
+            roster.servers[worker.member.name].is_ready = problem is None
 
     def _apply_reports(self, roster: Roster) -> None:
         """Start the drains that SIGTERM or a faulty vote asks for, and end failed migrations."""

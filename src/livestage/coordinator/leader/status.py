@@ -13,6 +13,7 @@ from livestage.coordinator.leader.fleet import WorkerState, count_hosts
 from livestage.coordinator.leader.term import Leader
 from livestage.coordinator.members import DrainKind
 from livestage.coordinator.placement.planner import find_replacement_delays
+from livestage.coordinator.readiness import STALLED_DISK_PROBLEM
 from livestage.protocol.messages import Role, WorkerCounters
 from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.protocol.status import (
@@ -163,6 +164,7 @@ def _create_worker_status(
 ) -> WorkerStatus:
     member, heartbeat = worker.member, worker.heartbeat
     if heartbeat is not None:
+        problem = STALLED_DISK_PROBLEM if heartbeat.is_disk_stalled else problem
         problem = heartbeat.refusal or heartbeat.disk_error or problem
         if heartbeat.term > term:
             problem = f"it has seen term {heartbeat.term}, but the metadata store has term {term}"

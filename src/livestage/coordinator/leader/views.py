@@ -16,7 +16,7 @@ from livestage.coordinator.leader.slow_steps import is_step_slow, list_restartin
 from livestage.coordinator.leader.step_clock import StepClock
 from livestage.coordinator.leader.throttle import Throttle
 from livestage.coordinator.schema import StoredState
-from livestage.protocol.messages import NO_VERSION, Heartbeat, Peer, Role, View
+from livestage.protocol.messages import NO_VERSION, Heartbeat, Peer, ReadinessProbe, Role, View
 from livestage.protocol.records import Rollback, StepSpec
 from livestage.protocol.shards import StepAssignment
 from livestage.protocol.timeouts import TIMEOUTS
@@ -30,6 +30,7 @@ class _StageView(NamedTuple):
     deferred_learners: tuple[str, ...] = ()
     migration_version: int = 0
     """The newest of the stage. Its members confirm an exit by reporting a view that follows it."""
+    probe: ReadinessProbe = ReadinessProbe()
 
 
 def _create_peer(worker: WorkerState, retention_floor: int) -> Peer:
@@ -156,6 +157,7 @@ class Views:
             stage.is_short_of_holders(),
             tuple(filter(self._migrations.is_deferred, (worker.member.name for worker in stage.learners))),
             max((w.member.migration_version for w in stage.learners + stage.former_members), default=0),
+            self._context.readiness.get_stage_probe(index),
         )
 
     def _send_view(self, worker: WorkerState) -> None:
@@ -197,6 +199,7 @@ class Views:
             proposal=self._revisions.proposal,
             rollback=None if stage is None else self._rollback,
             is_step_slow=own.is_step_slow,
+            probe=own.probe,
             should_restart_call=member.name in own.restarting_holders,
             is_copy_deferred=member.name in own.deferred_learners,
             has_learner_priority=stage in self._priority_stages,

@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 from livestage.coordinator.context import Context
-from livestage.protocol.environment import FileSystem, Lane
+from livestage.protocol.environment import FileSystem
 from livestage.storage.log_pending import delete_pending_batch, write_pending_batch
 
 
@@ -79,8 +79,7 @@ class PendingBatches:
         if batch.is_durable or batch.is_writing:
             return
         batch.is_writing = True
-        self._context.environment.submit(
-            Lane.DISK,
+        self._context.disk_lane.submit_function(
             lambda: write_pending_batch(self._file_system, step, batch_digest, batch.payload),
             handle_write,
             handle_error,
@@ -109,8 +108,8 @@ class PendingBatches:
                 delete_pending_batch(self._file_system, *key)
 
         if keys:
-            self._context.environment.submit(
-                Lane.DISK, delete_files, lambda _: None, self._context.report_disk_problem
+            self._context.disk_lane.submit_function(
+                delete_files, lambda _: None, self._context.report_disk_problem
             )
 
     def _add_batch(self, step: int, batch_digest: bytes, payload: memoryview) -> _Batch:

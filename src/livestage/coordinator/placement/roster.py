@@ -43,6 +43,8 @@ class Server:
     """The holder is about to retire, and gets no shard of a further step."""
     has_reached_neighbors: bool = True
     """The worker reports that a holder of each adjacent stage answers it."""
+    is_ready: bool = True
+    """False for a member that lacks the evidence of `coordinator.readiness`. No drain counts on it."""
     membership_version: int = 0
     """The newest that the worker has reported. It was running, with `version`, after that was stored."""
     copy_sources: tuple[str, ...] = ()
@@ -190,7 +192,10 @@ class Roster:
         """Return whether other staying holders on two hosts have the head and reach their neighbors."""
         others = [] if holder.member.stage is None else self.stages[holder.member.stage].get_staying_holders()
         current = (other for other in others if other is not holder and other.version >= self.head)
-        return count_hosts(other for other in current if other.has_reached_neighbors) >= QUORUM_SIZE
+        return (
+            count_hosts(other for other in current if other.has_reached_neighbors and other.is_ready)
+            >= QUORUM_SIZE
+        )
 
     def request_departure(self, server: Server) -> bool:
         """Return whether `server` can retire without restarting a shard. If not, it gets no further shard."""

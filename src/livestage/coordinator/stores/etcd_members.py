@@ -17,11 +17,13 @@ from dataclasses import dataclass
 from typing import TypeVar
 
 from msgspec import Struct, field
+from msgspec.structs import replace
 
 from livestage.coordinator.stores.base import AsyncioStore, StoreUnavailableError
 from livestage.coordinator.stores.etcd import EtcdStore
 from livestage.coordinator.stores.etcd_comparison import PROBE_TIMEOUT_S, MemberComparison
 from livestage.coordinator.stores.etcd_gateway import EtcdGateway
+from livestage.coordinator.stores.etcd_links import find_heard_peers
 from livestage.protocol.nodes import StoreConfig
 from livestage.protocol.status import StoreMemberState, StoreMemberStatus
 
@@ -108,6 +110,24 @@ class EtcdMemberProber:
                     *(self._probe_endpoint(endpoint, comparison) for endpoint in self._endpoints)
                 )
         return self._list_statuses()
+
+    async def probe_links(self) -> tuple[StoreMemberStatus, ...]:
+        """Like `probe_members`, but a peer is also unreachable if it sends no data after this call."""
+
+        async def retain_heard_peers(endpoint: _Endpoint) -> None:
+            if endpoint.state is StoreMemberState.HEALTHY:
+                peer_ids = endpoint.active_peer_ids or set()
+                peer_ids &= {member.member_id for member in self._members}
+                endpoint.active_peer_ids = await find_heard_peers(self._gateway, endpoint.url, peer_ids)
+
+        statuses = await self.probe_members()
+        await asyncio.gather(*map(retain_heard_peers, self._endpoints))
+        return tuple(
+            replace(
+                old, unreachable_members=tuple(sorted({*old.unreachable_members, *new.unreachable_members}))
+            )
+            for old, new in zip(statuses, self._list_statuses(), strict=True)
+        )
 
     async def _confirm_health(self) -> bool:
         """Return whether all members are still healthy and have no alarm, at one read for each."""

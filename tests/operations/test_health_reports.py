@@ -1,12 +1,15 @@
-"""Open bugs: `safe-to-stop`, the status, the drain forecast and an alert contradict the fleet's state."""
+"""`safe-to-stop`, the status, the drain forecast and an alert agree with the fleet's state."""
 
 import shutil
 from dataclasses import replace
 
 import pytest
+from msgspec import structs
 
+from livestage.coordinator.errors import ConflictError
 from livestage.coordinator.health import FEED_IDLE_NOTICE_S
 from livestage.coordinator.stop_safety import assess_stop
+from livestage.protocol.coordinator_set import CoordinatorChangeRequest
 from livestage.protocol.health import ConditionKind
 from livestage.protocol.messages import Role, WorkerCounters
 from tests.coordinator.calls import call_method, get_followers
@@ -20,9 +23,15 @@ from tests.simulation.simulation import STALL_LIMIT_S, create_simulation
 HUNG_DISK_SLOWDOWN = 1e6
 
 
+def is_stop_approved(simulation, node):
+    evidence = simulation.cluster.get_leader().process.machine.request_evidence([node.name])
+    simulation.scheduler.run_for(2.25)
+    return assess_stop(simulation.cluster.get_status(), [node.name], evidence.find_problems()).is_safe
+
+
 def assert_approved_stop_keeps_commits(simulation, node):
     """The stop of `node` is refused, or two further steps commit within the limit of a planned change."""
-    if not assess_stop(simulation.cluster.get_status(), [node.name]).is_safe:
+    if not is_stop_approved(simulation, node):
         return
     if call_method(simulation, "confirm_with_majority") is not None:
         return
@@ -54,7 +63,6 @@ def measure_drain(simulation, nodes):
     return simulation.scheduler.now - start_s
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="safe-to-stop counts a cut-off holder")
 def test_safe_stop_beside_cut_off_holder():
     with create_simulation(settings=replace(SLOW_COPIES, server_count=7, holders_per_stage=3)) as simulation:
         cluster = simulation.cluster
@@ -67,7 +75,6 @@ def test_safe_stop_beside_cut_off_holder():
         assert_approved_stop_keeps_commits(simulation, stopped)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="safe-to-stop counts a holder with a hung disk")
 def test_safe_stop_beside_hung_holder():
     settings = Settings(shape=replace(Settings().shape, stage_count=1), server_count=3)
     with create_simulation(settings=settings) as simulation:
@@ -83,9 +90,6 @@ def test_safe_stop_beside_hung_holder():
         assert_approved_stop_keeps_commits(simulation, stopped)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="safe-to-stop counts an idle coordinator with a hung disk"
-)
 def test_safe_stop_beside_hung_coordinator():
     with create_simulation() as simulation:
         simulation.warm_up()
@@ -97,7 +101,67 @@ def test_safe_stop_beside_hung_coordinator():
         assert_approved_stop_keeps_commits(simulation, stopped)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a failed write counts as a disk problem")
+@pytest.mark.parametrize("fault", [None, "hung_disk", "full_disk", "cut_link"])
+@pytest.mark.parametrize("command", ["safe-to-stop", "drain"])
+def test_idle_holder_does_not_count_right_after_a_fault(command, fault):
+    with create_simulation(settings=replace(SLOW_COPIES, server_count=6, holders_per_stage=3)) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        stop_feed(simulation)
+        simulation.scheduler.run_for(5)
+        leaver, _, faulty = cluster.get_holders(0)
+        faulty.disk_slowdown = HUNG_DISK_SLOWDOWN if fault == "hung_disk" else 1.0
+        faulty.disk.is_full = fault == "full_disk"
+        if fault == "cut_link":
+            neighbors = frozenset(node.name for node in cluster.get_holders(1))
+            cluster.network.add_fault(LinkFault(neighbors, frozenset([faulty.name]), loss_probability=1.0))
+        if command == "drain":
+            call_method(simulation, "drain_workers", [leaver.name], 1.0, False)
+            simulation.scheduler.run_for(1.5)
+            assert (get_worker_status(simulation, leaver).role is Role.HOLDER) == (fault is not None)
+        else:
+            assert is_stop_approved(simulation, leaver) == (fault is None)
+            (forecast,) = call_method(simulation, "drain_workers", [leaver.name], 1.0, True)
+            assert (forecast.risk is None) == (fault is None)
+
+
+@pytest.mark.parametrize("fault", [None, "hung_disk", "cut_link"])
+def test_leader_is_neither_stopped_nor_removed_right_after_a_fault_of_a_follower(fault):
+    with create_simulation() as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        stop_feed(simulation)
+        simulation.scheduler.run_for(2)
+        leader, followers = cluster.get_leader(), get_followers(simulation)
+        names = frozenset(node.name for node in followers)
+        followers[0].disk_slowdown = HUNG_DISK_SLOWDOWN if fault == "hung_disk" else 1.0
+        if fault == "cut_link":
+            cluster.network.add_fault(LinkFault(names, names, loss_probability=1.0))
+        assert is_stop_approved(simulation, leader) == (fault is None)
+        request = CoordinatorChangeRequest(tuple(item for item in cluster.endpoints if item.name in names))
+        request, results = structs.replace(request, version=0), []
+        while len(results) < 30 and leader.process.machine.is_leader:
+            results.append(call_method(simulation, "change_coordinators", request))
+            simulation.scheduler.run_for(0.2)
+        assert (
+            isinstance(results[-1], ConflictError) == leader.process.machine.is_leader == (fault is not None)
+        )
+
+
+def test_holder_of_an_earlier_release_counts_without_a_probe():
+    with create_simulation() as simulation:
+        simulation.warm_up()
+        leaver, *others = simulation.cluster.get_holders(0)
+        coordinator = simulation.cluster.get_leader().process.machine
+        readiness, report = (
+            coordinator.context.readiness,
+            coordinator.node.leader.fleet.workers[others[0].name].report,
+        )
+        request_time = readiness.request_stage_probe(get_worker_status(simulation, leaver).stage)
+        assert readiness.find_holder_problem(report, request_time) is not None
+        assert readiness.find_holder_problem(structs.replace(report, passed_probe=None), request_time) is None
+
+
 def test_hung_coordinator_majority_is_unhealthy():
     with create_simulation() as simulation:
         simulation.warm_up()

@@ -1,0 +1,58 @@
+"""Runs readiness probes: a sync on the lane of the step records, and a poll of adjacent stages."""
+
+import math
+
+from livestage.protocol.environment import FileSystem, Lane
+from livestage.protocol.messages import ReadinessProbe
+from livestage.protocol.timeouts import TIMEOUTS
+from livestage.storage.files import sync_probe_file
+from livestage.worker.actions import DiskTask, Outbox, Task
+from livestage.worker.stream_inputs import StreamInputs
+
+
+class SyncProbeFile(DiskTask):
+    lane = Lane.DISK
+    is_cancellable = False
+
+    def run(self, file_system: FileSystem) -> None:
+        sync_probe_file(file_system)
+
+
+class ReadinessProber:
+    def __init__(self, outbox: Outbox) -> None:
+        self.passed_probe = self._started_probe = ReadinessProbe()
+        self._outbox = outbox
+        self._start_time = self._retry_time = -math.inf
+        self._is_syncing = self._has_synced = False
+        self._disk_task: Task | None = None
+        self._disk_task_time = 0.0
+
+    @property
+    def is_disk_stalled(self) -> bool:
+        return self._disk_task is not None and self._outbox.now - self._disk_task_time > TIMEOUTS.hang_s
+
+    def observe_disk(self) -> None:
+        if (task := self._outbox.get_running_task(Lane.DISK)) is not self._disk_task:
+            self._disk_task, self._disk_task_time = task, self._outbox.now
+
+    def finish_sync(self, error: Exception | None) -> None:
+        self._is_syncing, self._has_synced = False, error is None
+
+    def continue_probe(self, requested: ReadinessProbe, streams: StreamInputs) -> None:
+        """A probe is repeated until it passes. Only then does a newer one start, so none is starved."""
+        now = self._outbox.now
+        if self._started_probe == self.passed_probe:
+            if requested in (self.passed_probe, ReadinessProbe()):
+                return
+            self._started_probe, self._has_synced = requested, False
+            self._start_time = self._retry_time = now
+        has_answers = streams.has_answers_since(self._start_time)
+        if self._has_synced and has_answers:
+            self.passed_probe = self._started_probe
+        elif now >= self._retry_time:
+            self._retry_time = now + TIMEOUTS.retry_s
+            if not has_answers:
+                streams.poll_neighbors()
+            if not (self._has_synced or self._is_syncing):
+                self._is_syncing = True
+                self._outbox.start_task(SyncProbeFile())
