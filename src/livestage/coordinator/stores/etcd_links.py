@@ -35,6 +35,8 @@ async def find_heard_peers(gateway: EtcdGateway, url: str, peer_ids: Set[str]) -
         matches = _RECEIVED_PATTERN.findall(await gateway.read_metrics(url, PROBE_TIMEOUT_S))
         return {str(int(sender, 16)): float(value) for sender, value in matches}
 
+    # A connection that loses only its acknowledgements still delivers one heartbeat.
+    await asyncio.sleep(LINK_HEARTBEAT_INTERVAL_S)
     start_time, heard_ids = time.monotonic(), set[str]()
     with contextlib.suppress(StoreUnavailableError):
         initial = await read_counters()
