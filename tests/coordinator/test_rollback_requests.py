@@ -310,7 +310,7 @@ def test_remaining_retrained_batches_wait_for_the_result_of_a_further_rollback(
     assert get_state(simulation).progress.spike_baselines == Progress().spike_baselines
     command, fault = start_loading_rollback(simulation)
     send_request(simulation, "resume")
-    wait_until(simulation, lambda: history.head == len(history.batches))
+    wait_until(simulation, lambda: get_state(simulation).head == history.head == len(history.batches))
     assert cluster.get_status().retrain_batch_count == 4
     manifest = replace(cluster.manifest, batch_schema={"inputs": TensorSchema("F32", ())}, revision=1)
     error = call_method(simulation, "propose_revision", RevisionRequest(manifest, 1, True))

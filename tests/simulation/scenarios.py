@@ -1,10 +1,12 @@
 """Directed scenarios. Each sets up the situation that one safety rule exists for."""
 
 from collections.abc import Callable
+from unittest import mock
 
 import msgspec
 
 from livestage.coordinator import schema
+from livestage.coordinator.readiness import Readiness
 from livestage.protocol.messages import PinRequest, Role, StreamPayload, Vote
 from livestage.protocol.metadata import Transaction
 from livestage.protocol.records import ControlKind
@@ -255,6 +257,7 @@ def run_export_with_late_pins(simulation: Simulation) -> None:
     assert client.exporter.error is None
 
 
+@mock.patch.object(Readiness, "_has_passed", lambda *_: True)  # As if the crashes followed the probe.
 def run_drain_after_undetected_crashes(simulation: Simulation) -> None:
     """All other holders of a stage are destroyed just before the drain."""
     cluster, history = simulation.cluster, simulation.history

@@ -1,6 +1,7 @@
 """The rules by which the set of coordinators changes. A rule's scenario must fail without the rule."""
 
 import contextlib
+from unittest import mock
 
 import pytest
 
@@ -102,6 +103,7 @@ def run_removed_majority_with_old_disks(
         raise Violation("second_history", "a removed coordinator leads")
 
 
+@mock.patch.object(CoordinatorChanges, "_find_missing_evidence", lambda *_: {})  # It would mask the rule.
 def run_removal_while_a_voter_lags(simulation: Simulation, operator: CoordinatorOperator) -> None:
     lagging, removed = list_followers(simulation)
     drop_bulk_messages(simulation, lagging)
@@ -129,6 +131,7 @@ def run_leader_alone_with_a_non_voter(simulation: Simulation, operator: Coordina
         raise Violation("minority", "a transaction took effect with one of three voters")
 
 
+@mock.patch.object(CoordinatorChanges, "_find_missing_evidence", lambda *_: {})  # It would mask the rule.
 def run_delayed_request(simulation: Simulation, operator: CoordinatorOperator) -> None:
     cluster = simulation.cluster
     node = operator.add_coordinator()

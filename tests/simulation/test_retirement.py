@@ -1,8 +1,11 @@
 """Promotions and retirements that overlap a fault. journal/one-watermark.md has the causes."""
 
+from unittest import mock
+
 import msgspec
 import pytest
 
+from livestage.coordinator.readiness import Readiness
 from livestage.protocol.messages import Role, Vote
 from tests.simulation.executor import ModelShape
 from tests.simulation.network import LinkFault
@@ -33,6 +36,7 @@ def test_leaver_returns_when_only_one_holder_confirms_its_retirement() -> None:
         simulation.require_progress("crash")
 
 
+@mock.patch.object(Readiness, "_has_passed", lambda *_: True)  # As if the crashes followed the probe.
 def test_leaver_that_returns_has_kept_its_state_in_memory() -> None:
     trace: list[str] = []
     with create_simulation(settings=Settings(server_count=6), trace=trace.append) as simulation:

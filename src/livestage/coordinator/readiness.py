@@ -67,7 +67,7 @@ class Readiness:
         if not self._has_passed(heartbeat.passed_probe, request_time):
             return "has not synced its disk since the request"
         if heartbeat.status.last_log_step < head or heartbeat.last_batch_step < tail:
-            return f"has not stored the log up to step {head} and the batches up to step {tail}"
+            return f"is copying the log up to step {head}, and the batches up to step {tail}"
         return None
 
     def _has_passed(self, passed: ReadinessProbe | None, request_time: float) -> bool:
