@@ -66,7 +66,6 @@ def test_second_coordinator_keeps_etcd_available(tmp_path):
 
 @needs_etcd
 @pytest.mark.cluster
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a removal ignores etcd's peer links")
 def test_removal_is_refused_without_peer_link(tmp_path, monkeypatch):
     probe_members, unreachable_members = (
         EtcdMemberProber.probe_members,
@@ -95,7 +94,6 @@ def test_removal_is_refused_without_peer_link(tmp_path, monkeypatch):
 
 @needs_etcd
 @pytest.mark.cluster
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="etcd reports dropped peer packets only later")
 def test_etcd_member_is_unsafe_to_stop_after_peer_link_drop(tmp_path):
     """Not strict: on a loaded host, a slow probe also makes `safe-to-stop` refuse."""
 
