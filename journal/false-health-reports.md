@@ -19,6 +19,16 @@ A member whose peer port is blocked still serves reads, through the connections 
 `etcd_network_active_peers` shows the cut, and is now the condition `store_link_down`. With silently dropped packets it appeared after
 27 and 28 s in two runs, and stayed in all 50 samples of the next 54 s.
 
+## Evidence that is newer than the request
+
+A heartbeat shows that a process runs, but an idle node with a hung disk, or without a link to the adjacent stage, sends the same one.
+The leader therefore requests a probe, which each node answers after it has synced a file and, as a holder, polled both adjacent stages.
+
+For etcd, `etcd_network_active_peers` is up to 30 s old, so the check watches `etcd_network_peer_received_bytes_total` instead. Followers
+exchange only link heartbeats, which are all counted under the sender 0, so it compares their number with what one peer fewer could
+send. The first version assumed 30 bytes for each. etcd's source shows that this holds for 3.4 and 3.5, but that 3.6 counts 20 and 3.7
+counts 2, with which healthy links would have been reported as cut. Only 3.4.23 was run.
+
 ## The feed's period
 
 The idle timeout was three times the longest recent interval, so a 5-minute outage hid the next for 15 minutes. These options were

@@ -95,8 +95,6 @@ def test_removal_is_refused_without_peer_link(tmp_path, monkeypatch):
 @needs_etcd
 @pytest.mark.cluster
 def test_etcd_member_is_unsafe_to_stop_after_peer_link_drop(tmp_path):
-    """Not strict: on a loaded host, a slow probe also makes `safe-to-stop` refuse."""
-
     def find_etcd_leader(cluster):
         for name in cluster.coordinator_names:
             store = load_config(cluster.get_config_path(name), CoordinatorConfig).store

@@ -140,7 +140,8 @@ RULES = {
     ),
     "base_version_at_promotion": Rule(
         scenarios.run_survivors_after_a_fresh_copy,
-        "P4: a commit after one_survivor",
+        # A commit that was in flight when the servers were destroyed can still take effect.
+        "P4: (a|another) commit after one_survivor: .* no live server has an up-to-date copy of stage 0",
         (Substitution(promotion.is_ready, "learner.base_version <= ", ""),),
     ),
     "floor_of_an_unconfirmed_exit": Rule(

@@ -16,19 +16,23 @@ from livestage.coordinator.stores.etcd_comparison import PROBE_TIMEOUT_S
 from livestage.coordinator.stores.etcd_gateway import EtcdGateway
 
 LINK_HEARTBEAT_INTERVAL_S = 5 / 3
-LINK_HEARTBEAT_BYTES = 30
 STREAMS_PER_PEER = 2
 _MAX_JITTER_S = 0.3
 _POLL_INTERVAL_S = 0.25
 _RECEIVED_PATTERN = re.compile(rb'\netcd_network_peer_received_bytes_total\{From="([0-9a-f]+)"\} (\S+)')
 
 
-def compute_max_heartbeat_bytes(peer_count: int, duration_s: float) -> int:
-    heartbeat_count = int((duration_s + _MAX_JITTER_S) / LINK_HEARTBEAT_INTERVAL_S) + 1
-    return peer_count * STREAMS_PER_PEER * heartbeat_count * LINK_HEARTBEAT_BYTES
+def get_heartbeat_bytes(etcd_version: str) -> int:
+    """Return the size of a `raftpb.Message` that has only a type, as the receiving member counts it."""
+    release = tuple(map(int, etcd_version.split(".")[:2]))
+    return 30 if release < (3, 6) else 20 if release == (3, 6) else 2
 
 
-async def find_heard_peers(gateway: EtcdGateway, url: str, peer_ids: Set[str]) -> set[str]:
+def compute_max_heartbeat_count(peer_count: int, duration_s: float) -> int:
+    return peer_count * STREAMS_PER_PEER * (int((duration_s + _MAX_JITTER_S) / LINK_HEARTBEAT_INTERVAL_S) + 1)
+
+
+async def find_heard_peers(gateway: EtcdGateway, url: str, etcd_version: str, peer_ids: Set[str]) -> set[str]:
     """Return those of `peer_ids` from which the member at `url` has received data after this call."""
 
     async def read_counters() -> dict[str, float]:
@@ -44,7 +48,8 @@ async def find_heard_peers(gateway: EtcdGateway, url: str, peer_ids: Set[str]) -
         while heard_ids != peer_ids and time.monotonic() < deadline:
             await asyncio.sleep(_POLL_INTERVAL_S)
             received = {key: value - initial.get(key, 0) for key, value in (await read_counters()).items()}
-            limit_bytes = compute_max_heartbeat_bytes(len(peer_ids) - 1, time.monotonic() - start_time)
+            limit_count = compute_max_heartbeat_count(len(peer_ids) - 1, time.monotonic() - start_time)
+            limit_bytes = limit_count * get_heartbeat_bytes(etcd_version)
             heard_ids = {
                 key for key in peer_ids if received.get(key, 0) > 0 or received.get("0", 0) > limit_bytes
             }

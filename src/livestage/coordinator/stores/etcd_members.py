@@ -44,6 +44,7 @@ class _Header(Struct):
 
 class _Status(Struct):
     header: _Header
+    version: str = ""
     leader: str | None = None
     errors: list[str] = []
     """With the alarms of all members."""
@@ -75,6 +76,7 @@ async def list_members(gateway: EtcdGateway, endpoint: str) -> list[EtcdMember]:
 class _Endpoint:
     url: str
     member_id: str | None = None
+    version: str = ""
     state: StoreMemberState = StoreMemberState.DOWN
     problem: str | None = "no answer yet"
     alarms: tuple[tuple[str, str], ...] = ()
@@ -118,7 +120,9 @@ class EtcdMemberProber:
             if endpoint.state is StoreMemberState.HEALTHY:
                 peer_ids = endpoint.active_peer_ids or set()
                 peer_ids &= {member.member_id for member in self._members}
-                endpoint.active_peer_ids = await find_heard_peers(self._gateway, endpoint.url, peer_ids)
+                endpoint.active_peer_ids = await find_heard_peers(
+                    self._gateway, endpoint.url, endpoint.version, peer_ids
+                )
 
         statuses = await self.probe_members()
         await asyncio.gather(*map(retain_heard_peers, self._endpoints))
@@ -150,7 +154,7 @@ class EtcdMemberProber:
         try:
             async with asyncio.timeout(PROBE_TIMEOUT_S):
                 status = await self._post_request(endpoint, "maintenance/status", {}, _Status)
-                endpoint.member_id = status.header.member_id
+                endpoint.member_id, endpoint.version = status.header.member_id, status.version
                 endpoint.alarms = tuple(_ALARM_PATTERN.findall(" ".join(status.errors)))
                 state = StoreMemberState.LAGGING
                 problem = "it serves no current read" if status.leader else "it has no leader"
