@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
+from typing import Protocol
 
 from livestage.protocol.job import JobConfig, JobManifest
 from livestage.protocol.nodes import WorkerConfig
@@ -10,6 +11,12 @@ from livestage.protocol.records import Revision, StepSpec
 from livestage.protocol.revisions import apply_revision
 from livestage.worker.actions import Outbox
 from livestage.worker.report import Report
+
+
+class NeighborLink(Protocol):
+    def poll_stage(self) -> None: ...
+
+    def has_answer_since(self, start_time: float) -> bool: ...
 
 
 @dataclass(frozen=True)
@@ -21,6 +28,8 @@ class StageContext:
     config: WorkerConfig
     stage: int
     coordinator_names: Sequence[str]
+    neighbor_links: list[NeighborLink] = field(default_factory=list)
+    """The session adds one for each adjacent stage, and readiness probes poll them."""
     _jobs: dict[Revision | None, JobConfig] = field(default_factory=dict)
 
     def get_job(self, revision: Revision | None) -> JobConfig:

@@ -9,6 +9,7 @@ disk until the membership has voided the votes of the previous one.
 import enum
 import math
 import random
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -34,7 +35,7 @@ from livestage.storage.worker_disk import StageFiles, claim_stage_files, delete_
 from livestage.transfer.pins import create_refusal
 from livestage.worker import actions
 from livestage.worker.actions import Action, DiskTask, Event, MessageReceived, Outbox, Task, TaskFinished
-from livestage.worker.context import StageContext
+from livestage.worker.context import NeighborLink, StageContext
 from livestage.worker.coordinator_list import CoordinatorList
 from livestage.worker.readiness import ReadinessProber, SyncProbeFile
 from livestage.worker.report import FileKind, Report
@@ -83,6 +84,7 @@ class WorkerMachine:
         self._revisions = RevisionKeeper(self._outbox, self._report, revision)
         self._witnesses = WitnessKeeper(self._outbox)
         self._readiness = ReadinessProber(self._outbox)
+        self._neighbor_links: Sequence[NeighborLink] = ()
         self._coordinators = CoordinatorList(self._outbox, config.coordinators)
         self._leader: str | None = None
         self._disk_stage: int | None = None
@@ -143,7 +145,7 @@ class WorkerMachine:
             self._claim_files()
         self._readiness.observe_disk()
         if self.session is not None:
-            self._readiness.continue_probe(self.session.view.probe, self.session.streams)
+            self._readiness.continue_probe(self.session.view.probe, self._neighbor_links)
         self._report_changes()
         return self._outbox.take_actions()
 
@@ -243,6 +245,7 @@ class WorkerMachine:
                 event.task.stage,
                 self._coordinators.names,
             )
+            self._neighbor_links = context.neighbor_links
             self.phase, self.session = WorkerPhase.MEMBER, StageSession(context, self.view, event.result)
 
     def _handle_tick(self) -> None:

@@ -1,13 +1,14 @@
 """Runs readiness probes: a sync on the lane of the step records, and a poll of adjacent stages."""
 
 import math
+from collections.abc import Sequence
 
 from livestage.protocol.environment import FileSystem, Lane
 from livestage.protocol.messages import ReadinessProbe
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.storage.files import sync_probe_file
 from livestage.worker.actions import DiskTask, Outbox, Task
-from livestage.worker.stream_inputs import StreamInputs
+from livestage.worker.context import NeighborLink
 
 
 class SyncProbeFile(DiskTask):
@@ -38,7 +39,7 @@ class ReadinessProber:
     def finish_sync(self, error: Exception | None) -> None:
         self._is_syncing, self._has_synced = False, error is None
 
-    def continue_probe(self, requested: ReadinessProbe, streams: StreamInputs) -> None:
+    def continue_probe(self, requested: ReadinessProbe, links: Sequence[NeighborLink]) -> None:
         """A probe is repeated until it passes. Only then does a newer one start, so none is starved."""
         now = self._outbox.now
         if self._started_probe == self.passed_probe:
@@ -46,13 +47,14 @@ class ReadinessProber:
                 return
             self._started_probe, self._has_synced = requested, False
             self._start_time = self._retry_time = now
-        has_answers = streams.has_answers_since(self._start_time)
+        has_answers = all(link.has_answer_since(self._start_time) for link in links)
         if self._has_synced and has_answers:
             self.passed_probe = self._started_probe
         elif now >= self._retry_time:
             self._retry_time = now + TIMEOUTS.retry_s
             if not has_answers:
-                streams.poll_neighbors()
+                for link in links:
+                    link.poll_stage()
             if not (self._has_synced or self._is_syncing):
                 self._is_syncing = True
                 self._outbox.start_task(SyncProbeFile())

@@ -47,7 +47,6 @@ class StageSession:
         self._catch_up = CatchUp(context, self._reader)
         self._rollback = RollbackLoader(context)
         self._inputs = StepInputs(context, self._keeper.records, self._reader, self._rollback)
-        self.streams = self._inputs.streams
         self._publications: dict[tuple[int, Direction], Publication] = {}
         self._gradient_server = GradientServer(context)
         self._last_vote: tuple[Vote | None, int, float] = (None, 0, 0.0)

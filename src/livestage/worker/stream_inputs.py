@@ -17,6 +17,7 @@ class StreamInputs:
         self._context = context
         self._directions = [direction for direction in Direction if has_neighbor[direction]]
         self._subscriptions = {(MAIN_STREAM, key): Subscription(context, key) for key in self._directions}
+        context.neighbor_links.extend(self._subscriptions.values())
         self._sources: dict[tuple[int, Direction], tuple[str, ...]] = {}
         """For each subscription that is not stopped, the sources that the step's assignment names."""
 
@@ -27,15 +28,6 @@ class StreamInputs:
     @property
     def has_reached_neighbors(self) -> bool:
         return all(self._subscriptions[MAIN_STREAM, key].has_reached_stage for key in self._directions)
-
-    def poll_neighbors(self) -> None:
-        for direction in self._directions:
-            self._subscriptions[MAIN_STREAM, direction].poll_stage()
-
-    def has_answers_since(self, start_time: float) -> bool:
-        return all(
-            self._subscriptions[MAIN_STREAM, key].has_answer_since(start_time) for key in self._directions
-        )
 
     def handle_view(self, view: View) -> None:
         for subscription in self._subscriptions.values():
