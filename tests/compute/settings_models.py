@@ -250,3 +250,19 @@ class Tied(Configured):
 class Dropping(Configured):
     def build_unsplit(self):
         return super().build_unsplit().append(nn.Dropout(0.5)).eval()
+
+
+class IntegerKeys(Configured):
+    def create_optimizer(self, module):
+        optimizer, kind = torch.optim.SGD(module.parameters(), 0.1), self.options["kind"]
+
+        def scale_gradient(optimizer, *arguments):
+            parameter = optimizer.param_groups[0]["params"][0]
+            values = optimizer.state[0 if kind == "owner" else parameter]
+            values[1] = values.get(1, 0) + 1
+            if self.options.get("has_tensor"):
+                values[-2] = parameter.grad = values.get(-2, 0) + parameter.grad
+            parameter.grad = parameter.grad / values[1]
+
+        optimizer.register_step_pre_hook(scale_gradient)
+        return optimizer

@@ -12,7 +12,7 @@ from tests.compute.components import WIDTH
 from tests.compute.composed import assert_restarts_keep_the_bits, create_batch, start_pipeline
 from tests.compute.pipeline import LocalPipeline
 from tests.compute.revisions import PlainTraining, create_configured_job, update_pipeline
-from tests.compute.settings_models import Configured
+from tests.compute.settings_models import Configured, IntegerKeys
 
 BATCHES = [create_batch(seed) for seed in range(6)]
 
@@ -42,9 +42,9 @@ class Unstorable(Configured):
         def write_state(optimizer, *arguments):
             parameter = optimizer.param_groups[0]["params"][0]
             if kind == "owner":
-                optimizer.state[0]["count"] = 1
+                optimizer.state[id(optimizer)]["count"] = 1
             elif kind == "key":
-                optimizer.state[parameter][0] = 1
+                optimizer.state[parameter][0.5] = 1
             else:
                 optimizer.state[parameter]["statistics"] = self.statistics
 
@@ -54,7 +54,7 @@ class Unstorable(Configured):
 
 @pytest.mark.parametrize(
     ("kind", "message"),
-    [("owner", "maps a int to a dict"), ("key", "has the key 0"), ("type", "is a Statistics")],
+    [("owner", "maps a int to a dict"), ("key", "has the key 0.5"), ("type", "is a Statistics")],
 )
 def test_step_whose_optimizer_state_would_load_differently_is_refused(kind, message):
     pipeline = LocalPipeline(create_configured_job(Unstorable, kind=kind))
@@ -62,12 +62,25 @@ def test_step_whose_optimizer_state_would_load_differently_is_refused(kind, mess
         pipeline.run_step(BATCHES[0])
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="the image cannot store an integer key")
-def test_upgrade_continues_an_optimizer_with_an_integer_key():
-    pipeline = LocalPipeline(create_configured_job(Unstorable, is_legacy=True, kind="owner"))
+@pytest.mark.parametrize("kind", ["owner", "key"])
+def test_integer_keys_are_stored_exactly(tmp_path, kind):
+    pipeline = start_pipeline(create_configured_job(IntegerKeys, kind=kind, has_tensor=True, stage_count=1))
+    plain = PlainTraining(pipeline.job, pipeline.load_weights(tmp_path))
+    for number, batch in enumerate(BATCHES, 1):
+        pipeline.run_step(batch)
+        plain.run_step(batch)
+        if number == 3:
+            update_pipeline(pipeline)
+    plain.assert_same_weights(pipeline, tmp_path)
+    assert_restarts_keep_the_bits(pipeline.job, BATCHES, tmp_path)
+
+
+@pytest.mark.parametrize("kind", ["owner", "key"])
+def test_upgrade_continues_an_optimizer_with_an_integer_key(kind):
+    pipeline = LocalPipeline(create_configured_job(IntegerKeys, is_legacy=True, kind=kind))
     pipeline.run_step(BATCHES[0])
     update_pipeline(pipeline)
-    assert pipeline.run_step(BATCHES[1]).is_finite
+    assert all(pipeline.run_step(batch).is_finite for batch in BATCHES[1:3])
 
 
 class ScriptedLayer(nn.Module):

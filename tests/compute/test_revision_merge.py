@@ -174,6 +174,30 @@ def test_update_regroups_the_parameters(tmp_path, monkeypatch, old, new):
     plain.assert_same_weights(pipeline, tmp_path)
 
 
+@pytest.mark.parametrize("kind", ["update", "split"])
+@pytest.mark.parametrize(
+    ("optimizer_class", "settings", "key"),
+    [
+        (torch.optim.AdamW, {"amsgrad": True}, "max_exp_avg_sq"),
+        (torch.optim.RMSprop, {"momentum": 0.5}, "momentum_buffer"),
+        (torch.optim.RMSprop, {"centered": True}, "grad_avg"),
+    ],
+)
+def test_moment_of_a_new_setting_starts_at_zero(tmp_path, monkeypatch, optimizer_class, settings, key, kind):
+    monkeypatch.setitem(OPTIMIZERS, "old", lambda items, *_: optimizer_class(items, eps=1e-2))
+    monkeypatch.setitem(OPTIMIZERS, "new", lambda items, *_: optimizer_class(items, eps=1e-2, **settings))
+    pipeline, plain = start_runs(tmp_path, optimizer="old")
+    if kind == "update":
+        update_pipeline(pipeline, optimizer="new")
+    else:
+        pipeline = start_successor(tmp_path, pipeline, stage_count=1, optimizer="new")
+    plain.replace_optimizer(optimizer="new")
+    for parameter, state in plain.optimizer.state.items():
+        state[key] = torch.zeros_like(parameter)
+    run_steps(LATER_BATCHES, pipeline, plain)
+    plain.assert_same_weights(pipeline, tmp_path)
+
+
 def test_added_group_cannot_move_to_another_split(tmp_path):
     pipeline, _ = start_runs(tmp_path, optimizer="growing")
     with pytest.raises(InvalidInputError, match="steps have added a parameter group"):

@@ -244,7 +244,6 @@ def test_check_accepts_a_finite_sgd_model(tmp_path):
     assert exit_info.value.code == 0
 
 
-@mark_bug("the new setting needs a tensor that the state lacks", KeyError)
 def test_update_that_turns_on_amsgrad_trains_or_is_refused():
     job = create_job(optimizer_settings={})
     manifest, pipeline = build_manifest(job), start_pipeline(job)

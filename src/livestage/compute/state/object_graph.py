@@ -438,7 +438,7 @@ class ObjectGraph:
         self.nodes[node.path] = node
         return node.list_children()
 
-    def add_namespace(self, path: str, namespace: dict[Any, Any]) -> None:
+    def add_namespace(self, path: str, namespace: Mapping[Any, Any]) -> None:
         """Also watch the string keys of an excluded dict."""
         node = NamespaceNode(path, None, namespace)
         node.views = ()  # Its other items change in every step.

@@ -1,10 +1,11 @@
 """A stage's optimizer and scheduler: their step, and their state as tensors and values."""
 
 import contextlib
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, MutableMapping, Sequence
 from typing import Any
 
 import torch
+from msgspec.structs import replace
 from torch import nn
 from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
@@ -14,11 +15,19 @@ from livestage.compute.partition.stage import ModuleStage
 from livestage.compute.partition.unsplit_view import UnsplitView
 from livestage.compute.state.object_graph import ObjectGraph, get_user_package
 from livestage.compute.state.optimizer_creation import STAGE_NOTE, OptimizerCreation, remove_meta_parameters
+from livestage.compute.state.state_keys import SharedState, decode_key, encode_key
 from livestage.compute.state.values import ExactValues, are_values_equal, encode_values
 from livestage.compute.tensors import get_dtype_name
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig
 from livestage.storage.state_layout import TensorEntry, TensorKind
+
+_OPTIONAL_MOMENTS = (
+    (torch.optim.Adam, "exp_avg_sq", {"amsgrad": "max_exp_avg_sq"}),
+    (torch.optim.AdamW, "exp_avg_sq", {"amsgrad": "max_exp_avg_sq"}),
+    (torch.optim.RMSprop, "square_avg", {"momentum": "momentum_buffer", "centered": "grad_avg"}),
+)
+"""A class, a moment that it always has, and by setting those that only its first step creates, as zeros."""
 
 
 class StageOptimizer:
@@ -98,6 +107,26 @@ class StageOptimizer:
         state: Any = getattr(self.optimizer, "state", None)
         return state if state is getattr(self.optimizer, "state", None) and isinstance(state, dict) else {}
 
+    @property
+    def shared_state(self) -> MutableMapping[Any, Any]:
+        """Its string keys are those of the items of `state` that are stored as attributes."""
+        return SharedState(self.state) if self._config.has_compute_fixes else self.state
+
+    def list_missing_entries(self, entries: Sequence[TensorEntry]) -> list[TensorEntry]:
+        """Return the moments that a new setting needs beside those in another revision's `entries`."""
+        stored = {entry.name: entry for entry in entries if entry.kind is TensorKind.OPTIMIZER}
+        needed = (
+            replace(template, name=f"{key}/{name}")
+            for kind, template_key, keys in _OPTIONAL_MOMENTS
+            if isinstance(self.optimizer, kind)
+            for group in self.groups
+            for setting, key in keys.items()
+            if group.get(setting)
+            for name in map(self._names.__getitem__, group["params"])
+            if (template := stored.get(f"{template_key}/{name}"))
+        )
+        return [entry for entry in dict.fromkeys(needed) if entry.name not in stored]
+
     def list_stored_objects(self) -> list[object]:
         """Return the objects whose contents `get_tensors` and `get_values` cover."""
         return [self.state, self.groups, *self.groups, self.scheduler]
@@ -138,10 +167,11 @@ class StageOptimizer:
     def _list_state(self) -> list[tuple[str, Any]]:
         """Return the parameters' values in `state` as (`key/parameter`, value), in a fixed order."""
         state = self.state
-        keys = sorted({key for parameter in self._names for key in state.get(parameter, ())}) if state else []
+        keys = {key for parameter in self._names for key in state.get(parameter, ())} if state else ()
+        texts = {key: (self._config.has_compute_fixes and encode_key(key)) or key for key in keys}
         return [
-            (f"{key}/{name}", state[parameter][key])
-            for key in keys
+            (f"{texts[key]}/{name}", state[parameter][key])
+            for key in sorted(keys, key=texts.__getitem__)
             for parameter, name in self._names.items()
             if key in state.get(parameter, ())
         ]
@@ -157,7 +187,8 @@ class StageOptimizer:
     def set_state(self, values: Mapping[str, Any]) -> None:
         parameters = {name: parameter for parameter, name in self._names.items()}
         for name, value in values.items():
-            key, _, parameter_name = name.partition("/")
+            text, _, parameter_name = name.partition("/")
+            key = decode_key(text) if self._config.has_compute_fixes else text
             self.state.setdefault(parameters[parameter_name], {})[key] = value
 
     def get_values(self) -> dict[str, Any]:
@@ -194,17 +225,21 @@ class StageOptimizer:
         """Refuse the items of `state` that neither the image's tensors nor its values or attributes cover."""
         for owner, values in self.state.items():
             is_of_other_stage = isinstance(owner, nn.Parameter) and owner.is_meta
-            if type(owner) is str or is_of_other_stage or (isinstance(values, dict) and not values):
+            if (
+                encode_key(owner) is not None
+                or is_of_other_stage
+                or (isinstance(values, dict) and not values)
+            ):
                 continue
             if owner not in self._names or not isinstance(values, dict):
                 raise InvalidInputError(
                     f"the optimizer's state maps a {type(owner).__name__} to a {type(values).__name__}, "
                     "which another holder could not restore; map parameters to dicts, or use string keys"
                 )
-            if keys := [key for key in values if type(key) is not str or "/" in key]:
+            if keys := [key for key in values if (text := encode_key(key)) is None or "/" in text]:
                 raise InvalidInputError(
                     f"the optimizer's state of {self._names[owner]!r} has the key {keys[0]!r}, which another "
-                    "holder could not restore; use strings without '/'"
+                    "holder could not restore; use indexes, or strings without '/' or brackets"
                 )
 
     def load_scheduler_state(self, state: dict[str, Any]) -> bool:

@@ -115,7 +115,7 @@ class StageState:
         )
         if config.has_compute_fixes:
             self._add_schedule(graph)
-        graph.add_namespace("optimizer.state", self.optimizer.state)
+        graph.add_namespace("optimizer.state", self.optimizer.shared_state)
         self.attributes = AttributeState(graph, self.module_state if config.has_compute_fixes else None)
         self._assigned_buffers = AssignedBuffers(module if config.has_compute_fixes else nn.Module())
         self._update_count = 0
@@ -270,6 +270,7 @@ class StageState:
         tied_names = {name for name, _ in self._module.named_parameters(remove_duplicate=False)} - own_names
         entries = [*self._fixed_entries, *select_entries(stored, self._list_variable_kinds(), own_names)]
         self.attributes.restore(StoredAttributes())
+        entries += self.optimizer.list_missing_entries(entries)
         trained = [item for group in self.optimizer.groups for item in group["params"] if item.requires_grad]
         check_entries(stored, entries, tied_names, set(map(names.__getitem__, trained)))
         source = self._pool.adopt_image(trailer.layout, image)
