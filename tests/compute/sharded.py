@@ -83,6 +83,7 @@ class StatefulLayer(Dense):
         self.action, self.threshold = action, threshold
         self.row_count, self.table, self.last_input = 0, None, None
         self.register_buffer("total", torch.zeros(()))
+        self.register_buffer("average", torch.zeros(()))
         self.embedding = nn.Embedding(2, WIDTH, sparse=True)
         self.half_bias = nn.Parameter(torch.zeros((), dtype=torch.float16))
         if action == "hook":
@@ -97,6 +98,13 @@ class StatefulLayer(Dense):
                 values = values.view(self.row_count, -1, WIDTH)
             case "sum_rows":
                 self.total += values.abs().sum()
+            case "average":
+                self.total += (values.mean().detach() - self.total) / 2
+            case "count_and_average":
+                self.total += 1
+                self.average.lerp_(values.mean().detach(), 0.5)
+            case "maximum":
+                self.total = torch.maximum(self.total, values.max().detach())
             case "overflow":
                 self.total += torch.inf
             case "clamp":

@@ -225,6 +225,46 @@ def test_trial_refuses_a_buffer_that_accumulates_rows():
         build_manifest(create_job(Stateful, action="sum_rows"))
 
 
+def train_total(directory, action, shard_count, batch):
+    """The example batch does not reach `action`."""
+    job = create_job(Stateful, shard_count, action=action, threshold=TRIGGER_VALUE)
+    pipeline = LocalPipeline(replace(job, microbatch_count=shard_count))
+    pipeline.run_step(batch)
+    return pipeline.load_weights(directory)["0.total"].item()
+
+
+def create_rising_batch():
+    batch = create_batch(0, 9)
+    batch["features"][:, 0, 0] = range(int(TRIGGER_VALUE), int(TRIGGER_VALUE) + 9)
+    return batch
+
+
+@pytest.mark.parametrize(
+    "action",
+    [
+        "sum_rows",
+        pytest.param(
+            "maximum", marks=pytest.mark.xfail(strict=True, reason="it reads its buffer, as an average does")
+        ),
+    ],
+)
+def test_buffer_that_only_a_later_batch_changes_has_the_rows_of_all_shards(tmp_path, action):
+    batch = create_rising_batch()
+    assert train_total(tmp_path, action, 3, batch) == pytest.approx(train_total(tmp_path, action, 1, batch))
+
+
+def test_bits_of_a_sum_are_independent_of_the_shards_that_a_holder_computed():
+    job = create_job(Stateful, gradient_bits=8, action="sum_rows", threshold=TRIGGER_VALUE)
+    assert_bits_independent_of_holder(job, [create_rising_batch()] * 2)
+
+
+@pytest.mark.parametrize("action", ["average", "count_and_average"])
+def test_average_and_its_count_are_those_of_shard_0(tmp_path, action):
+    batch = create_rising_batch()
+    first_rows = {name: array[:3] for name, array in batch.items()}
+    assert train_total(tmp_path, action, 3, batch) == train_total(tmp_path, action, 1, first_rows) != 0
+
+
 def test_model_without_loss_weight_is_refused():
     job = create_job(composed.Composed)
     with pytest.raises(InvalidInputError, match="define compute_loss_weight"):

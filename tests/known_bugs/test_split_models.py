@@ -67,10 +67,9 @@ def create_case(name, reason, *values, raises=AssertionError):
         pytest.param(create_job(models.TargetEncoder), id="loss_parameter"),
         pytest.param(create_job(models.TargetScale), id="loss_buffer"),
         pytest.param(create_job(models.GlobalNorm), id="global_norm"),
-        create_case(
-            "sharded_counter",
-            "a buffer keeps shard 0's value",
+        pytest.param(
             create_job(models.WeightedSplit, 2, 2, module_class="WithFirst", layer="OutlierCounter"),
+            id="sharded_counter",
         ),
     ],
 )
