@@ -29,6 +29,7 @@ _NO_SESSION_ERROR = "it has restarted, changed its stage or revision, or needed 
 class _Session:
     peer: str
     stage: int
+    revision_number: int
     executor: SupervisedExecutor
     expiry_time: float = 0.0
     running_request: ValidationRequest | None = None
@@ -75,11 +76,18 @@ class ValidationServer:
         if has_lost_pin or has_left_stage or self._environment.get_time() >= session.expiry_time:
             self._close_session()
 
+    def _has_revision(self, stage: int, revision_number: int) -> bool:
+        view = self._machine.view
+        return view is not None and (view.stage, get_revision_number(view.revision)) == (
+            stage,
+            revision_number,
+        )
+
     def _open_session(self, peer: str, request: ValidationRequest) -> None:
         view, expected = self._machine.view, (request.stage, request.revision_number)
-        if view is not None and (view.stage, get_revision_number(view.revision)) == expected:
+        if view is not None and self._has_revision(*expected):
             executor = self._installations.create_validation_executor(view.revision, request.stage)
-            self._session = _Session(peer, request.stage, executor)
+            self._session = _Session(peer, *expected, executor)
             self._environment.log_event("validation_started", peer=peer)
 
     def _close_session(self) -> None:
@@ -97,6 +105,10 @@ class ValidationServer:
         match request.call:
             case ValidationCall.OPEN:
                 run_call = executor.prepare
+            case ValidationCall.LOAD if not self._has_revision(session.stage, session.revision_number):
+                # The pinned step can be one of the new revision, which this executor's code does not compute.
+                send_response(ValidationOutcome.INTERRUPTED, "the job was updated")
+                return
             case ValidationCall.LOAD:
                 if (image := self._find_image(request.version)) is None:
                     send_response(ValidationOutcome.INTERRUPTED, f"step {request.version} is not in memory")
