@@ -43,6 +43,7 @@ class TemplateInstallations:
             self._start_template(revision, should_fork=revision is None)
         self._standbys: dict[tuple[Revision | None, int], ExecutorProcess] = {}
         """By revision and stage, the newest last."""
+        self._is_trial_running = False
 
     def select_revisions(
         self, current: Revision | None, proposal: Proposal | None, retains_earlier: bool
@@ -69,20 +70,37 @@ class TemplateInstallations:
         return template.wait_for_refusal() or self._fixed_refusal
 
     def start_standby(self, revision: Revision, stage: int) -> None:
+        self._create_standby(revision, stage)
+
+    def _create_standby(self, revision: Revision | None, stage: int) -> ExecutorProcess:
         process = ExecutorProcess(self._get_template(revision), stage)
         with self._lock:
             self._standbys[revision, stage] = process
         process.call_method("prepare")
+        return process
 
     def load_standby(self, image: StateImage) -> None:
-        for process in list(self._standbys.values())[-1:]:
-            try:
-                process.load_image(image)
-            except ModelError as error:  # A state that does not fit needs no traceback.
-                raise ModelError(
-                    str(error).rpartition(f"{InvalidInputError.__name__}: ")[2].strip()
-                ) from error
-            process.release_image()
+        with self._lock:
+            newest, self._is_trial_running = list(self._standbys.items())[-1:], True
+        try:
+            for key, process in newest:
+                self._try_image(process, key, image)
+        finally:
+            self._is_trial_running = False
+
+    def _try_image(
+        self, process: ExecutorProcess, key: tuple[Revision | None, int], image: StateImage
+    ) -> None:
+        try:
+            process.load_image(image)
+            if any(process.call_method("try_update")[1]):  # No effect of that may reach a step.
+                process.interrupt()
+                process.has_exited()  # Waits until its memory is free.
+                (process := self._create_standby(*key)).load_image(image)
+        except ModelError as error:  # A state that does not fit needs no traceback.
+            process.interrupt()
+            raise ModelError(str(error).rpartition(f"{InvalidInputError.__name__}: ")[2].strip()) from error
+        process.release_image()
 
     def create_validation_executor(self, revision: Revision | None, stage: int) -> ValidationProcessExecutor:
         return ValidationProcessExecutor(lambda: ExecutorProcess(self._get_template(revision), stage))
@@ -90,7 +108,8 @@ class TemplateInstallations:
     def start_process(self, revision: Revision | None, stage: int) -> ExecutorProcess:
         with self._lock:
             standby = self._standbys.pop((revision, stage), None)
-        if standby is not None and standby.is_idle and not standby.has_exited():
+            is_in_use = self._is_trial_running
+        if standby is not None and not is_in_use and standby.is_idle and not standby.has_exited():
             return standby
         if standby is not None:
             standby.interrupt()

@@ -15,6 +15,7 @@ Method = Literal[
     "prepare_validation",
     "initialize",
     "load",
+    "try_update",
     "begin_step",
     "forward",
     "backward",

@@ -18,6 +18,7 @@ import msgspec
 from livestage.compute.executor import TorchStageExecutor
 from livestage.compute.numerics import activate_profile
 from livestage.compute.state.images import ImagePool, export_memory, find_shared_memory
+from livestage.compute.state.update_trial import try_update
 from livestage.compute.validation import ValidationExecutor
 from livestage.executor.channel import Channel, ChannelClosedError, Envelope
 from livestage.executor.lifetime import STACK_DUMP_SIGNAL, ignore_drain_signals
@@ -138,6 +139,8 @@ class _StageServer:
                 self._executor.begin_shard(request.index, envelope.payload)
             case "load" if request.image is not None:
                 self._load_image(request.image, envelope.descriptors)
+            case "try_update":
+                return Reply(), bytes([try_update(self._executor.built.state)]), []
             case "prepare":
                 self._executor.prepare()
             case "prepare_validation":
