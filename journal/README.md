@@ -165,6 +165,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A duration was read as the clock time](bugs/feed-duration-is-no-clock-time.md)
 - [A failed poll became a traffic peak](bugs/feed-failed-poll-is-a-gap.md)
 - [A fast 32-bit counter was read as a slower one](bugs/feed-32-bit-counter-is-refused-if-the-file-shows-further-wraps.md)
+- [A feed kept old code that the model imports](bugs/feed-keeps-old-helper-code.md)
 - [A feed of release 0.1 was refused if its file was rotated during the upgrade](bugs/feed-v1-rotation-during-upgrade.md)
 - [A feed that started without a leader exited](bugs/feed-feed-waits-for-a-leader-at-its-start.md)
 - [A file name that is not UTF-8 crashed the feed](bugs/feed-file-with-a-latin-1-name-is-fed-or-named.md)
@@ -180,6 +181,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A gap in a time table shifted forecast times](bugs/feed-time-table-with-a-gap-gives-its-times.md)
 - [A holder that was 15% slower was not exchanged](bugs/slow-shard-holder-not-exchanged.md)
 - [A job of an earlier release kept eval mode or its predecessor's rate](bugs/old-job-keeps-modes-and-hyperparameters.md)
+- [A job was healthy while two coordinators' disks hung](bugs/healthy-while-coordinator-disks-hang.md)
 - [A job with batches and no members never started](bugs/start-gate-without-members.md)
 - [A job with slow steps could not be rolled back](bugs/slow-step-prevents-rollback.md)
 - [A job without any batch stayed healthy](bugs/healthy-without-any-batch.md)
@@ -210,6 +212,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A restore changed which references shared an object](bugs/restore-changes-object-identity.md)
 - [A restore of every coordinator dropped the last acknowledgements](bugs/unwitnessed-acknowledgements.md)
 - [A restored coordinator never caught up](bugs/restored-coordinator-never-catches-up.md)
+- [A returning worker exited without the earlier `python`](bugs/worker-exits-without-earlier-python.md)
+- [A returning worker refused the job without the earlier code](bugs/returning-worker-builds-earlier-revision.md)
 - [A reused inode hid a new file where birth times are unknown](bugs/feed-reused-inode.md)
 - [A revoked operator completed open requests](bugs/revoked-operator-open-requests.md)
 - [A rollback exceeded `max_disk_mb`](bugs/rollback-exceeds-disk-limit.md)
@@ -250,6 +254,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A trim made a concurrent log copy fail](bugs/trim-fails-log-copy.md)
 - [A truncated log copy verified as intact](bugs/truncated-log-copy-verifies.md)
 - [A validation chose an unreachable holder again](bugs/validation-retries-unreachable-holder.md)
+- [A validation evaluated a new revision's step with the old code](bugs/validation-uses-old-revision.md)
 - [A validation trusted a holder's memory](bugs/validation-uses-corrupt-memory.md)
 - [A waiting rollback was blamed on links](bugs/rollback-blamed-on-links.md)
 - [A wrapper such as Lookahead could not be built with `compute_version`](bugs/optimizer-wrapper-without-base-constructor.md)
@@ -258,6 +263,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Ambiguous dates on a pipe blocked silently](bugs/feed-ambiguous-dates-on-a-pipe-are-reported.md)
 - [An InfluxDB string field split a series](bugs/feed-influx-string-field-divides-no-series.md)
 - [An abandoned coordinator served its records as committed](bugs/abandoned-log-served.md)
+- [An activation above 1 GiB blocked the job](bugs/oversized-activation-blocks-job.md)
 - [An added coordinator got another initial snapshot](bugs/added-coordinator-wrong-initial-snapshot.md)
 - [An edit in the middle of a grown file went unnoticed](bugs/feed-edit-in-large-file.md)
 - [An edited first row fed a rotated file again](bugs/feed-edited-rotated-file.md)
@@ -272,6 +278,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An interrupted rollback committed without its `--retrain`](bugs/interrupted-rollback-commits.md)
 - [An old fleet starts a second history by itself](bugs/second-history-from-old-fleet.md)
 - [An optimizer that selects parameters by name was refused](bugs/optimizer-name-filter-is-refused.md)
+- [An optimizer's integer key halted an upgraded job](bugs/integer-key-halts-upgraded-job.md)
 - [An overwritten file with a numbered stem was fed twice](bugs/feed-numbered-name-overwritten.md)
 - [An unreadable sector of the log was never repaired](bugs/unreadable-log-sector.md)
 - [An unreadable trim.json kept a coordinator from opening its log](bugs/unreadable-trim-marker.md)
@@ -284,12 +291,15 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An update recomputed a scheduler that uses the trained state](bugs/update-recomputes-scheduler-that-uses-weights.md)
 - [An update that regrouped the parameters was refused with an unclear message](bugs/update-refuses-regrouped-parameters.md)
 - [An update that replaced the old code lost a stage at a restart](bugs/restart-after-in-place-update-loses-stage.md)
+- [An update that turned on `amsgrad` halted the job](bugs/new-optimizer-setting-halts-job.md)
+- [An update to a new model class made the feed discard rows](bugs/feed-rejects-rows-for-new-model.md)
 - [An upgrade changed weights that NumPy had drawn](bugs/upgrade-changes-import-seeded-weights.md)
 - [An upgrade halted an optimizer with a named tuple](bugs/upgrade-refuses-named-tuple.md)
 - [An upgrade lost a stage with a convolution](bugs/upgrade-loses-convolution-stage.md)
 - [Another file's error discarded valid rows](bugs/feed-valid-rows-rejected.md)
 - [Autograd overwrote a deferred output gradient](bugs/deferred-gradient-overwritten.md)
 - [BST in a title or a zone column was read as UTC](bugs/feed-ambiguous-zone-is-not-utc.md)
+- [Batches that were never accepted filled the queue](bugs/unaccepted-batches-fill-queue.md)
 - [Both copies of a stage were on one server](bugs/two-workers-on-one-server.md)
 - [Coordinators with empty disks led with a current store](bugs/empty-coordinators-lead.md)
 - [Damage to a data key of one etcd member went undetected](bugs/etcd-data-key-damage.md)
@@ -304,6 +314,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Log retention deleted batches that `rollback --retrain` had yet to submit](bugs/retention-deletes-retrained-batches.md)
 - [MB/s and Mb/s of two files were one unit](bugs/feed-bytes-and-bits-of-two-files-are-not-mixed.md)
 - [Monthly forecasts had wrong times](bugs/feed-monthly-series-continues-with-the-next-month.md)
+- [Obsolete batches queued on the link to a slow follower](bugs/slow-link-push-backlog.md)
 - [One NaN from a worker broke status, export and log copy](bugs/non-finite-worker-counter.md)
 - [One flipped bit in a base snapshot deleted two logs](bugs/flipped-base-step-deletes-logs.md)
 - [One flipped bit in a single coordinator's log lost a stage](bugs/damaged-record-blocks-restart.md)
@@ -318,10 +329,13 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Resubmit refused a successor in which every weight was resized](bugs/resubmit-refuses-fully-resized-weights.md)
 - [Rows whose text starts with `# ` were dropped](bugs/feed-text-row-taken-for-comment.md)
 - [Saturated holders starve their stage's copies (open)](bugs/saturated-holders-starve-copies.md)
+- [Shards discarded an attribute that the update assigned](bugs/shards-discard-updated-attribute.md)
+- [Shards dropped a counter's increments](bugs/shards-drop-buffer-updates.md)
 - [Short gaps in all heartbeats caused failovers on saturated links](bugs/short-heartbeat-gaps-cause-failovers.md)
 - [Snapshots were deleted for one that could not be taken](bugs/snapshots-deleted-without-replacement.md)
 - [The API port had no handshake limits](bugs/api-port-handshake-limits.md)
 - [The acceptance test refused a forecaster's snapshot with another scale](bugs/acceptance-refuses-other-log-scale.md)
+- [The automatic revision restarted a schedule with its own `step`](bugs/upgrade-restarts-wrapped-schedule.md)
 - [The automatic revision restarted a schedule](bugs/upgrade-restarts-warm-restart-schedule.md)
 - [The certificates of Prometheus and the feed could run programs](bugs/clients-had-all-rights.md)
 - [The client raised other libraries' exceptions](bugs/client-raises-other-exceptions.md)
@@ -340,8 +354,10 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [The header was lost with olddir](bugs/feed-olddir-header.md)
 - [The id and wrap checks stopped correct files](bugs/feed-false-stops-of-id-and-wrap-checks.md)
 - [The last row of a UTF-16 file was never fed](bugs/feed-utf16-last-row.md)
+- [The leader kept the body of every retry](bugs/retries-exhaust-leader-memory.md)
 - [The manual's order of copy, export and trim deleted steps that no copy had](bugs/manual-trims-uncopied-steps.md)
 - [The native Adam ignored a replaced `step`](bugs/adam-ignores-replaced-step.md)
+- [The old host of a moved node received its messages](bugs/old-host-receives-messages.md)
 - [The printed --id-column was refused](bugs/feed-printed-id-option-continues-the-feed.md)
 - [The rotated parts of an idle port were not fed](bugs/feed-idle-parts-lost.md)
 - [The scheduler ran before the native Adam's update](bugs/scheduler-runs-before-adam-update.md)
@@ -354,12 +370,14 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Two simulator profiles ran without updates](bugs/simulator-profiles-without-updates.md)
 - [Uninitialized bytes crossed a stage boundary](bugs/uninitialized-tensor-crosses-boundary.md)
 - [Weights without a gradient drifted under `gradient_bits`](bugs/zero-gradient-weights-drift.md)
+- [With shards, one defective server committed a wrong step](bugs/one-server-confirms-its-own-shard.md)
 - [`--follow` fed an archived copy at once](bugs/feed-archived-copy.md)
 - [`--new-file '*'` fed the rest of a cut row](bugs/feed-wildcard-cut-row.md)
 - [`--replace-etcd` could not replace a learner](bugs/replace-etcd-ignores-learner.md)
 - [`--steps` skipped or repeated rows after a change of the batch size](bugs/feed-steps-batch-size.md)
 - [`--steps` was refused in a successor with other batches](bugs/feed-steps-in-successor.md)
 - [`False` was read as true](bugs/false-cells-read-as-true.md)
+- [`change-coordinators` ignored etcd's peer links](bugs/removal-ignored-etcd-links.md)
 - [`check` missed a layer that mixes rows](bugs/check-misses-row-mixing.md)
 - [`check` refused a finite SGD model](bugs/check-refuses-finite-sgd-model.md)
 - [`cluster up` waited for a revoked worker](bugs/cluster-up-after-revoke.md)
@@ -397,6 +415,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`rollback --retrain` never returned in a paused job](bugs/retrain-hangs-in-paused-job.md)
 - [`rollback --retrain` reported batches that a later rollback had skipped](bugs/skipped-retraining-reported-as-submitted.md)
 - [`rollback` served any stage's state to a worker](bugs/rollback-serves-any-stage.md)
+- [`safe-to-stop` counted a holder that was cut off](bugs/safe-to-stop-counted-cut-off-holder.md)
+- [`safe-to-stop` counted a node whose disk hung](bugs/safe-to-stop-counted-hung-disk.md)
+- [`safe-to-stop` missed a cut between two etcd members](bugs/safe-to-stop-missed-cut-etcd-link.md)
 - [`submit_batch` dropped a masked array's mask](bugs/batch-mask-dropped.md)
 - [`validate --every` kept its batches after an update](bugs/periodic-validation-keeps-old-batches.md)
 - [copytruncate of two rows exited the feed](bugs/feed-copytruncate-two-rows.md)
