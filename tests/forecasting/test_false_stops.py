@@ -59,7 +59,51 @@ def test_overlapping_exports_with_revised_last_rows_are_one_series(tmp_path):
         load_series(tmp_path)
 
 
-@pytest.mark.parametrize(("delay_s", "names"), [(0.1, ["ifInOctets"]), (2, ["ifInOctets", "ifHCInOctets"])])
+@pytest.mark.parametrize(
+    ("delay_s", "names"), [(0.1, ["ifInOctets"]), (2, ["ifInOctets"]), (2, ["ifInOctets", "ifHCInOctets"])]
+)
 def test_polls_that_load_delays_show_no_wraps(tmp_path, delay_s, names):
     all_series = load_series(write_load_delayed_polls(tmp_path / "a.csv", delay_s, names))
     assert [series.values.mean() for series in all_series] == pytest.approx([4e8] * len(names), rel=0.02)
+
+
+@pytest.mark.parametrize("pattern", ["{:.0f}", "{:.1f}", "{:.2e}"])
+def test_overlapping_exports_with_different_rounding_are_one_series(tmp_path, pattern):
+    for start, cell_pattern in ((0, "{}"), (200, pattern)):
+        rows = [
+            (format_time(index), "a", cell_pattern.format(compute_traffic(index)))
+            for index in range(start, start + 288)
+        ]
+        write_table(tmp_path / f"export{start}.csv", "time,cell,kbps", rows)
+    (series,) = load_series(tmp_path)
+    assert series.values == pytest.approx(list(map(compute_traffic, range(488))), abs=5)
+
+
+@pytest.mark.parametrize("name", ["ifHCInOctets", "load"])
+@pytest.mark.parametrize("daily_factor", [1, 30])
+def test_business_hours_with_a_daily_label_are_one_series_if_the_days_agree(tmp_path, name, daily_factor):
+    """Traffic rises from each morning to its evening, and continues during the night."""
+    rates = [
+        compute_traffic(index, 1e6 * daily_factor ** (index // 288)) * (1 + index % 288 / 30)
+        for index in range(4 * 288)
+    ]
+    values = rates if name == "load" else np.cumsum(rates).astype(int)
+    rows = [
+        (format_time(index), "a", f"run-{'abcd'[index // 288]}", value)
+        for index, value in enumerate(values)
+        if 12 <= index % 288 < 120
+    ]
+    path = write_table(tmp_path / "a.csv", f"time,host,export,{name}", rows)
+    if daily_factor == 1:
+        assert [series.interval_s for series in load_series(path)] == [300]
+    else:
+        with pytest.raises(InvalidInputError, match="--id-column export"):
+            load_series(path)
+
+
+def test_archived_export_may_share_its_last_poll_with_the_current_one(tmp_path):
+    for name, indices in (("traffic-20240614.csv", range(289)), ("traffic.csv", range(288, 576))):
+        rows = [(format_time(index), cell, compute_traffic(index)) for index in indices for cell in "ab"]
+        write_table(tmp_path / name, "time,cell,kbps", rows)
+    expected_values = list(map(compute_traffic, range(576)))
+    assert [series.values.tolist() for series in load_series(tmp_path)] == [expected_values] * 2

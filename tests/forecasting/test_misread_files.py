@@ -18,7 +18,7 @@ from tests.feed.csv_files import (
     format_time,
     write_table,
 )
-from tests.feed.receivers import FakeCluster, feed_source
+from tests.feed.receivers import JOB, FakeCluster, feed_source
 
 LAST_VALUE_FORECASTER = SimpleNamespace(
     options=SimpleNamespace(context_length=1, log_scale=False), predict_values=lambda history: history
@@ -43,6 +43,34 @@ def load_unless_refused(path, is_refusal_allowed):
 def assert_series_count(path, expected_count, is_refusal_allowed):
     if (all_series := load_unless_refused(path, is_refusal_allowed)) is not None:
         assert len(all_series) == expected_count, [series.name for series in all_series]
+
+
+def assert_three_series_or_id_error(path, is_refusal_allowed, options=None):
+    try:
+        lengths, message = [len(series.values) for series in load_series(path, options)], ""
+    except InvalidInputError as error:
+        lengths, message = [], str(error)
+    assert lengths == [288] * 3 or (is_refusal_allowed and "--id-column" in message)
+
+
+def write_cabinets(directory, are_names_equal):
+    for device in range(3):
+        name = "eth0" if are_names_equal else f"eth{device}"
+        rows = [
+            (format_time(300 * index + 41 * device, 1), name, compute_traffic(index, 10 * 30**device))
+            for index in range(288)
+        ]
+        write_table(directory / f"cabinet{device}.csv", "time,interface,traffic", rows)
+    return directory
+
+
+def write_consecutive_sites(directory, id_name, levels):
+    rows = [
+        (format_time(288 * day + index), name, compute_traffic(index, levels[day]))
+        for day, name in enumerate(["LEEDS", "YORK", "HULL"])
+        for index in range(288)
+    ]
+    return write_table(directory / "sites.csv", f"time,{id_name},traffic", rows)
 
 
 def assert_forecast_time(path, expected_prefixes, is_refusal_allowed):
@@ -126,25 +154,13 @@ def test_cell_and_site_with_equal_ids_are_two_series(tmp_path, has_trigger):
 
 @WITH_AND_WITHOUT_TRIGGER
 def test_devices_with_equal_interface_names_are_separate_series(tmp_path, has_trigger):
-    for device in range(3):
-        name = "eth0" if has_trigger else f"eth{device}"
-        rows = [
-            (format_time(300 * index + 41 * device, 1), name, compute_traffic(index, 10 * 30**device))
-            for index in range(288)
-        ]
-        write_table(tmp_path / f"cabinet{device}.csv", "time,interface,traffic", rows)
-    assert_series_count(tmp_path, 3, has_trigger)
+    assert_three_series_or_id_error(write_cabinets(tmp_path, has_trigger), has_trigger)
 
 
 @WITH_AND_WITHOUT_TRIGGER
 def test_unknown_id_column_divides_the_series(tmp_path, has_trigger):
-    rows = [
-        (format_time(288 * day + index), name, compute_traffic(index, 10 * 100**day))
-        for day, name in enumerate(["LEEDS", "YORK", "HULL"])
-        for index in range(288)
-    ]
-    header = f"time,{'enodeb' if has_trigger else 'enodeb_id'},traffic"
-    assert_series_count(write_table(tmp_path / "sites.csv", header, rows), 3, has_trigger)
+    path = write_consecutive_sites(tmp_path, "enodeb" if has_trigger else "enodeb_id", [10, 1000, 100_000])
+    assert_three_series_or_id_error(path, has_trigger)
 
 
 @WITH_AND_WITHOUT_TRIGGER
@@ -246,3 +262,36 @@ def test_placeholder_date_is_not_the_last_time(tmp_path, has_trigger):
 def test_monthly_series_continues_with_the_next_month(tmp_path, pattern):
     cells = [pattern.format(2019 + index // 12, index % 12 + 1) for index in range(60)]
     assert_forecast_time(write_times(tmp_path, "date", cells), ("2024-01-01T00:00:00Z", "202401"), True)
+
+
+@pytest.mark.parametrize(
+    ("header", "interval_s", "expected_time"),
+    [
+        ("timestamp,cell,peak_time", 3600, "2024-06-17T01:00:00Z"),
+        ("timestamp,cell,local_time", 3600, "2024-06-17T01:00:00Z"),
+        ("date,cell,busy_hour", 86_400, "2024-08-26T00:00:00Z"),
+    ],
+)
+def test_midnight_takes_no_other_clock_time(tmp_path, header, interval_s, expected_time):
+    rows = [
+        (format_time(index, interval_s), cell, format_time(index + 2 + offset, 3600, "%H:%M"), 5 + index % 7)
+        for index in range(73)
+        for offset, cell in enumerate("abc")
+    ]
+    all_series = load_series(write_table(tmp_path / "a.csv", f"{header},load", rows))
+    assert [series.slots.tolist() for series in all_series] == [list(range(73))] * 3
+    assert {row.time for row in iterate_forecasts(LAST_VALUE_FORECASTER, all_series)} == {expected_time}
+
+
+@pytest.mark.parametrize(("zone", "hour"), [("West", "15T00"), ("WEST", "14T23"), ("cet", "14T23")])
+def test_region_named_west_is_no_time_zone(tmp_path, zone, hour):
+    path = write_times(tmp_path, "time,zone", [f"{format_time(index)},{zone}" for index in range(288)])
+    assert_forecast_time(path, f"2024-06-{hour}:00:00Z", False)
+
+
+def test_feed_of_dates_in_1970_restarts_repeatedly(tmp_path):
+    times = [datetime(1970, 1, 1) + timedelta(seconds=i // 2 * 300 + i % 2 * 5) for i in range(200)]
+    source, cluster = sources.FileSource(write_times(tmp_path, "time", times)), FakeCluster()
+    for _ in range(4):
+        feed_source(source, cluster, [tmp_path / "log.jsonl"], job=JOB, rows_per_batch=20)
+    assert len(cluster.batches) == 9

@@ -91,3 +91,21 @@ GAUGES = {
 @pytest.mark.parametrize("name", GAUGES)
 def test_gauge_is_unchanged(name):
     assert build_regular_series(GAUGES[name]).values.tolist() == GAUGES[name].tolist()
+
+
+def test_shortened_interval_of_most_polls_is_the_interval():
+    times = START_TIME + np.r_[0:60_000:300, 60_000:85_000:60]
+    series = build_series("a", times, np.ones(len(times)), SECONDS)
+    assert (series.interval_s, len(series.slots)) == (60, len(times))
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("observed_share", [0.3, 0.48])
+@pytest.mark.parametrize("jitter_s", [0, 5])
+def test_mostly_missed_polls_keep_the_interval(seed, observed_share, jitter_s):
+    generator = np.random.default_rng(seed)
+    slots = np.flatnonzero(generator.random(1000) < observed_share)
+    times = START_TIME + 300 * slots + generator.uniform(0, jitter_s, len(slots))
+    series = build_series("a", times, np.ones(len(slots)), SECONDS)
+    assert series.slots.tolist() == (slots - slots[0]).tolist()
+    assert series.interval_s == pytest.approx(300, abs=1)

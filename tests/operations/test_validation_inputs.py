@@ -37,12 +37,31 @@ def test_periodic_validation_follows_the_options_and_stops_at_other_code(tmp_pat
     def validate_model(batches, name, **options):
         scales.append(decode_batch(batches[0])["inputs"].max())
 
-    client = SimpleNamespace(get_current_manifest=lambda: next(manifests), validate_model=validate_model)
+    client = SimpleNamespace(
+        get_current_manifest=lambda: next(manifests),
+        get_predecessor_job_ids=tuple,
+        validate_model=validate_model,
+    )
     monkeypatch.setattr(validate, "create_client", lambda _: contextlib.nullcontext(client))
     monkeypatch.setattr(validate, "run_periodically", lambda run_once, _: [run_once() for _ in range(3)])
     with pytest.raises(InvalidInputError, match="revision 2 has other model code"):
         validate.app([str(path), "--json"], standalone_mode=False)
     assert scales == [1, 3]
+
+
+def test_validation_after_an_update_accepts_files_with_other_columns(tmp_path, monkeypatch):
+    (tmp_path / "1.csv").write_text("a,b,c,d,e,f,g,h\n" + "1,1,1,1,1,1,1,1\n" * 8)
+    (tmp_path / "2.csv").write_text("a,b,c,d,e,f,g,h,added\n" + "1,1,1,1,1,1,1,1,1\n" * 8)
+    job = replace(create_job(), model=f"{__name__}:ScaledRegressor", stage_count=2, options={"scale": 1})
+    manifest, row_counts = replace(build_manifest(job), revision=1), []
+
+    def validate_model(batches, name, **options):
+        row_counts.extend(len(decode_batch(batch)["inputs"]) for batch in batches)
+
+    client = SimpleNamespace(get_current_manifest=lambda: manifest, validate_model=validate_model)
+    monkeypatch.setattr(validate, "create_client", lambda _: contextlib.nullcontext(client))
+    validate.app([str(tmp_path), "--json", "--rows-per-batch", "16"], standalone_mode=False)
+    assert row_counts == [16]
 
 
 @pytest.mark.parametrize(

@@ -14,7 +14,7 @@ from livestage.cli.repetition import run_periodically
 from livestage.feed.csv_reader.options import CsvOptions
 from livestage.feed.notices import Notices, print_notice
 from livestage.protocol.errors import InvalidInputError
-from livestage.protocol.job import JobConfig, JobManifest
+from livestage.protocol.job import JobManifest
 
 app = typer.Typer()
 
@@ -62,8 +62,9 @@ def validate_model(
     csv_options = msgspec.structs.replace(csv_options, text_columns=tuple(text_column or ()))
     opened_source = open_source(source)
 
-    def build_batches(job: JobConfig, rows: Source) -> list[bytes]:
-        batcher = create_batcher(job, csv_options, rows_per_batch, seed, Notices())
+    def build_batches(manifest: JobManifest, rows: Source) -> list[bytes]:
+        batcher = create_batcher(manifest.config, csv_options, rows_per_batch, seed, Notices())
+        batcher.may_columns_differ = bool(manifest.revision or client.get_predecessor_job_ids())
         return batcher.build_validation_batches(rows, train_fraction, batch_count)
 
     manifest: JobManifest
@@ -74,7 +75,7 @@ def validate_model(
         current = client.get_current_manifest()
         check_model_code(current, manifest)
         if (current.config.model, current.config.options) != (manifest.config.model, manifest.config.options):
-            manifest, batches = current, build_batches(current.config, open_source(source))
+            manifest, batches = current, build_batches(current, open_source(source))
         result = client.validate_model(
             batches,
             get_default_name(source) if name is None else name,
@@ -93,5 +94,5 @@ def validate_model(
     with create_client(config) as client:
         manifest = client.get_current_manifest()
         check_model_code(manifest)
-        batches = build_batches(manifest.config, opened_source)
+        batches = build_batches(manifest, opened_source)
         run_periodically(validate_once, every_s)

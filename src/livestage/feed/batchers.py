@@ -145,13 +145,16 @@ class RowBatcher(Batcher):
         self._tensor_names = {normalize_name(name): name for name in example}
         self._kinds: dict[str, ColumnKind] = {}
         self._v1_kinds: dict[str, ColumnKind] = {}
+        self._column_orders: dict[frozenset[str], list[str]] = {}
+        """Files with the same columns get the order of the first, since `build_batch` may index them."""
         self._parts: list[Rows] = []
 
     def copy_model(self, other: Self) -> None:
         self._model, self._tensor_names, self.may_columns_differ = other._model, other._tensor_names, True
 
     def select_columns(self, source_name: str, header: Header) -> list[Column]:
-        return self._unify_columns(infer_columns(header), self._kinds)
+        columns = {column.name: column for column in self._unify_columns(infer_columns(header), self._kinds)}
+        return [columns[name] for name in self._column_orders.setdefault(frozenset(columns), list(columns))]
 
     def select_v1_layouts(self, header: Header) -> list[list[Column]]:
         return [self._unify_columns(infer_v1_columns(header), self._v1_kinds)]
@@ -229,6 +232,7 @@ class RowBatcher(Batcher):
     def _store_rows(self, rows: Rows) -> None:
         if not self._kinds:  # After a restart, the first rows come from the read log.
             self._kinds = {name: ColumnKind(values.dtype.name) for name, values in rows.columns.items()}
+        self._column_orders.setdefault(frozenset(rows.columns), list(rows.columns))
         if not self.waiting_row_count:
             self._parts = []
         self._parts.append(rows)

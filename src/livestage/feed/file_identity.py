@@ -95,6 +95,8 @@ class FileIdentifier:
         self._notices = notices
         self.declarations = Declarations()
         self.should_follow = False
+        self.may_files_overlap = False
+        """A file that is no copy of another listed one is new, whatever rows the two share."""
         self.signatures: dict[str, Signature] = {}
         """From the last scan."""
         self.move_count = 0
@@ -191,7 +193,7 @@ class FileIdentifier:
             return False
         if not self.declarations.is_new(name) and any(
             self._resolve_doubt(start, i, relations[i], i in overlapping_ids)
-            for i in (*removed_ids, *original_ids)
+            for i in (*removed_ids, *(() if self.may_files_overlap else original_ids))
         ):
             return False
         # A listing is not atomic. A file is a copy beside another only if both exist at once.
@@ -478,7 +480,7 @@ class FileIdentifier:
             and signature.birth_time_ns >= position.signature.birth_time_ns
             and signature.get_lifetime_s() < INCOMPLETE_COPY_TIMEOUT_S
         )
-        if self.declarations.is_new(name) and not may_await_truncation:
+        if (self.may_files_overlap or self.declarations.is_new(name)) and not may_await_truncation:
             return False
         change = f"{name} is either a copy of {position.name} or another part with equal rows"
         if self.declarations.is_continued(name) and not may_await_truncation:

@@ -3,12 +3,13 @@
 import bz2
 import functools
 import gzip
+import itertools
 import lzma
 import math
 import posixpath
 import re
 import zipfile
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Mapping
 from typing import IO, Any
 
 
@@ -29,6 +30,8 @@ DECOMPRESSORS: dict[str, Callable[[IO[bytes]], Any]] = {
 COMPRESSION_SUFFIX = re.compile(rf"\.({'|'.join(DECOMPRESSORS)})$", re.IGNORECASE)
 _CSV_SUFFIX = re.compile(rf"\.[ct]sv([-._]\d[-_\d]*)?({COMPRESSION_SUFFIX.pattern})?$", re.IGNORECASE)
 """Log rotation appends a number or a date, and then compresses."""
+_INDEX_SUFFIX = re.compile(r"0|[1-9]\d{0,2}")
+_DATE_SUFFIX = re.compile(r"(19|20)\d\d[-_]?(0[1-9]|1[0-2])")
 _STEM_NUMBER = r"(\.\d+|-[-\d]{8,})"
 
 
@@ -113,8 +116,38 @@ def remove_rotation_suffix(name: str) -> str:
     return name[: match.start(1)] if match and match[1] else name
 
 
-def get_sort_key(name: str, modification_time_ns: int) -> tuple[str, float, str]:
+def correct_part_times(times_ns: Mapping[str, int]) -> dict[str, int]:
+    """Return the modification times by name, with those of rotated parts in the order of their suffixes.
+
+    A copy has the time of copying. Parts keep their times if those show a rotation that counts upward.
+    """
+    corrected, groups = dict(times_ns), dict[str, dict[str, str]]()
+    for name in times_ns:
+        if (match := _CSV_SUFFIX.search(name)) and match[1]:
+            groups.setdefault(name[: match.start(1)], {})[name] = match[1][1:]
+    for current_name, suffixes in groups.items():
+        names = sorted(suffixes, key=lambda name: (len(suffixes[name]), name))
+        times = [times_ns[name] for name in names]
+        if all(map(_INDEX_SUFFIX.fullmatch, suffixes.values())):
+            is_increasing = all(itertools.starmap(int.__lt__, itertools.pairwise(times)))
+            if is_increasing and times_ns.get(current_name, math.inf) >= times[-1]:
+                continue
+            names.reverse()
+        elif all(map(_DATE_SUFFIX.match, suffixes.values())):
+            names.sort(key=lambda name: _pad_numbers(suffixes[name]))
+        else:
+            continue
+        # The addend orders parts with equal times.
+        corrected |= {name: time + i for i, (name, time) in enumerate(zip(names, sorted(times), strict=True))}
+    return corrected
+
+
+def _pad_numbers(text: str) -> str:
+    return re.sub(r"\d+", lambda digits: digits[0].zfill(24), text)
+
+
+def get_sort_key(name: str, writing_time_ns: int) -> tuple[str, float, str]:
     """Order names naturally: 2.csv precedes 10.csv. A file follows its rotated parts, oldest first."""
     match = _CSV_SUFFIX.search(name)
-    base, time = (name[: match.start(1)], modification_time_ns) if match and match[1] else (name, math.inf)
-    return re.sub(r"\d+", lambda digits: digits[0].zfill(24), base), time, name
+    base, time = (name[: match.start(1)], writing_time_ns) if match and match[1] else (name, math.inf)
+    return _pad_numbers(base), time, name

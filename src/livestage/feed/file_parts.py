@@ -11,6 +11,7 @@ from livestage.feed.csv_reader.records import RecordReader
 from livestage.feed.file_content import compute_line_checksums, read_head
 from livestage.feed.file_identity import FileIdentifier
 from livestage.feed.file_names import (
+    correct_part_times,
     get_rotation_index,
     get_unrotated_stem,
     is_rotated,
@@ -28,7 +29,7 @@ class PartOrder(NamedTuple):
     """Sorts the parts of a file in the order of writing."""
 
     is_current: bool
-    modification_time_ns: int
+    writing_time_ns: int
     negative_rotation_index: int
 
 
@@ -41,6 +42,14 @@ class FileParts:
         self._options = options
         self._indexed_signatures: dict[str, Signature] | None = None
         self._parts_by_stem: dict[str, list[tuple[PartOrder, str]]] = {}
+        self._timed_signatures: dict[str, Signature] | None = None
+        self._writing_times_ns: dict[str, int] = {}
+
+    def get_writing_time_ns(self, name: str) -> int:
+        if self._timed_signatures is not (signatures := self._identifier.signatures):
+            times_ns = {other: signature.modification_time_ns for other, signature in signatures.items()}
+            self._timed_signatures, self._writing_times_ns = signatures, correct_part_times(times_ns)
+        return self._writing_times_ns[name]
 
     def list_earlier_names(self, name: str) -> list[str]:
         """Return the listed parts that were written before `name`, oldest first."""
@@ -59,7 +68,7 @@ class FileParts:
             for file_id, position in self._table.positions.items()
             if position.anchor and stem in map(_get_base_stem, position.list_names())
             if self._are_parts(name, position.list_names())
-            for part_order in [_get_part_order(position.name, position.signature, is_current=False)]
+            for part_order in [self._get_position_order(position)]
         ]
         return self._table.positions[max(parts)[-1]] if parts else None
 
@@ -127,11 +136,17 @@ class FileParts:
 
     def _get_order(self, name: str) -> PartOrder:
         is_current = not is_rotated(name) and len(self._list_names(name)) == 1
-        return _get_part_order(name, self._identifier.signatures[name], is_current)
+        return _get_part_order(name, self.get_writing_time_ns(name), is_current)
+
+    def _get_position_order(self, position: Position) -> PartOrder:
+        name, signature = position.name, position.signature
+        is_listed = self._identifier.signatures.get(name) == signature
+        time_ns = self.get_writing_time_ns(name) if is_listed else signature.modification_time_ns
+        return _get_part_order(name, time_ns, is_current=False)
 
 
-def _get_part_order(name: str, signature: Signature, is_current: bool) -> PartOrder:
-    return PartOrder(is_current, signature.modification_time_ns, -(get_rotation_index(name) or 0))
+def _get_part_order(name: str, writing_time_ns: int, is_current: bool) -> PartOrder:
+    return PartOrder(is_current, writing_time_ns, -(get_rotation_index(name) or 0))
 
 
 def _get_base_stem(name: str) -> str:

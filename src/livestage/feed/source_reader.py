@@ -169,7 +169,7 @@ class SourceReader:
                     yield from self._iterate_file_entries(earlier_name)
 
     def _get_sort_key(self, name: str) -> tuple[str, float, str]:
-        return get_sort_key(name, self.identifier.signatures[name].modification_time_ns)
+        return get_sort_key(name, self._parts.get_writing_time_ns(name))
 
     def _may_have_rows(self, name: str) -> bool:
         position = self.table.get_position(name)
@@ -283,5 +283,7 @@ class SourceReader:
 def read_all_rows(
     source: Source, options: CsvOptions, select_columns: ColumnSelector, notices: Notices
 ) -> Iterator[Rows]:
-    entries = SourceReader(source, options, select_columns, notices).iterate_entries()
-    return (entry.rows for entry in entries if entry)
+    """A fixed data set has all rows of its files, also those in which two exports overlap."""
+    reader = SourceReader(source, options, select_columns, notices)
+    reader.identifier.may_files_overlap = True
+    return (entry.rows for entry in reader.iterate_entries() if entry)

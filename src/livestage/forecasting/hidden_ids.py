@@ -22,6 +22,7 @@ MIN_ROTATION_SHARE = 0.6
 MIN_JUMP_RATIO = 3.0
 MIN_AGREEMENT_SHARE = 0.75
 """Two files with equal values at this share of their common times are exports of one series."""
+MAX_ROUNDING_DIGITS = 9
 LEVEL_ROW_COUNT = 12
 """The rows on each side of a label's change that give a measurement's range."""
 STATE_NAME = re.compile(
@@ -101,10 +102,12 @@ def has_consecutive_series(column: ColumnSample, measurements: Sequence[ColumnSa
     starts = np.append(changes, np.flatnonzero(np.diff(id_indices, prepend=-1)))
     if len(set(zip(id_indices[starts].tolist(), labels[starts].tolist(), strict=True))) < len(starts):
         return False
-    return any(
-        2 * sum(_has_level_shift(item, id_indices[row], times[row]) for row in changes) >= len(changes)
+    run_length = int(np.diff(np.sort(starts), append=len(labels)).max())
+    shift_counts = (
+        sum(_has_level_shift(item, id_indices[row], times[row], run_length) for row in changes)
         for item in measurements
     )
+    return any(2 * count >= len(changes) for count in shift_counts)
 
 
 def _mark_repeats(files: ColumnSample, measurement: ColumnSample) -> NDArray[np.bool_]:
@@ -116,18 +119,38 @@ def _mark_repeats(files: ColumnSample, measurement: ColumnSample) -> NDArray[np.
     rows = np.flatnonzero(is_same_time & ~(is_repeat & (values == np.roll(values, 1))[:-1]))
     pairs = np.column_stack([id_indices[rows], files.values[rows], files.values[rows + 1]])
     pair_indices = np.unique(pairs, axis=0, return_inverse=True)[1].ravel()
-    shares = np.bincount(pair_indices, is_repeat[rows]) / np.bincount(pair_indices)
+    pair_values = values[rows], values[rows + 1]
+    is_agreement = is_repeat[rows] | _mark_rounded(*pair_values) | _mark_rounded(*reversed(pair_values))
+    shares = np.bincount(pair_indices, is_agreement) / np.bincount(pair_indices)
     is_repeat[rows] |= shares[pair_indices] >= MIN_AGREEMENT_SHARE
     return is_repeat
 
 
-def _has_level_shift(measurement: ColumnSample, id_index: int, time: float) -> bool:
-    """A constant on either side, such as a capacity or the 0 of an outage, is no evidence."""
+def _mark_rounded(values: FloatArray, exact_values: FloatArray) -> NDArray[np.bool_]:
+    """Mark the `values` that are `exact_values`, rounded or truncated to an integer or to over two digits."""
+    is_rounded = np.zeros(len(values), np.bool_)
+    for digits in range(-MAX_ROUNDING_DIGITS, MAX_ROUNDING_DIGITS + 1):
+        units, exact_units = values * 10.0**digits, exact_values * 10.0**digits
+        is_whole, is_exact_whole = (np.abs(item - np.rint(item)) < 1e-6 for item in (units, exact_units))
+        is_precise = np.abs(units) >= (0.5 if digits >= 0 else 100)
+        is_close = (np.abs(units - exact_units) < 0.501) | (np.rint(units) == np.trunc(exact_units))
+        is_rounded |= is_whole & ~is_exact_whole & is_precise & is_close
+    return is_rounded
+
+
+def _has_level_shift(measurement: ColumnSample, id_index: int, time: float, run_length: int) -> bool:
+    """A constant on either side, such as a capacity or the 0 of an outage, is no evidence.
+
+    A gap, such as a night, joins different parts of a cycle, so `run_length` rows on each side are compared.
+    """
     start, stop = np.searchsorted(measurement.id_indices, [id_index, id_index + 1])
-    row = start + np.searchsorted(measurement.times[start:stop], time)
-    if not start + LEVEL_ROW_COUNT <= row <= stop - LEVEL_ROW_COUNT:
+    row, row_count = start + np.searchsorted(measurement.times[start:stop], time), LEVEL_ROW_COUNT
+    if not start + row_count <= row <= stop - row_count:
         return False
-    window = slice(row - LEVEL_ROW_COUNT, row + LEVEL_ROW_COUNT)
+    durations = np.diff(measurement.times[row - row_count : row + 1])
+    if durations[-1] > durations[:-1].sum():
+        row_count = max(row_count, min(run_length, row - start, stop - row))
+    window = slice(row - row_count, row + row_count)
     sides = _compute_levels(
         measurement.times[window].reshape(2, -1), measurement.values[window].reshape(2, -1)
     )

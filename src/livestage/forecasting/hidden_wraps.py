@@ -62,4 +62,12 @@ def gains_more_in_late_polls(times: FloatArray, values: FloatArray) -> bool:
     error = max(np.std(residuals) * np.linalg.norm(delays), np.linalg.norm(residuals * delays)) / (
         delays @ delays
     )
-    return bool(shares[is_valid].max() + max(0.5, MIN_SIGNIFICANCE * error) < slope <= MAX_WRAPS_PER_POLL)
+    # A poll that its own load delays also gains more. But only wraps make the poll after it gain less.
+    lateness = durations[is_valid] / interval - 1
+    regressors = np.column_stack([lateness[1:], -lateness[:-1]])
+    _, next_poll_slope = np.linalg.lstsq(regressors, gains, rcond=1e-3)[0]
+    max_share = shares[is_valid].max()
+    return bool(
+        max_share + max(0.5, MIN_SIGNIFICANCE * error) < slope <= MAX_WRAPS_PER_POLL
+        and max_share + 0.5 < next_poll_slope
+    )

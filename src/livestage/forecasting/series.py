@@ -138,6 +138,7 @@ def _compute_offsets(
             return _count_intervals(times, differences, interval), interval
         if mean_interval := _find_interval_of_late_polls(distinct_times, interval, unit_s):
             return _count_intervals(times, differences, mean_interval), mean_interval
+    interval = _find_interval_of_missed_polls(differences[differences > 0], interval) or interval
     offsets = _count_intervals(times, differences, interval)
     spans, durations = offsets[lag:] - offsets[:-lag], times[lag:] - times[:-lag]
     refined = _compute_median(durations[spans > 0] / spans[spans > 0])
@@ -148,14 +149,17 @@ def _find_first_polls(times: FloatArray, median: float, unit_s: float) -> FloatA
     """Return each poll's first time, if polls are so often repeated that `median` is a repeat's delay."""
     differences = np.diff(times)
     long_difference = np.quantile(differences, 0.85, method="lower")
-    first_times = times[np.append(True, differences > long_difference / 2)]
+    is_first = np.append(True, differences > long_difference / 2)
+    first_times = times[is_first]
     if 3 * median >= long_difference or len(first_times) <= MIN_CONFLICT_COUNT:
         return None
     periods = np.diff(first_times)
     period = _compute_median(periods)
     is_regular = (np.abs(periods - period) < 0.1 * period).mean() > 0.75 and 2 * long_difference > period
     is_repeat = period * unit_s < MAX_REPEATED_POLL_INTERVAL_S or 100 * median < period
-    return first_times if is_regular and is_repeat else None
+    # A run of faster polls continues beyond the period of the slower ones.
+    delays = (times - first_times[np.cumsum(is_first) - 1])[~is_first]
+    return first_times if is_regular and is_repeat and _compute_median(delays) < period / 2 else None
 
 
 def _find_interval_of_late_polls(times: FloatArray, median: float, unit_s: float) -> float | None:
@@ -165,12 +169,33 @@ def _find_interval_of_late_polls(times: FloatArray, median: float, unit_s: float
         return None
     interval = _compute_median(times[lag:] - times[:-lag]) / lag
     # Missed polls give multiples of the interval. So does a lateness of a third, but not of whole minutes.
-    ratios = differences / median
-    are_multiples = (np.abs(ratios - np.maximum(np.rint(ratios), 1)) < 0.1).mean() > 0.85
+    are_multiples = _are_multiples(differences, median)
     is_round = round(interval * unit_s) % 60 == 0 < round(median * unit_s) % 60
     is_cyclic = (np.abs(times[lag:] - times[:-lag] - lag * interval) < 0.05 * interval).mean() > 0.5
     fits_grid = (np.abs(differences - interval) < interval / 2).mean() > 0.85
     return interval if fits_grid and is_cyclic and (is_round or not are_multiples) else None
+
+
+def _find_interval_of_missed_polls(differences: FloatArray, median: float) -> float | None:
+    """Return the interval, if polls are so often missed that `median` is a multiple of it.
+
+    Longer gaps are then rarer than shorter ones, which is not so with repeats or a stretch of faster polls.
+    """
+    shortest = np.quantile(differences, 0.1, method="lower")
+    interval = _compute_median(differences[differences < 1.5 * shortest])
+    if 1.5 * interval > median or not _are_multiples(differences, interval):
+        return None
+    multiples = np.rint(differences / interval)
+    single_count, double_count, median_count = (
+        np.count_nonzero(multiples == multiple) for multiple in (1, 2, np.rint(median / interval))
+    )
+    is_decreasing = single_count > median_count and 2 * double_count >= median_count
+    return interval if is_decreasing and single_count >= MIN_CONFLICT_COUNT else None
+
+
+def _are_multiples(differences: FloatArray, interval: float) -> bool:
+    ratios = differences / interval
+    return bool((np.abs(ratios - np.maximum(np.rint(ratios), 1)) < 0.1).mean() > 0.85)
 
 
 def _count_intervals(times: FloatArray, differences: FloatArray, interval: float) -> FloatArray:

@@ -155,7 +155,7 @@ class SeriesStore:
 
     def restore_series(self, stored: StoredObservations) -> None:
         observations = self._add_series(stored.key, stored.role, stored.id_columns, stored.time_column)
-        observations.unit = stored.unit
+        observations.unit, observations.has_dates = stored.unit, stored.has_dates
         observations.file_labels.frombytes(
             zlib.decompress(stored.file_labels) if stored.file_labels else bytes(len(stored.times) // 2)
         )

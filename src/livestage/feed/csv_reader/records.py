@@ -126,10 +126,8 @@ class RecordReader:
             return []
         lines, first_line_number = list(self._lines), self._consumed_line_count + 1
         records = self._split_records(self.header.delimiter, is_end)
-        summaries, data_records = (
-            SummaryFinder(self.header.names, self.header.sample[0].cells),
-            list[Record](),
-        )
+        summaries = SummaryFinder(self.header.names, [record.cells for record in self.header.sample])
+        data_records: list[Record] = []
         for record in records:
             may_be_summary = len(data_records) >= self._legacy_row_count and self._block_titles is None
             if may_be_summary and (label := summaries.find_label(record.cells)):
@@ -258,6 +256,8 @@ class RecordReader:
             names = preamble[0].cells if header_line else _choose_header_cells(preamble, sample)
             if names is not None and (len(names) > 1 or not set(names[0]) & set(DELIMITERS)):
                 units = [] if names is preamble[-1].cells else preamble[-1].cells
+                if not (header_line or self._legacy_row_count) and _is_row_without_numbers(units, sample):
+                    units, sample = [], [preamble[-1], *sample]
                 headers.append(structs.replace(_create_header(delimiter, names, sample), units=units))
         return max(headers, key=lambda header: len(header.names), default=None)
 
@@ -407,6 +407,18 @@ def _choose_header_cells(preamble: Sequence[Record], sample: Sequence[Record]) -
     if len(candidates) == 2 and is_units_row and _is_header_of(candidates[0], sample):
         return candidates[0]
     return last if _is_header_of(last, sample) else None
+
+
+def _is_row_without_numbers(cells: Sequence[str], sample: Sequence[Record]) -> bool:
+    """Whether `cells` are a row whose numbers and dates are missing. Units would be above those."""
+    indices = [i for i, cell in enumerate(cells) if not is_missing(cell)]
+    others = [record.cells[i] for record in sample for i in indices if i < len(record.cells)]
+    return (
+        len(cells) == len(sample[0].cells)
+        and any(cells[i][0] not in "([" for i in indices)
+        and not any(map(_is_data, others))
+        and not all(map(is_missing, others))
+    )
 
 
 def _is_header_of(names: Sequence[str], sample: Sequence[Record]) -> bool:

@@ -24,29 +24,43 @@ def is_row_count(cells: Sequence[str]) -> bool:
 
 
 class SummaryFinder:
-    """A label such as `Total` may also be an id, so a row with a time is never a summary."""
+    """A label may also be an id or a category, so a row with a time is never a summary.
 
-    def __init__(self, names: Sequence[str], first_row: Sequence[str]) -> None:
-        filled = {index: cell for index, cell in enumerate(first_row[: len(names)]) if not is_missing(cell)}
+    Only a column that is named like the time must have one. Any other date may be optional.
+    """
+
+    def __init__(self, names: Sequence[str], sample: Sequence[Sequence[str]]) -> None:
+        filled = {index: cell for index, cell in enumerate(sample[0][: len(names)]) if not is_missing(cell)}
         self._time_indices = [i for i in filled if is_date(filled[i]) or TIME_NAME.fullmatch(names[i])]
+        self._is_time_required = any(TIME_NAME.fullmatch(names[index]) for index in filled)
         self._text_indices = [i for i in filled if not is_number(filled[i])]
-        self._is_label_data = any(map(SUMMARY_LABEL.fullmatch, first_row))
+        self._category_indices = {
+            index
+            for cells in sample
+            for index, cell in enumerate(cells)
+            if _is_label(cell) and (cells is sample[0] or any(map(is_date, cells)))
+        }
 
     def find_label(self, cells: Sequence[str]) -> str | None:
         """Return the cell that marks `cells` as a summary."""
         if is_row_count(cells):
             return cells[0]
-        if self._time_indices:
-            times = [cells[index] for index in self._time_indices if index < len(cells)]
-            if times and times[0][-1:].isdigit():
-                return None
-            has_time = not all(is_missing(cell) or _is_label(cell) for cell in times)
-            return None if has_time else next(filter(_is_label, cells), None)
-        texts = [cells[index] for index in self._text_indices if index < len(cells) and cells[index]]
-        is_total = (
-            len(texts) == 1 and texts[0] == next(filter(None, cells)) and _TOTAL_LABEL.fullmatch(texts[0])
-        )
-        return texts[0] if is_total and not self._is_label_data else None
+        times = [cells[index] for index in self._time_indices if index < len(cells)]
+        if (times and times[0][-1:].isdigit()) or not all(is_missing(c) or _is_label(c) for c in times):
+            return None
+        if label := next(filter(_is_label, times), None):
+            return label
+        first_cell = next(filter(None, cells), "")
+        texts = {index: cells[index] for index in self._text_indices if index < len(cells) and cells[index]}
+        for index, text in texts.items():
+            is_total = _TOTAL_LABEL.fullmatch(text) is not None
+            if self._is_time_required:
+                is_summary = is_total or (text == first_cell and _is_label(text))
+            else:
+                is_summary = is_total and text == first_cell and len(texts) == 1
+            if is_summary and index not in self._category_indices:
+                return text
+        return None
 
 
 def _is_label(cell: str) -> bool:

@@ -54,9 +54,14 @@ def complete_time_column(
     records = zip(*map(header.list_sample_cells, time.indices), strict=False)
     indices = time.indices
     if not any(has_time_part(text, "zone") for text in map(time.join_cells or " ".join, records)):
-        zones = _list_columns(samples, _ZONE_NAME, find_zone if header.is_legacy else is_zone)
+        zones = _list_columns(samples, _ZONE_NAME, find_zone if header.is_legacy else _is_zone_cell)
         indices += zones[0].indices if zones else ()
     return replace(time, kind=ColumnKind.TIME, indices=indices)
+
+
+def _is_zone_cell(cell: str) -> bool:
+    """A region such as `West` is a time zone's abbreviation only in capitals."""
+    return is_zone(cell) and (cell.isupper() or cell.lower() not in ("west", "wet"))
 
 
 def _list_columns(
@@ -70,6 +75,18 @@ def _list_columns(
 def _add_clock_columns(
     time: Column, dates: list[str], samples: dict[Column, list[str]], is_legacy: bool
 ) -> Column:
+    # SQL exports write a date with the clock time 00:00:00, but a column of times may start there too.
+    has_clock = any(has_time_part(cell, "hour") for cell in dates)
+    is_date_name = re.search("date(?!_?time)|day", time.name)
+    if has_clock:
+        if is_legacy or not all(map(_MIDNIGHT.search, dates)):
+            return time
+        samples = {
+            column: cells
+            for column, cells in samples.items()
+            if any(name.fullmatch(column.name) for name in (_CLOCK_NAME, _HOUR_NAME, _MINUTE_NAME))
+            and (is_date_name or "local" not in column.name)
+        }
     clocks, width = _list_columns(samples, ANY_TEXT, partial(is_clock_time, is_legacy=is_legacy)), 0
     if not is_legacy:
         clocks = [column for column in clocks if not _DURATION_NAME.search(column.name)]
@@ -81,15 +98,9 @@ def _add_clock_columns(
     if not (clocks or is_legacy or is_daily):
         clocks = _list_columns(samples, _CLOCK_NAME, _COMPACT_CLOCK.fullmatch)[:1]
         width = len(samples[clocks[0]][0]) if clocks else 0
-    if not clocks:
+    do_clocks_vary = not is_daily and any(len(set(samples[column])) > 1 for column in clocks)
+    if not clocks or (has_clock and not (is_date_name or do_clocks_vary)):
         return time
-    if has_clock := any(has_time_part(cell, "hour") for cell in dates):
-        # SQL exports write a date with the clock time 00:00:00, but a column of times may start there too.
-        is_date_only = re.search("date(?!_?time)|day", time.name) or (
-            not is_daily and any(len(set(samples[column])) > 1 for column in clocks)
-        )
-        if is_legacy or not is_date_only or not all(map(_MIDNIGHT.search, dates)):
-            return time
     return replace(
         time,
         indices=time.indices + tuple(column.indices[0] for column in clocks),

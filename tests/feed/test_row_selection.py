@@ -1,0 +1,93 @@
+"""A model's frames have each data row, in the order of writing, with the columns in one order."""
+
+import os
+
+import pytest
+
+from livestage.feed import sources
+from livestage.feed.csv_reader.options import CsvOptions
+from livestage.feed.csv_reader.records import RecordReader
+from livestage.feed.notices import Notices
+from tests.feed.csv_files import format_time, write_table
+from tests.feed.receivers import HEADER, FakeCluster, ValueModel, feed_source, format_rows
+
+
+@pytest.fixture(autouse=True)
+def disable_settle_time(monkeypatch):
+    monkeypatch.setattr(sources, "SETTLE_TIME_S", 0)
+
+
+def read_first_cells(text, legacy_row_count=0):
+    reader = RecordReader("a.csv", CsvOptions(), Notices(), None, lambda: None, legacy_row_count)
+    return [record.cells[0] for record in reader.read_records(text.encode(), is_end=True)]
+
+
+@pytest.mark.parametrize("label", ["Average", "Mean", "Sum", "Total loss", "Bytes total"])
+@pytest.mark.parametrize(
+    "header", ["row_id,churn_date,quality", "quality,churn_date,row_id", "row_id,date,quality"]
+)
+def test_category_beside_an_empty_date_is_no_summary(tmp_path, header, label):
+    rows = [{"row_id": index, "quality": label if index > 3 else "Good"} for index in range(8)]
+    cells = [
+        [*(row.get(name, "" if index > 2 else "2024-03-15") for name in header.split(",")), index]
+        for index, row in enumerate(rows)
+    ]
+    path, cluster = write_table(tmp_path / "a.csv", f"{header},value", cells), FakeCluster()
+    feed_source(sources.FileSource(path), cluster, [])
+    assert cluster.list_values() == list(range(8))
+
+
+@pytest.mark.parametrize(
+    ("time_name", "footer"),
+    [
+        ("time", "Average,,,9"),
+        ("time", "LEEDS Total,,,9"),
+        ("time", "LEEDS,Total,,9"),
+        ("Period start", "Total,,,9"),
+        ("Period start", "LEEDS,a,Average,9"),
+    ],
+)
+def test_summary_row_is_skipped(time_name, footer):
+    rows = "".join(f"LEEDS,a,{format_time(index)},3\n" for index in range(3))
+    assert read_first_cells(f"site,cell,{time_name},value\n{rows}{footer}\n") == ["LEEDS"] * 3
+
+
+@pytest.mark.parametrize(
+    ("second_line", "legacy_row_count", "is_row"),
+    [("c0,", 0, True), ("0a,NA", 0, True), ("c0,", 3, False), (",Mbps", 0, False), ("(name),-", 0, False)],
+)
+def test_first_row_without_numbers_is_no_row_of_units(second_line, legacy_row_count, is_row):
+    cells = read_first_cells(f"cell,load\n{second_line}\nc1,1\nc2,2\nc3,3\n", legacy_row_count)
+    assert cells == [second_line[:2]] * is_row + ["c1", "c2", "c3"]
+
+
+@pytest.mark.parametrize("has_headers", [True, False])
+@pytest.mark.parametrize(
+    ("suffixes", "times"),
+    [
+        ([".10", ".2", ".1", ""], [3, 4, 2, 1]),
+        ([".3", ".2", ".1", ""], [4, 3, 2, 1]),
+        ([".3", ".2", ".1", ""], [1, 1, 1, 1]),
+        (["-20240130", "-20240131", "-20240201", ""], [3, 1, 2, 4]),
+        ([".1", ".2", ".3", ""], [1, 2, 3, 4]),
+    ],
+    ids=["unordered_copy", "ordered_copy", "equal_times", "dates", "upward_rotation"],
+)
+def test_rotated_parts_are_read_oldest_first(tmp_path, suffixes, times, has_headers):
+    for index, (suffix, time_s) in enumerate(zip(suffixes, times, strict=True)):
+        path = tmp_path / f"a.csv{suffix}"
+        path.write_text(HEADER * (has_headers or not index) + format_rows(4 * index, 4 * index + 4))
+        os.utime(path, (time_s, time_s))
+    feed_source(sources.FileSource(tmp_path), cluster := FakeCluster(), [])
+    assert cluster.list_values() == list(range(1000, 1016))
+
+
+def test_columns_keep_the_order_of_the_first_file_across_restarts(tmp_path, monkeypatch):
+    monkeypatch.setattr(ValueModel, "build_batch", lambda _, frame: {"value": frame.to_numpy("int64")[:, 0]})
+    (spool := tmp_path / "spool").mkdir()
+    cluster = FakeCluster()
+    for index in range(4):
+        rows = [(value, -1)[:: -1 if index else 1] for value in range(6 * index, 6 * index + 6)]
+        write_table(spool / f"{index}.csv", "drops,load" if index else "load,drops", rows)
+        feed_source(sources.FileSource(spool), cluster, [tmp_path / "log.jsonl"])
+    assert cluster.list_values() == list(range(24))
