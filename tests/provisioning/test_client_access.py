@@ -19,6 +19,7 @@ from livestage.coordinator.errors import UnavailableError
 from livestage.protocol.config_files import load_config, save_config
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.nodes import split_address
+from livestage.protocol.revocations import OBSOLETE_KEYS_FILE, ObsoleteKeys, get_revoked_name
 from livestage.provisioning.fleet import (
     FLEET_NAME,
     FleetConfig,
@@ -99,7 +100,7 @@ def check_follower_after_revocation(holder_count, delay_s):
         cluster = simulation.cluster
         simulation.warm_up()
         follower = get_followers(simulation)[0]
-        guard = _RequestGuard(follower.process.machine, None, None, lambda name: False)
+        guard = _RequestGuard(follower.process.machine, None, None)
         guard._check_revocations_known()
         stages = range(follower.process.machine.manifest.config.stage_count)
         isolated = [
@@ -206,9 +207,10 @@ def create_release_fleet(directory):
     (directory / "fleet/laptop").rename(directory / "old")
 
 
-def test_reissue_names_the_old_key_that_it_cannot_revoke(tmp_path):
+def test_reissue_withdraws_recorded_and_unrecorded_keys(tmp_path):
     create_release_fleet(tmp_path)
     options = ["--fleet", tmp_path / FLEET_NAME, "--output", tmp_path / "fleet"]
     output = run_command("init", "--reissue", "laptop", "--reissue", "w1", *options).stdout
-    assert "To revoke the old keys of w1, copy" in output
-    assert "The old keys of laptop stay valid" in output
+    assert "To revoke the old keys of laptop, w1, copy" in output
+    keys = load_config(tmp_path / "fleet/nodes/c1" / OBSOLETE_KEYS_FILE, ObsoleteKeys)
+    assert sorted(map(get_revoked_name, keys.replaced)) == ["laptop", "w1"]

@@ -35,7 +35,6 @@ def initialize_fleet(
     from livestage.protocol.job import JobConfig
     from livestage.provisioning.credentials import (
         AUTHORITY_DIRECTORY,
-        list_credentials,
         list_removed_credentials,
     )
     from livestage.provisioning.fleet import (
@@ -47,7 +46,6 @@ def initialize_fleet(
         load_applied_fleet,
         update_fleet,
     )
-    from livestage.provisioning.obsolete_keys import find_unrecorded_names
 
     fleet = load_config(fleet_file, FleetConfig)
     hosts = sorted({coordinator.host for coordinator in fleet.coordinators})
@@ -64,19 +62,12 @@ def initialize_fleet(
                 f"--fleet = {str(fleet_file)!r}: it is the only record of the previous fleet. Copy it out of "
                 f"{output_directory}, undo your changes in the original, and pass the copy"
             )
-        unrecorded = find_unrecorded_names(output_directory, list_credentials(output_directory, previous))
         if names := update_fleet(output_directory, fleet, reissued_names or ()):
             print(f"Wrote {format_names(names)}. Copy each directory to its machine.")
         removed = list_removed_credentials(output_directory, previous, fleet)
-        obsolete_names = {item.name for item in removed}.union(reissued_names or ())
-        if valid_names := sorted(obsolete_names & unrecorded):
+        if obsolete_names := sorted({item.name for item in removed}.union(reissued_names or ())):
             print(
-                f"The old keys of {format_names(valid_names)} stay valid until `livestage revoke` or "
-                f"`livestage renew`, since {output_directory} did not have their certificates."
-            )
-        if recorded_names := sorted(obsolete_names - unrecorded):
-            print(
-                f"To revoke the old keys of {format_names(recorded_names)}, copy {OBSOLETE_KEYS_FILE} from "
+                f"To revoke the old keys of {format_names(obsolete_names)}, copy {OBSOLETE_KEYS_FILE} from "
                 f"{output_directory / AUTHORITY_DIRECTORY} to each coordinator, beside its node.crt."
             )
         if set(fleet.coordinators) != set(previous.coordinators):

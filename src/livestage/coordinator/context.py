@@ -42,6 +42,7 @@ class Context:
         self.last_disk_problem = ""
         self.storage = StorageStatus()
         self.unreachable_store_members: tuple[str, ...] = ()
+        self.revocation_key = b""
         self.disk_lane = DiskLane(environment, self.get_time)
         self.readiness = Readiness(self.incarnation, self.get_time)
         self._tick_raw_s = environment.get_time()

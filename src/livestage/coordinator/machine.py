@@ -438,12 +438,21 @@ class Coordinator:
         self._run_request(recover, callback)
 
     def revoke_names(self, names: Sequence[str], callback: ResultCallback[None]) -> None:
+        """Answer once every node refuses `names`, or serves nobody because its lease has ended."""
+
         def revoke(leader: Leader, done: ResultCallback[None]) -> None:
             for name in names:
                 _check_name("name", name)
                 if self.coordinator_set.find_endpoint(name) is not None:
                     raise InvalidInputError(f"name {name!r} is a coordinator, which cannot be revoked")
-            leader.controls.request_revocation(names, done)
+
+            def wait_for_nodes(error: LivestageError | None) -> None:
+                if error is None:
+                    self.get_node().revocations.wait_for_nodes(names, leader.state.term, partial(done, None))
+                else:
+                    done(error)
+
+            leader.controls.request_revocation(names, wait_for_nodes)
 
         self._run_request(revoke, callback)
 

@@ -20,6 +20,7 @@ from livestage.coordinator.errors import UnavailableError
 from livestage.coordinator.leader.term import Leader
 from livestage.coordinator.log.base_snapshot import SnapshotVerifier
 from livestage.coordinator.log.local_log import LocalLog, LogContents, open_log
+from livestage.coordinator.revocations import Revocations
 from livestage.coordinator.schema import Leadership, StoredState
 from livestage.protocol import messages, replication
 from livestage.protocol.environment import FileSystem
@@ -71,6 +72,7 @@ class Node:
             context, file_system, disk.store_copy, self.send_heartbeats, self.peers.discard_unlisted_peers
         )
         self.witnesses = Witnesses(context, self.peers, self.copy)
+        self.revocations = Revocations(context, self.peers, self.copy)
         self.start_gate = StartGate(context, self.peers, self.copy)
         self.term_confirmer = TermConfirmer(context, self.peers, self.copy)
         self._announcer = SetAnnouncer(context, self.peers, self.copy)
@@ -98,12 +100,11 @@ class Node:
         """Those whose logs may be of another history."""
         self._abandoned_step: int | None = None
         """The missing step without which an operator has told this process to lead."""
-        self._revoked: tuple[str, ...] = ()
         self._connected_time = 0.0
         self._yield_time = -YIELD_INTERVAL_S
         for problem in disk.problems:
             context.report_disk_problem(problem)
-        self._set_revoked(self.copy.get_state().settings.revoked)
+        self.revocations.update_list()
         self.election.handle_tick()
 
     @property
@@ -112,7 +113,7 @@ class Node:
         return self.copy.is_abandoned or self._local_log.verifier.is_log_forked()
 
     def handle_tick(self) -> None:
-        self._set_revoked(self.copy.get_state().settings.revoked)
+        self.revocations.handle_tick(self.leader)
         self._check_caught_up()
         self.election.handle_tick()
         if self.leader is not None:
@@ -133,7 +134,7 @@ class Node:
         self.send_heartbeats()
 
     def handle_message(self, sender: str, message: messages.Message) -> None:
-        if sender in self._revoked:
+        if sender in self.revocations.enforced.entries:
             return
         if isinstance(message, replication.StoreContents):  # Its sender can be in a set that the copy lacks.
             self.election.observe_term(schema.decode_leadership(message.values).term)
@@ -172,6 +173,7 @@ class Node:
             compute_version=COMPUTE_VERSION,
             requested_probe=context.readiness.coordinator_probe,
             passed_probe=context.disk_lane.passed_probe,
+            revocation_tag=self.revocations.enforced.tag,
             heard_coordinators=tuple(self.peers.get_live_peers()),
             worker_count=self.peers.count_workers(),
             disk_problem_count=context.disk_problem_count,
@@ -329,7 +331,7 @@ class Node:
             return False
         if not self.has_caught_up and self.start_gate.has_sufficient_reports():
             self.has_caught_up = True
-            self._set_revoked(self.copy.get_state().settings.revoked)
+            self.revocations.update_list()
         return self.has_caught_up
 
     def _handle_peer_message(self, sender: str, message: messages.Message) -> None:
@@ -394,12 +396,15 @@ class Node:
                 self._handle_worker_heartbeat(sender, message)
             case replication.TermConfirmed():
                 self.term_confirmer.handle_confirmation(sender, message)
+            case messages.ReportRevocations():
+                self.revocations.handle_report(sender, message.revocations)
             case messages.Vote() if self.leader is not None:
                 self.leader.handle_vote(sender, message)
             case messages.CommitRequest() if self.has_caught_up and not self.has_other_history:
                 self._local_log.server.handle_commit_request(sender, message)
 
     def _handle_worker_heartbeat(self, sender: str, heartbeat: messages.Heartbeat) -> None:
+        self.revocations.handle_worker_tag(sender, heartbeat.revocation_tag)
         witness = heartbeat.witness
         verdict = self.witnesses.handle_report(sender, witness)
         if verdict is Verdict.VALID:
@@ -418,6 +423,8 @@ class Node:
                 self._context.environment.send(sender, replication.DiscardWitness(witness, is_abandoned))
         elif self.leader is not None:
             self.witnesses.update_worker(sender, witness)
+            if heartbeat.is_lease_requested and not self.election.has_recent_leader():
+                heartbeat = replace(heartbeat, is_lease_requested=False)
             self.leader.handle_heartbeat(sender, heartbeat)
 
     def _handle_witnesses(self) -> None:
@@ -438,6 +445,7 @@ class Node:
             return
         self._connected_time = self._context.get_time()
         self._context.environment.log_event("leader_elected", term=self.election.term)
+        self.revocations.update_list()
         self.leader = Leader(
             self._context,
             store,
@@ -463,13 +471,8 @@ class Node:
             self._on_deposed()
 
     def _handle_stored(self, state: StoredState) -> None:
-        self._set_revoked(state.settings.revoked)
+        self.revocations.update_list()
         self.send_heartbeats()
-
-    def _set_revoked(self, names: tuple[str, ...]) -> None:
-        if names != self._revoked:
-            self._revoked = names
-            self._context.environment.set_revoked(names)
 
     def _yield_if_isolated(self, leader: Leader) -> None:
         now_time = self._context.get_time()

@@ -6,7 +6,6 @@ import gc
 import logging
 import signal
 import sys
-from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
@@ -47,16 +46,6 @@ class _Owner(Struct, frozen=True):
     format_version: int
     job_id: str
     checksum: str
-
-
-class _CoordinatorEnvironment(AsyncioEnvironment):
-    """Shares the revoked names with the API."""
-
-    revoked_names: frozenset[str] = frozenset()
-
-    def set_revoked(self, names: Sequence[str]) -> None:
-        self.revoked_names = frozenset(names)
-        super().set_revoked(names)
 
 
 def run_coordinator(config: CoordinatorConfig) -> int:
@@ -126,7 +115,7 @@ async def _serve(
     async with contextlib.AsyncExitStack() as stack:
         store = open_store(config.store, manifest.job_id)
         stack.push_async_callback(store.close)
-        environment = _CoordinatorEnvironment(config.name, config.tls, manifest.job_id)
+        environment = AsyncioEnvironment(config.name, config.tls, manifest.job_id)
         stack.callback(environment.join_lanes, _LANE_EXIT_TIMEOUT_S)
         stack.callback(environment.close)
         loop.set_exception_handler(lambda _, context: _handle_loop_error(environment, context))
@@ -148,7 +137,6 @@ async def _serve(
                 store,
                 config,
                 endpoint.api_address,
-                lambda name: name in environment.revoked_names,
             )
         )
         if damage is not None:

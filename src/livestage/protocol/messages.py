@@ -12,6 +12,7 @@ from msgspec import Meta, Struct
 from livestage.protocol.catch_up import CatchUpEstimate
 from livestage.protocol.records import Reduction, Revision, Rollback, StageCommit, StageResult, StepSpec
 from livestage.protocol.revisions import Proposal, ProposalResult
+from livestage.protocol.revocations import RevocationList
 from livestage.protocol.shards import ShardResult, StepAssignment, SumResult
 from livestage.protocol.state import StateDescriptor
 from livestage.protocol.witness import Witness
@@ -163,6 +164,16 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     """`None` from earlier releases, which run no probes."""
     is_disk_stalled: bool = False
     """A write that votes wait for has not returned for `TIMEOUTS.hang_s`."""
+    revocation_tag: bytes | None = None
+    """That of the revocation list on the worker's disk. `None` from earlier releases."""
+    is_lease_requested: bool = False
+    """Asks the leader to repeat the last view, which shows that its revocation list is current."""
+
+
+class ReportRevocations(Message, frozen=True):
+    """Answers `RequestRevocations`."""
+
+    revocations: RevocationList
 
 
 class Vote(Message, frozen=True):
@@ -264,6 +275,8 @@ class View(Message, frozen=True, kw_only=True):
     rollback: Rollback | None = None
     """Of a rollback that has neither committed nor been cancelled. Holders download its state."""
     probe: ReadinessProbe = ReadinessProbe()
+    revocation_tag: bytes | None = None
+    """That of `revoked`. `None` from earlier releases."""
 
     @property
     def is_holder(self) -> bool:

@@ -41,6 +41,8 @@ class CoordinatorHeartbeat(Message, frozen=True, kw_only=True):
     requested_probe: ReadinessProbe = ReadinessProbe()
     passed_probe: ReadinessProbe | None = None
     """`None` from earlier releases, which run no probes."""
+    revocation_tag: bytes | None = None
+    """That of the revocation list that the sender enforces. `None` from earlier releases."""
 
 
 class TrimRequest(Message, frozen=True):
@@ -102,6 +104,10 @@ class DiscardWitness(Message, frozen=True):
     witness: Witness
     is_state_abandoned: bool
     """The worker's checkpoints and step records belong to that history too."""
+
+
+class RequestRevocations(Message, frozen=True):
+    """Asks a worker that has reported a `revocation_tag` for its list."""
 
 
 class StoreBatch(BulkMessage, frozen=True):

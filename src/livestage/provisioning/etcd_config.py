@@ -29,9 +29,12 @@ def write_etcd_config(
     # A member that restarts with an empty disk can elect a leader that lacks committed writes. etcd reads
     # the `initial-` keys only if it has no data, and then exits, since these name no peer to join.
     own_entry = f"{member.name}={settings['initial-advertise-peer-urls']}"
+    # A second voter is needed for every write, so the short run that joins it must not be promoted. A
+    # promotion needs an answer at the advertised client URL.
+    unreachable_settings = {"listen-client-urls": _format_url("127.0.0.1", 0)} if len(members) == 2 else {}
     for name, contents in (
         (ETCD_NEW_CONFIG_NAME, settings),
-        (ETCD_JOIN_CONFIG_NAME, join_settings),
+        (ETCD_JOIN_CONFIG_NAME, join_settings | unreachable_settings),
         (ETCD_CONFIG_NAME, join_settings | {"initial-cluster": own_entry}),
     ):
         (directory / name).write_text(json.dumps(contents, indent=2) + "\n")  # JSON is a subset of YAML.

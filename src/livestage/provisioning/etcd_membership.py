@@ -85,7 +85,8 @@ class EtcdMembership:
                 )
             if matches[0].is_learner:
                 # etcd would also promote a learner that caught up and then stopped.
-                await self._post("maintenance/status", {}, host.etcd_client_url)
+                if not await self._is_answering(matches[0]):
+                    return f"On {host.name}, start etcd with {ETCD_CONFIG_NAME}."
                 await self._post("cluster/member/promote", {"ID": matches[0].member_id})
                 return f"The etcd member {host.name} votes."
         return None

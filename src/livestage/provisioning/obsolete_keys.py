@@ -1,14 +1,15 @@
 """Records the certificates that an update of the fleet withdraws, for the coordinators to revoke."""
 
+import time
 from collections.abc import Collection
 from pathlib import Path
 
 from livestage.protocol.config_files import load_config, save_config
 from livestage.protocol.errors import InvalidInputError
-from livestage.protocol.revocations import OBSOLETE_KEYS_FILE, ObsoleteKeys, format_key_id
+from livestage.protocol.revocations import OBSOLETE_KEYS_FILE, ObsoleteKeys, format_key_cutoff, format_key_id
 from livestage.provisioning.credentials import AUTHORITY_DIRECTORY, Credential
 from livestage.storage.files import sync_paths
-from livestage.transport.certificates import get_tls_paths, read_certificates
+from livestage.transport.certificates import MAX_CLOCK_SKEW, get_tls_paths, read_certificates
 
 _KEY_IDS_PATH = f"{AUTHORITY_DIRECTORY}/key-ids.toml"
 
@@ -41,15 +42,16 @@ def record_key_ids(directory: Path, credentials: Collection[Credential]) -> None
     sync_paths([path, path.parent])
 
 
-def find_unrecorded_names(directory: Path, credentials: Collection[Credential]) -> set[str]:
-    """Return the names with neither a certificate nor a key id. Earlier releases recorded no key ids."""
-    return {item.name for item in credentials} - _read_key_ids(directory, credentials).keys()
-
-
 def _add_key_ids(
     directory: Path, key_ids: tuple[str, ...], credentials: Collection[Credential]
 ) -> tuple[str, ...]:
-    return tuple(dict.fromkeys([*key_ids, *_read_key_ids(directory, credentials).values()]))
+    """Earlier releases recorded no key ids, so a name whose certificate is gone gets a cutoff instead."""
+    entries = _read_key_ids(directory, credentials)
+    if unrecorded_names := sorted({item.name for item in credentials} - entries.keys()):
+        time.sleep(1)  # Certificates count whole seconds, and all earlier ones must precede the cutoff.
+        cutoff = int(time.time() - MAX_CLOCK_SKEW.total_seconds())
+        entries |= {name: format_key_cutoff(name, cutoff) for name in unrecorded_names}
+    return tuple(dict.fromkeys([*key_ids, *entries.values()]))
 
 
 def _read_key_ids(directory: Path, credentials: Collection[Credential]) -> dict[str, str]:

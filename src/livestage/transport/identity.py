@@ -4,7 +4,7 @@ import contextlib
 import enum
 import os
 import ssl
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -12,6 +12,7 @@ from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.nodes import TlsConfig
 from livestage.protocol.revocations import (
     format_key_id,
+    is_before_cutoff,
 )
 
 AUTHORITY_NAME_PREFIX = "livestage "
@@ -52,10 +53,13 @@ def parse_identity(peer_certificate: Mapping[str, Any] | None) -> Identity:
         raise InvalidInputError(f"certificate subject = {subject!r}: expected a name and a role") from None
 
 
-def list_revocation_entries(peer_certificate: Mapping[str, Any]) -> tuple[str, str]:
-    """Return the entries of the revocation list that apply to a verified certificate."""
+def is_certificate_revoked(peer_certificate: Mapping[str, Any], entries: Collection[str]) -> bool:
+    """Return whether an entry of a revocation list applies to a verified certificate."""
     name = parse_identity(peer_certificate).name
-    return name, format_key_id(name, int(peer_certificate["serialNumber"], 16))
+    if name in entries or format_key_id(name, int(peer_certificate["serialNumber"], 16)) in entries:
+        return True
+    start_time = ssl.cert_time_to_seconds(peer_certificate["notBefore"])
+    return any(is_before_cutoff(entry, name, start_time) for entry in entries)
 
 
 class TlsContext(ssl.SSLContext):

@@ -4,6 +4,7 @@ import asyncio
 import math
 from collections import deque
 from dataclasses import dataclass, field
+from typing import Any
 
 from livestage.protocol.messages import Message
 from livestage.transport import stripes
@@ -48,7 +49,7 @@ class ConnectionState:
     """Set on the dialing side."""
     identity: Identity | None = None
     issuer: object = None
-    revocation_entries: tuple[str, ...] = ()
+    certificate: dict[str, Any] | None = None
     permitted_types: frozenset[type[Message]] | None = None
     """Set once the connection is established."""
     hello: Hello | None = None

@@ -20,6 +20,7 @@ from livestage.protocol.digests import DIGEST_SIZE, Buffer
 from livestage.protocol.job import MAX_SHARD_COUNT
 from livestage.protocol.messages import Message
 from livestage.protocol.records import Reduction, StageResult
+from livestage.protocol.revocations import RevocationList
 from livestage.protocol.state import StateDescriptor
 from livestage.protocol.text import shorten_text
 
@@ -41,6 +42,7 @@ _NAMES = Bounds(max_text_length=128, max_item_count=256)
 _FIELD_BOUNDS: dict[tuple[type, str], Bounds] = {
     (Reduction, "loss"): Bounds(float_range=None),
     (Reduction, "squared_norm"): Bounds(float_range=None),
+    (RevocationList, "entries"): Bounds(max_text_length=160),
     (StageResult, "forward_output"): Bounds(max_byte_count=MAX_SHARD_COUNT * DIGEST_SIZE),
     (StateDescriptor, "chunk_digests"): Bounds(max_byte_count=32 << 20),
     (messages.CopyProgress, "sources"): _NAMES,

@@ -37,7 +37,7 @@ from livestage.transport.frames import (
 from livestage.transport.identity import (
     CertificateRole,
     create_client_context,
-    list_revocation_entries,
+    is_certificate_revoked,
     parse_identity,
 )
 from livestage.transport.links import ConnectionState, Link
@@ -139,7 +139,7 @@ class Network:
             return
         self._revoked_names = frozenset(names)
         for connection, state in list(self._states.items()):
-            if state.identity is not None and not self._revoked_names.isdisjoint(state.revocation_entries):
+            if state.identity and state.certificate and is_certificate_revoked(state.certificate, names):
                 connection.close(InvalidInputError(f"certificate name = {state.identity.name!r}: revoked"))
 
     def get_peer_error(self, peer: str) -> str | None:
@@ -169,8 +169,8 @@ class Network:
         state = self._states[connection]
         certificate = connection.stream.session.getpeercert() or {}
         identity = parse_identity(certificate)
-        state.revocation_entries = list_revocation_entries(certificate)
-        if not self._revoked_names.isdisjoint(state.revocation_entries):
+        state.certificate = certificate
+        if is_certificate_revoked(certificate, self._revoked_names):
             raise InvalidInputError(f"certificate name = {identity.name!r}: revoked")
         if identity.role not in PERMITTED_TYPES:
             raise InvalidInputError(f"certificate role = {identity.role.value!r}: not a role of the fleet")

@@ -7,9 +7,10 @@ from livestage.protocol.environment import Environment, FileSystem, is_operator
 from livestage.protocol.errors import InvariantError
 from livestage.protocol.executors import CallTimes, Installations, QueuedTask, SupervisedExecutor
 from livestage.protocol.job import JobManifest
-from livestage.protocol.messages import Message, StreamPayload
+from livestage.protocol.messages import Message, PinRequest, ReadRequest, RecordOffer, StreamPayload
 from livestage.protocol.nodes import WorkerConfig
 from livestage.protocol.records import Revision
+from livestage.protocol.revocations import RevocationList
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.protocol.trace import TraceEvent, TraceRequest, TraceResponse
 from livestage.protocol.validation import ValidationRequest
@@ -20,6 +21,8 @@ from livestage.worker.actions import Action, ComputeTask, DiskTask, Event, StopE
 from livestage.worker.machine import WorkerMachine
 from livestage.worker.trace_recorder import TraceRecorder
 from livestage.worker.validation_server import ValidationServer
+
+_DATA_MESSAGE_TYPES = frozenset({PinRequest, ReadRequest, RecordOffer, TraceRequest, ValidationRequest})
 
 
 class Worker:
@@ -72,8 +75,8 @@ class Worker:
         """
         start_time = self._environment.get_time() - uptime_s
         disk_stage, damage = open_worker_disk(self._file_system, self._job_id)
-        witness = read_witness(self._file_system)
-        self._perform_actions(self.machine.start(disk_stage, damage, witness, start_time))
+        witness, revocations = read_witness(self._file_system), RevocationList()
+        self._perform_actions(self.machine.start(disk_stage, damage, witness, revocations, start_time))
         self._handle_tick()
 
     def start_drain(self, timeout_s: float) -> None:
@@ -81,6 +84,8 @@ class Worker:
 
     def handle_message(self, sender: str, message: Message) -> None:
         now = self._environment.get_time()
+        if type(message) in _DATA_MESSAGE_TYPES and not self.machine.may_serve_data(now):
+            return  # Like a lost request, it is repeated or sent to another holder.
         if type(message) is ValidationRequest:
             if is_operator(sender):
                 self._validation.handle_request(sender, message)

@@ -19,16 +19,18 @@ from livestage.protocol.environment import FileSystem, Lane
 from livestage.protocol.errors import check_invariant
 from livestage.protocol.heartbeats import IDLE_HEARTBEAT_INTERVAL_S, compute_heartbeat_interval
 from livestage.protocol.job import COMPUTE_VERSION, JobManifest
-from livestage.protocol.messages import NO_VERSION, Heartbeat, ReadRequest, Role, View
+from livestage.protocol.messages import NO_VERSION, Heartbeat, ReadRequest, ReportRevocations, Role, View
 from livestage.protocol.nodes import WorkerConfig
 from livestage.protocol.records import Revision
 from livestage.protocol.replication import (
     AnnounceCoordinators,
     ConfirmTerm,
     DiscardWitness,
+    RequestRevocations,
     StoreWitness,
     TermConfirmed,
 )
+from livestage.protocol.revocations import RevocationList
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.protocol.witness import Witness
 from livestage.storage.worker_disk import StageFiles, claim_stage_files, delete_incomplete_files
@@ -40,6 +42,7 @@ from livestage.worker.coordinator_list import CoordinatorList
 from livestage.worker.readiness import ReadinessProber, SyncProbeFile
 from livestage.worker.report import FileKind, Report
 from livestage.worker.revision_keeper import RevisionKeeper
+from livestage.worker.revocation_keeper import RevocationKeeper
 from livestage.worker.session import StageSession
 from livestage.worker.witness_keeper import WitnessKeeper, WriteWitness
 
@@ -83,6 +86,7 @@ class WorkerMachine:
         self._report = Report(self._outbox, refusal)
         self._revisions = RevisionKeeper(self._outbox, self._report, revision)
         self._witnesses = WitnessKeeper(self._outbox)
+        self._revocations = RevocationKeeper(self._outbox)
         self._readiness = ReadinessProber(self._outbox)
         self._neighbor_links: Sequence[NeighborLink] = ()
         self._coordinators = CoordinatorList(self._outbox, config.coordinators)
@@ -102,10 +106,16 @@ class WorkerMachine:
         return self.view is not None and self.view.role is Role.RELEASED
 
     def start(
-        self, disk_stage: int | None, damage: str | None, witness: Witness, start_time: float
+        self,
+        disk_stage: int | None,
+        damage: str | None,
+        witness: Witness,
+        revocations: RevocationList,
+        start_time: float,
     ) -> list[Action]:
         self._start_time = start_time
         self._witnesses.set_durable_witness(witness)
+        self._revocations.durable_list = revocations
         self._disk_stage = disk_stage
         if damage is not None:
             self._report.record_corruption(damage)
@@ -122,6 +132,8 @@ class WorkerMachine:
                     self._witnesses.store_witness(message.witness, sender if message.is_awaited else None)
                 elif isinstance(message, DiscardWitness):
                     self._leave_history(sender, message)
+                elif isinstance(message, RequestRevocations):
+                    self._outbox.send(sender, ReportRevocations(self._revocations.durable_list))
                 elif isinstance(message, ConfirmTerm):
                     if self.view is not None and self.view.term == message.term:
                         self._outbox.send(sender, TermConfirmed(message))
@@ -148,6 +160,10 @@ class WorkerMachine:
             self._readiness.continue_probe(self.session.view.probe, self._neighbor_links)
         self._report_changes()
         return self._outbox.take_actions()
+
+    def may_serve_data(self, now: float) -> bool:
+        """A member that has not heard a leader lately may have missed the revocation of a requester."""
+        return self.session is None or self._revocations.has_lease(now)
 
     def check_invariants(self) -> None:
         stage = None if self.view is None else self.view.stage
@@ -176,6 +192,8 @@ class WorkerMachine:
     def _handle_view(self, sender: str, view: View) -> None:
         old, outbox = self.view, self._outbox
         is_outdated = old is not None and (view.term, view.sequence) <= (old.term, old.sequence)
+        if is_outdated and view == old:
+            self._revocations.handle_view(view, old)
         if is_outdated or self._witnesses.is_discarding:
             return
         self._leader = sender
@@ -183,6 +201,7 @@ class WorkerMachine:
             self._send_heartbeat(is_broadcast=False)
             return
         self.view = view
+        self._revocations.handle_view(view, old)
         if old is None or view.revoked != old.revoked:
             outbox.add_action(actions.SetRevoked(view.revoked))
         peers = view.upstream + view.members + view.downstream
@@ -348,6 +367,8 @@ class WorkerMachine:
             passed_probe=self._readiness.passed_probe,
             # The step record of a rollback has the whole state.
             is_disk_stalled=self._readiness.is_disk_stalled and not (view and view.rollback),
+            revocation_tag=self._revocations.durable_list.tag,
+            is_lease_requested=view is not None and self._revocations.is_renewal_due,
             proposal_result=self._revisions.proposal_result,
             witness=self._witnesses.durable_witness,
             coordinator_set_version=self._coordinators.version,

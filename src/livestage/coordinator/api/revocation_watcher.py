@@ -1,16 +1,13 @@
 """Keeps the API's knowledge of revoked certificates current, and has the leader store obsolete keys."""
 
 import asyncio
-import contextlib
 import math
-from collections.abc import Callable
-from functools import partial
 from pathlib import Path
 
-from livestage.coordinator.api.http import await_callback
+from livestage.coordinator.consensus.election import STORE_TIMEOUT_S
 from livestage.coordinator.machine import Coordinator
 from livestage.protocol.config_files import load_config
-from livestage.protocol.errors import InvalidInputError, LivestageError
+from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.revocations import (
     OBSOLETE_KEYS_FILE,
     REVOCATION_LEASE_S,
@@ -25,29 +22,36 @@ def has_current_revocations(coordinator: Coordinator) -> bool:
     node = coordinator.node
     if node is None or node.witnesses.find_blocking_witness() is not None:
         return False
-    if node.election.has_recent_leader() or node.peers.has_majority():
-        return True
-    members = {member.name for member in node.copy.get_state().members if member.stage is not None}
-    return 2 * len(members.intersection(node.peers.list_workers())) > len(members)
+    return node.election.has_recent_leader() or node.peers.has_majority()
 
 
 class RevocationWatcher:
-    def __init__(self, coordinator: Coordinator, is_stored: Callable[[str], bool]) -> None:
+    def __init__(self, coordinator: Coordinator) -> None:
         self._coordinator = coordinator
-        self._is_stored = is_stored
         self._path = Path(coordinator.context.config.tls.certificate).parent / OBSOLETE_KEYS_FILE
         self._file_version: tuple[int, int, int] | None = None
         self._keys = ObsoleteKeys()
-        self._confirmed_time = -math.inf
+        self._confirmed_time = self._resume_time = -math.inf
+        self._paused_s = self._get_paused_duration()
 
-    def is_revoked(self, entry: str) -> bool:
+    def list_entries(self) -> tuple[str, ...]:
         self._reload_file()
-        return self._is_stored(entry) or entry in self._keys.replaced or entry in self._keys.removed
+        node = self._coordinator.node
+        return (
+            *(node.revocations.enforced.entries if node else ()),
+            *self._keys.replaced,
+            *self._keys.removed,
+        )
 
     def renew_lease(self) -> bool:
         """Return whether the list was current within the last `REVOCATION_LEASE_S`."""
         now_time = self._coordinator.context.environment.get_time()
-        if has_current_revocations(self._coordinator):
+        previous_paused_s, self._paused_s = self._paused_s, self._get_paused_duration()
+        if self._paused_s > previous_paused_s + TIMEOUTS.silence_s:
+            self._resume_time = now_time
+        # The peers' timeouts exclude a pause, so they can count heartbeats from before it.
+        is_evidence_new = self._coordinator.is_leader or now_time > self._resume_time + STORE_TIMEOUT_S
+        if is_evidence_new and has_current_revocations(self._coordinator):
             self._confirmed_time = now_time
         return now_time - self._confirmed_time < REVOCATION_LEASE_S
 
@@ -57,17 +61,21 @@ class RevocationWatcher:
             self.renew_lease()
             self._reload_file()
             if self._coordinator.is_leader and (key_ids := self._list_unstored_keys()):
-                with contextlib.suppress(LivestageError):  # The next iteration repeats it.
-                    await await_callback(partial(self._coordinator.revoke_names, key_ids))
+                self._coordinator.revoke_names(key_ids, lambda _: None)  # The next iteration repeats it.
+
+    def _get_paused_duration(self) -> float:
+        context = self._coordinator.context
+        return context.environment.get_time() - context.get_time()
 
     def _list_unstored_keys(self) -> list[str]:
-        removed = [key_id for key_id in self._keys.removed if not self._is_stored(key_id)]
+        stored = set(self._coordinator.get_node().revocations.enforced.entries)
+        removed = [key_id for key_id in self._keys.removed if key_id not in stored]
         if removed:
             members = self._coordinator.get_node().copy.get_state().members
             active_names = {member.name for member in members if member.stage is not None}
             active_names.update(endpoint.name for endpoint in self._coordinator.coordinator_set.endpoints)
             removed = [key_id for key_id in removed if get_revoked_name(key_id) not in active_names]
-        return [*(key_id for key_id in self._keys.replaced if not self._is_stored(key_id)), *removed]
+        return [*(key_id for key_id in self._keys.replaced if key_id not in stored), *removed]
 
     def _reload_file(self) -> None:
         try:

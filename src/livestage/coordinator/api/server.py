@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator
 from typing import Any, cast
 
 from aiohttp import web
@@ -33,7 +33,7 @@ from livestage.transport.event_log import abort_process
 from livestage.transport.identity import (
     TlsContext,
     create_server_context,
-    list_revocation_entries,
+    is_certificate_revoked,
     parse_identity,
 )
 from livestage.transport.sockets import create_listener
@@ -61,13 +61,12 @@ class _RequestGuard:
         coordinator: Coordinator,
         config: CoordinatorConfig,
         context: TlsContext,
-        is_revoked: Callable[[str], bool],
     ) -> None:
         self._context = context
         self._coordinator = coordinator
         self._has_revocations = False
         self._config = config
-        self.revocations = RevocationWatcher(coordinator, is_revoked)
+        self.revocations = RevocationWatcher(coordinator)
         self._request_count = 0
 
     @web.middleware
@@ -85,6 +84,8 @@ class _RequestGuard:
                 raise ApiError(ErrorCode.NOT_FOUND, f"no route {request.method} {format_value(request.path)}")
             if request.path not in _DISCOVERY_PATHS:
                 self._check_revocations_known()
+            elif request.path in START_PATHS:
+                self._check_reported_revocations(request.method, certificate)
             response = await handler(request)
             if request.method == "GET" and not response.prepared:  # A long poll can outlast a revocation.
                 self._authorize_request(request, certificate)
@@ -117,6 +118,14 @@ class _RequestGuard:
             raise UnavailableError(f"{self._config.name} has not heard from a leader since it started")
         self._has_revocations = True
 
+    def _check_reported_revocations(self, method: str, certificate: dict[str, Any]) -> None:
+        """Without a leader, only the workers can know of a revocation that this coordinator's disk lacks."""
+        revocations, name = self._coordinator.get_node().revocations, parse_identity(certificate).name
+        if method == "POST" and revocations.is_report_awaited():
+            raise UnavailableError(f"{self._config.name} is reading the workers' revocation lists")
+        if is_certificate_revoked(certificate, revocations.list_unverifiable_entries()):
+            raise ApiError(ErrorCode.FORBIDDEN, f"certificate {name!r} is revoked")
+
     def _authorize_request(self, request: web.Request, certificate: dict[str, Any]) -> str:
         """Checked on every request, so that a revocation also ends the use of an open connection."""
         if not self._context.is_trusted(certificate):
@@ -129,8 +138,8 @@ class _RequestGuard:
                 ErrorCode.FORBIDDEN, f"certificate {name!r} has role {role.value}, expected operator"
             )
         connection = cast(_Connection, request.protocol)
-        if any(map(self.revocations.is_revoked, list_revocation_entries(certificate))):
-            if connection.was_authorized and not self.revocations.is_revoked(name):
+        if is_certificate_revoked(certificate, entries := self.revocations.list_entries()):
+            if connection.was_authorized and name not in entries:
                 connection.force_close()  # Likewise: the client may already have its reissued key.
             raise ApiError(ErrorCode.FORBIDDEN, f"certificate {name!r} is revoked")
         # A browser with an operator's certificate would otherwise send commands for any web page.
@@ -156,7 +165,6 @@ async def serve_api(
     store: AsyncioStore,
     config: CoordinatorConfig,
     address: str,
-    is_revoked: Callable[[str], bool],
 ) -> AsyncIterator[None]:
     """Serve the API on `address` while the context is open."""
     notifier = ChangeNotifier(coordinator)
@@ -167,7 +175,7 @@ async def serve_api(
     recorder = EventRecorder(coordinator, config.name, history, probes)
     keeper = SnapshotKeeper(coordinator)
     context = create_server_context(config.tls)
-    guard = _RequestGuard(coordinator, config, context, is_revoked)
+    guard = _RequestGuard(coordinator, config, context)
     application = web.Application(middlewares=[guard.handle_request])
     application.add_routes(ClusterRoutes(coordinator, config, notifier, probes, validations).list_routes())
     application.add_routes(StartRoutes(coordinator).list_routes())

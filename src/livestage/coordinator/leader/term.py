@@ -142,7 +142,7 @@ class Leader:
             if sender in self.fleet.registrations:
                 self._request_pass()
             return
-        if not has_last_view:
+        if not has_last_view or heartbeat.is_lease_requested:
             self._views.repeat_view(sender)
         member = worker.member
         self.migrations.record_progress(worker)

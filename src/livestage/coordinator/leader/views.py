@@ -18,6 +18,7 @@ from livestage.coordinator.leader.throttle import Throttle
 from livestage.coordinator.schema import StoredState
 from livestage.protocol.messages import NO_VERSION, Heartbeat, Peer, ReadinessProbe, Role, View
 from livestage.protocol.records import Rollback, StepSpec
+from livestage.protocol.revocations import sign_revocations
 from livestage.protocol.shards import StepAssignment
 from livestage.protocol.timeouts import TIMEOUTS
 
@@ -194,6 +195,7 @@ class Views:
             is_compute_bound=self._is_compute_bound,
             rerun_step=self._reruns.first_step,
             revoked=state.settings.revoked,
+            revocation_tag=sign_revocations(state.settings.revoked, self._context.revocation_key).tag,
             revision=state.settings.revision,
             revision_step=state.settings.revision_step,
             proposal=self._revisions.proposal,

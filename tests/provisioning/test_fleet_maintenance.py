@@ -1,4 +1,4 @@
-"""Open bugs: a change of coordinators, etcd members or certificates stops the job, or never ends."""
+"""A change of coordinators or etcd members keeps the job available, and its commands usable."""
 
 import asyncio
 import contextlib
@@ -44,14 +44,19 @@ def is_join_requested(message):
 
 @needs_etcd
 @pytest.mark.cluster
-@pytest.mark.xfail(strict=True, raises=LivestageError, reason="the temporary join process becomes a voter")
 def test_second_coordinator_keeps_etcd_available(tmp_path):
     async def join_second_member():
         async with open_membership(etcd, 2) as membership:
             await repeat_until(membership.advance_change, is_join_requested)
             etcd.start_member(1, ETCD_JOIN_CONFIG_NAME)
-            with contextlib.suppress(TimeoutError):
-                await repeat_until(membership.advance_change, lambda message: message is None)
+            await repeat_until(membership.advance_change, lambda message: not is_join_requested(message))
+            for _ in range(25):  # The 5 s of the documented `timeout 5`.
+                await repeat_until(membership.advance_change)
+                await asyncio.sleep(0.2)
+            etcd.kill_member(1)
+            wait_until_ready([first.client_url], etcd.client_tls, 5)
+            etcd.start_member(1)
+            await repeat_until(membership.advance_change, lambda message: message is None)
 
     etcd = LocalEtcd(tmp_path, 2)
     first_host = read_host(first := etcd.members[0])
@@ -60,8 +65,7 @@ def test_second_coordinator_keeps_etcd_available(tmp_path):
         stack.push(etcd)
         etcd.start_member(0, ETCD_NEW_CONFIG_NAME)
         asyncio.run(join_second_member())
-        etcd.kill_member(1)  # The documented `timeout 5` ends the join process.
-        wait_until_ready([first.client_url], etcd.client_tls, 5)
+        wait_until_ready(etcd.store_config.endpoints, etcd.client_tls)
 
 
 @needs_etcd
@@ -120,9 +124,7 @@ def test_etcd_member_is_unsafe_to_stop_after_peer_link_drop(tmp_path):
 
 
 @pytest.mark.cluster
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the coordinators of client.toml are asked"
-)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only client.toml is used")
 def test_history_lists_coordinators_that_client_file_lacks(tmp_path):
     with LocalCluster(tmp_path, create_job(), 2, coordinator_count=3) as cluster:
         commit_batches(cluster.client, 1)
