@@ -77,7 +77,8 @@ def create_job(model=Composed, stage_count=3, microbatch_count=4, max_gradient_n
 def start_pipeline(job):
     """Return a pipeline with the split and the microbatch count that the job's manifest gives."""
     manifest = build_manifest(job)
-    return LocalPipeline(replace(manifest.config, microbatch_count=manifest.microbatch_count))
+    config = replace(manifest.config, microbatch_count=manifest.microbatch_count)
+    return LocalPipeline(config, min_microbatch_rows=manifest.min_microbatch_rows)
 
 
 def assert_equals_unsplit(pipeline, batches, directory):

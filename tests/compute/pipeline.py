@@ -20,7 +20,8 @@ class LocalPipeline:
     planned_state_bytes = 16 << 20
     """Gives small models several slices for each shard."""
 
-    def __init__(self, job, loss_mode=LossMode.WHOLE_BATCH):
+    def __init__(self, job, loss_mode=LossMode.WHOLE_BATCH, min_microbatch_rows=1):
+        self.min_microbatch_rows = min_microbatch_rows
         self.loss_mode = loss_mode
         self.job = job
         self.step = 0
@@ -33,8 +34,8 @@ class LocalPipeline:
         digest = compute_secure_digest(encode_batch(batch))
         plan = count if self.loss_mode is LossMode.MICROBATCH_MEAN else StepPlan(count, self.loss_mode)
         if count and self.loss_mode is not LossMode.MICROBATCH_MEAN:
-            state_bytes = self.planned_state_bytes
-            plan = create_plan(self.job, row_count, self.job.microbatch_count, self.loss_mode, state_bytes)
+            limits = self.planned_state_bytes, self.min_microbatch_rows
+            plan = create_plan(self.job, row_count, self.job.microbatch_count, self.loss_mode, *limits)
         return StepSpec(self.step + 1, digest, row_count, plan, learning_rate_scale)
 
     def run_passes(self, spec, batch):

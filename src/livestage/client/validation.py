@@ -27,6 +27,7 @@ from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.job import JobManifest
 from livestage.protocol.messages import Message
 from livestage.protocol.records import LossMode, StepPlan, StepSpec
+from livestage.protocol.schedule import limit_microbatch_count
 from livestage.protocol.status import ClusterStatus
 from livestage.protocol.timeouts import TIMEOUTS, compute_backoff
 from livestage.protocol.validation import (
@@ -107,7 +108,10 @@ def validate_model(
 def plan_batch(manifest: JobManifest, index: int, batch: bytes) -> StepSpec:
     """The seeds derive from `index`, so a model that draws random numbers gets the same at every step."""
     row_count = validate_batch(batch, manifest.batch_schema)
-    plan = StepPlan(min(manifest.microbatch_count or 1, row_count), LossMode.WHOLE_BATCH)
+    count = manifest.validation_microbatch_count or manifest.microbatch_count or 1
+    plan = StepPlan(
+        limit_microbatch_count(count, row_count, manifest.min_microbatch_rows), LossMode.WHOLE_BATCH
+    )
     return StepSpec(index, b"", row_count, plan)
 
 

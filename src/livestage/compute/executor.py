@@ -147,8 +147,8 @@ class TorchStageExecutor:
             self._has_build_draws = generator_states != get_python_generator_states()
             if not isinstance(module, nn.Module):
                 raise InvalidInputError(f"build_stage returned {module!r}; expected an nn.Module")
-            if config.training_mode is True:
-                set_training_mode(module.get_root() if isinstance(module, ModuleStage) else module)
+            if config.training_mode is True and not isinstance(module, ModuleStage):
+                set_training_mode(module, config.has_compute_fixes)
             if config.fused_recurrence is True:
                 fuse_recurrent_layers(module)
             gradients = StageGradients(module)
@@ -408,8 +408,8 @@ class TorchStageExecutor:
             self.load(self.capture())
             paths = list(dict.fromkeys(path for path, _ in entries))
             self._repeat_step(transcript, parent, total, create_cache_error(paths))
-            for key, description in variables.describe_cache_entries().items():
-                if entries.get(key, description) != description:
+            for key, entry in variables.describe_cache_entries().items():
+                if not entries.get(key, entry).includes_entry(entry):
                     raise create_cache_error([key[0]])
         self._host_attributes = host_attributes
         # The next step repeats the test, because it may use an entry that it would not have added.

@@ -85,6 +85,8 @@ def _build_tested_manifest(config: JobConfig, on_stage: Callable[[int], None] | 
         stages=tuple(trial.stages),
         microbatch_count=trial.microbatch_count,
         single_microbatch_reason=reason,
+        min_microbatch_rows=2 if trial.fails_on_one_row else msgspec.UNSET,
+        validation_microbatch_count=1 if trial.can_validate_whole_batch else msgspec.UNSET,
         initial_snapshot_digests=trial.snapshot_digests or msgspec.UNSET,
         initial_snapshot_checksum=snapshot_checksum,
         initial_snapshot_step=_read_weights_export_step(config),
@@ -130,9 +132,7 @@ def build_revised_manifest(
 
 
 def _resolve_split(config: JobConfig) -> JobConfig:
-    """The split's forward passes fill global caches, which the trial of a sharded job must find empty."""
-    if config.data_parallel_size == 1:
-        return resolve_stage_layers(config)
+    """The split's forward passes fill global caches, which the trial must find empty, as a worker does."""
     variables = GlobalVariables(construct_model(config), nn.Module())
     variables.accept_changes()
     config = resolve_stage_layers(config)

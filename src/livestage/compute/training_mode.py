@@ -14,10 +14,22 @@ def iterate_evaluation_modules(module: nn.Module, path: str = "") -> Iterator[tu
             yield from iterate_evaluation_modules(child, f"{path}.{name}".lstrip("."))
 
 
-def set_training_mode(root: nn.Module) -> nn.Module:
-    """Only a frozen submodule, or a single layer with running statistics, stays in evaluation mode."""
+def set_training_mode(root: nn.Module, has_compute_fixes: bool) -> nn.Module:
+    """Only a frozen submodule, or a single layer with running statistics, stays in evaluation mode.
+
+    Without `has_compute_fixes`, no override of `train` runs in a module that was built in training mode.
+    """
+    kept_modes: dict[nn.Module, dict[nn.Module, bool]] = {}
     for _, module in list(iterate_evaluation_modules(root)):
         is_frozen = {parameter.requires_grad for parameter in module.parameters()} == {False}
-        if not (is_frozen or getattr(module, "track_running_stats", False)):
+        if is_frozen or getattr(module, "track_running_stats", False):
+            kept_modes[module] = {item: item.training for item in module.modules()}
+        elif not has_compute_fixes:
             module.train()
+    if has_compute_fixes:
+        root.train()
+        for module, modes in kept_modes.items():
+            module.eval()
+            for item, mode in modes.items():
+                item.training = mode
     return root

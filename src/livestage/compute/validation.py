@@ -7,11 +7,20 @@ from typing import Any
 
 import msgspec
 import torch
+from torch import nn
+from torch.overrides import TorchFunctionMode
+from torch.utils._pytree import tree_leaves
 
 from livestage.compute.executor import TorchStageExecutor
 from livestage.compute.guards.host_inputs import SubstitutedInputs
+from livestage.compute.guards.stale_attributes import create_stale_read_error
 from livestage.compute.model import Metrics, PipelineModel
+from livestage.compute.partition.absent import METADATA_FUNCTIONS
+from livestage.compute.partition.building import iterate_tensors
+from livestage.compute.partition.evaluation_mode import set_evaluation_mode
 from livestage.compute.partition.stage import ModuleStage
+from livestage.compute.state.attributes import StoredAttributes
+from livestage.compute.state.stage_state import MODEL_ROOT
 from livestage.compute.step.dense_block import is_built_in_forecaster
 from livestage.compute.step.losses import (
     compute_scalar_loss,
@@ -19,13 +28,15 @@ from livestage.compute.step.losses import (
     join_outputs,
     normalize_loss_weights,
 )
-from livestage.compute.step.passes import Phase, StepPasses, derive_seed
-from livestage.protocol.digests import Buffer
+from livestage.compute.step.passes import MODEL_CODE_LOCK, BuiltStage, Phase, StepPasses, derive_seed
+from livestage.compute.tensors import read_tensor_bytes
+from livestage.protocol.digests import Buffer, compute_digest
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobManifest
 from livestage.protocol.records import StepSpec
 from livestage.protocol.state import StateImage
 from livestage.protocol.validation import LOSS_NAME, MAX_METRIC_COUNT, METRIC_NAME_PATTERN, MetricSums
+from livestage.storage.state_layout import TensorKind
 
 
 class ValidationExecutor(TorchStageExecutor):
@@ -40,8 +51,30 @@ class ValidationExecutor(TorchStageExecutor):
     def prepare(self) -> None:
         """Also fault in the memory for `load`, so that the pin lasts only as long as a plain copy."""
         self._build()
+        state = self.built.state
+        self._built_buffers = {
+            entry: buffer.clone()
+            for entry, buffer in state.module_state.buffers.items()
+            if entry.kind is TensorKind.BUFFER
+        }
+        self._built_digests = {
+            path: _hash_tensor(tensor) for path, tensor in self._select_tensors(True).items()
+        }
         for parameter in self.module.parameters():
             parameter.data = torch.zeros(parameter.shape, dtype=parameter.dtype)
+
+    def _select_tensors(self, is_own: bool) -> dict[str, torch.Tensor]:
+        """Return, by path, the tensors that the `PipelineModel` reaches in this stage, or outside it."""
+        own_ids = {id(tensor) for _, tensor in iterate_tensors(self.module)}
+        tied = self.built.gradients.tied
+        return {
+            path: value
+            for path, value in self.built.state.attributes.graph.objects.items()
+            if path.startswith(MODEL_ROOT)
+            and type(value) in (nn.Parameter, torch.Tensor)
+            and (id(value) in own_ids) == is_own
+            and not tied.is_received(value)
+        }
 
     def load(self, image: StateImage) -> None:
         """Copy the weights, so that training can reuse the memory of `image`."""
@@ -50,18 +83,89 @@ class ValidationExecutor(TorchStageExecutor):
         super().load(image)
         for parameter, tensor in own_tensors.items():
             parameter.data = tensor.copy_(parameter.data)
-        (module.get_root() if isinstance(module, ModuleStage) else module).eval()
+        self._discard_unexported_state()
+        self._other_tensors = self._select_tensors(False)
+        self._trained_paths = [
+            path
+            for path, tensor in self._select_tensors(True).items()
+            if _hash_tensor(tensor) != self._built_digests[path]
+        ]
+        with MODEL_CODE_LOCK:
+            set_evaluation_mode(module, bool(self._other_tensors))
+
+    def _discard_unexported_state(self) -> None:
+        """An export has only the `state_dict`, which includes the persistent buffers that steps assigned."""
+        module, state = self.module, self.built.state
+        exported = [
+            (owner, name, buffer)
+            for owner in (module.get_root() if isinstance(module, ModuleStage) else module).modules()
+            for name, buffer in owner._buffers.items()
+            if name not in owner._non_persistent_buffers_set
+        ]
+        state.attributes.restore(StoredAttributes())
+        state.module_state.set_buffers(state.module_state.get_buffers() | self._built_buffers)
+        for owner, name, buffer in exported:
+            owner._buffers[name] = buffer
 
     def begin_step(self, spec: StepSpec, batch: Buffer) -> None:
         self._end_step()
         seed = derive_seed(self._config, Phase.HOST, self._stage, spec.step)
-        self._passes = _ForwardPasses(self.built, spec, 0, batch, SubstitutedInputs(seed, spec.step))
+        self._passes = _ForwardPasses(
+            self.built,
+            spec,
+            batch,
+            SubstitutedInputs(seed, spec.step),
+            self._trained_paths,
+            self._other_tensors,
+        )
 
     def forward(self, index: int, activation: Buffer) -> Buffer:
         return self.passes.forward(index, activation)
 
 
+def _hash_tensor(tensor: torch.Tensor) -> bytes:
+    return compute_digest(read_tensor_bytes(tensor))
+
+
+class _TensorUses(TorchFunctionMode):
+    """Records the paths of those `tensors` whose values an operator gets."""
+
+    def __init__(self, tensors: Mapping[str, torch.Tensor]) -> None:
+        self.paths: set[str] = set()
+        self._paths_by_id = {id(tensor): path for path, tensor in tensors.items()}
+
+    def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        for leaf in () if func in METADATA_FUNCTIONS else tree_leaves((args, kwargs)):
+            if id(leaf) in self._paths_by_id:
+                self.paths.add(self._paths_by_id[id(leaf)])
+        return func(*args, **kwargs or {})
+
+
 class _ForwardPasses(StepPasses):
+    def __init__(
+        self,
+        stage: BuiltStage,
+        spec: StepSpec,
+        batch: Buffer,
+        host_inputs: SubstitutedInputs,
+        trained_paths: list[str],
+        other_tensors: Mapping[str, torch.Tensor],
+    ) -> None:
+        """Both of the last two are paths from the `PipelineModel`, which has a copy in every stage."""
+        super().__init__(stage, spec, 0, batch, host_inputs)
+        self._rules = self._rules._replace(checks_hooks=True)
+        self._trained_paths, self._has_other_tensors = trained_paths, bool(other_tensors)
+        self._uses = _TensorUses(other_tensors)
+
+    def _list_changes(self, is_forward: bool) -> dict[str, int]:
+        changes = self._stage.stale_attributes.list_changes(is_forward, is_voted=False)
+        return changes | dict.fromkeys(self._trained_paths, self._stage.index)
+
+    def _check_reads(self) -> None:
+        super()._check_reads()
+        for path in sorted(self._uses.paths & self._writers.keys()):
+            raise create_stale_read_error(path, self._writers[path], self._stage.index)
+
     @contextlib.contextmanager
     def run_model_code(self, phase: Phase, index: int = 0) -> Iterator[None]:
         with super().run_model_code(phase, index), torch.no_grad():
@@ -74,14 +178,19 @@ class _ForwardPasses(StepPasses):
         payload, model = super().forward(index, activation), self._stage.model
         if not self._stage.is_last:
             self._microbatches.clear()
+            self._check_reads()
             return payload
         sums: MetricSums = {}
         if declares_loss_weight(model) or index == self.spec.microbatch_count - 1:
             parts = [(item.output, item.rows) for item in self._microbatches.values()]
             output, batch = parts[0] if len(parts) == 1 else join_outputs(parts, self._row_counts)[0]
             self._microbatches.clear()
-            with self.run_model_code(Phase.LOSS, index):
+            with (
+                self.run_model_code(Phase.LOSS, index),
+                self._uses if self._has_other_tensors else contextlib.nullcontext(),
+            ):
                 sums = _compute_sums(model, output, batch)
+        self._check_reads()
         return msgspec.msgpack.encode(sums)
 
 

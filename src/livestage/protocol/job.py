@@ -153,6 +153,10 @@ class JobManifest(Struct, frozen=True, kw_only=True):
     microbatch_count: int | UnsetType = UNSET
     """`config.microbatch_count`, or 1 if the model needs the whole batch at once. Version 0.1 wrote none."""
     single_microbatch_reason: str | UnsetType = UNSET
+    min_microbatch_rows: int | UnsetType = UNSET
+    """2 if the model fails on a microbatch of one row. A small batch then gets fewer microbatches."""
+    validation_microbatch_count: int | UnsetType = UNSET
+    """1 if a validation runs each batch whole, as plain PyTorch does. Default: `microbatch_count`."""
     initial_snapshot_digests: tuple[bytes, ...] | UnsetType = UNSET
     """The state digests of a full-state `initial_snapshot`. New hyperparameters give version 0 other ones."""
     initial_snapshot_step: int | UnsetType = UNSET

@@ -10,7 +10,7 @@ A shard is a range of the step's microbatches. Each shard runs in that order, fr
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from msgspec import UNSET
+from msgspec import UNSET, UnsetType
 
 from livestage.protocol.job import JobConfig, JobManifest
 from livestage.protocol.records import BatchRecord, LossMode, StepPlan, StepSpec
@@ -64,15 +64,24 @@ def get_max_microbatch_count(manifest: JobManifest) -> int:
     )
 
 
+def limit_microbatch_count(count: int, row_count: int, min_microbatch_rows: int | UnsetType) -> int:
+    return min(count, row_count // (min_microbatch_rows or 1) or row_count)
+
+
 def create_plan(
-    config: JobConfig, row_count: int, max_microbatch_count: int, loss_mode: LossMode, state_bytes: int
+    config: JobConfig,
+    row_count: int,
+    max_microbatch_count: int,
+    loss_mode: LossMode,
+    state_bytes: int,
+    min_microbatch_rows: int | UnsetType = UNSET,
 ) -> StepPlan:
     """`state_bytes` is the size of the largest stage."""
     shard_count = config.data_parallel_size
     shard_bytes = state_bytes * config.gradient_bits // _STATE_BITS_PER_PARAMETER // shard_count
     slice_count = shard_count * min(_MAX_SLICES_PER_SHARD, 1 + shard_bytes // _SLICE_BYTES)
     return StepPlan(
-        min(max(max_microbatch_count, shard_count), row_count),
+        limit_microbatch_count(max(max_microbatch_count, shard_count), row_count, min_microbatch_rows),
         loss_mode,
         shard_count,
         slice_count if shard_count > 1 else 0,
@@ -92,7 +101,6 @@ def plan_step(
     plan = StepPlan(0, loss_mode)
     if batch.row_count and not is_skipped:
         state_bytes = max(stage.state_bytes for stage in manifest.stages)
-        plan = create_plan(
-            manifest.config, batch.row_count, get_max_microbatch_count(manifest), loss_mode, state_bytes
-        )
+        count, min_rows = get_max_microbatch_count(manifest), manifest.min_microbatch_rows
+        plan = create_plan(manifest.config, batch.row_count, count, loss_mode, state_bytes, min_rows)
     return StepSpec(batch.step, batch.batch_digest, batch.row_count, plan, learning_rate_scale)

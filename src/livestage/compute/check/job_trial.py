@@ -2,6 +2,7 @@
 
 import contextlib
 import io
+import warnings
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -23,10 +24,12 @@ from livestage.compute.check.trial import (
 )
 from livestage.compute.executor import TorchStageExecutor, construct_model
 from livestage.compute.guards.global_variables import GlobalVariables, list_user_classes
+from livestage.compute.guards.repetition import suppress_output
 from livestage.compute.numerics import find_unportable_operators
 from livestage.compute.pretrained import convert_checkpoint
 from livestage.compute.state.initial_weights import select_layer_tensors
 from livestage.compute.state.stage_state import StageState
+from livestage.compute.step.dense_block import is_built_in_forecaster
 from livestage.compute.step.losses import UnsplittableError, declares_loss_weight, find_row_mismatch
 from livestage.compute.step.shard_limits import check_loss_weight_known, create_shard_dependence_error
 from livestage.protocol.batches import decode_batch
@@ -39,6 +42,8 @@ from livestage.storage.snapshots import SnapshotReader
 from livestage.transport.frames import MAX_PAYLOAD_BYTES
 
 _MAX_REPORTED_NAMES = 8
+_MAX_VALIDATED_ACTIVATION_BYTES = MAX_PAYLOAD_BYTES // 16
+"""Of the example batch. A validation's batch may be larger, and must fit in one payload."""
 
 
 class JobTrial:
@@ -70,10 +75,24 @@ class JobTrial:
         self._whole_example = self._example.resize(self._example.spec.row_count, 1)
         is_joined = microbatch_count > 1 and not is_sharded and not declares_loss_weight(self.model)
         self._whole_payloads: list[Buffer] = [b""] if is_joined else []
+        self._is_joined = is_joined and not is_built_in_forecaster(self.model)
+        # The last microbatch has one row. The step itself tries that if the example batch is as small.
+        self._small_example = self._example.resize(3, 2)
+        has_large_microbatches = self._example.spec.row_count >= 2 * microbatch_count > 2
+        self._small_payloads: list[Buffer] = (
+            [b""] * 2 if has_large_microbatches and not is_built_in_forecaster(self.model) else []
+        )
+        self.fails_on_one_row = False
         self._may_depend_on_split = False
         self._may_depend_on_shards = False
         self._side_channels = SideChannels()
         self._global_variables = GlobalVariables(self.model, nn.Module(), config.has_compute_fixes)
+
+    @property
+    def can_validate_whole_batch(self) -> bool:
+        """A model that declares `compute_loss_weight` may have too large an output for that."""
+        activation_bytes = max(stage.activation_bytes for stage in self.stages)
+        return self._is_joined and activation_bytes <= _MAX_VALIDATED_ACTIVATION_BYTES
 
     def run_stages(self, on_stage: Callable[[int], None]) -> None:
         """Raises `UnsplittableError` if the model needs one microbatch, or `InvalidInputError`."""
@@ -108,6 +127,7 @@ class JobTrial:
             initial_digest = executor.initialize()
             image = executor.capture()
             self._run_whole_batch(executor)
+            self._run_small_batch(executor)
             try:
                 loss = self._run_step(executor)
             finally:
@@ -174,6 +194,17 @@ class JobTrial:
             mismatch := find_row_mismatch(outputs, self._whole_example.spec.row_count)
         ):
             raise UnsplittableError(mismatch)
+
+    def _run_small_batch(self, executor: TorchStageExecutor) -> None:
+        inputs, self._small_payloads = self._small_payloads, []
+        try:
+            with suppress_output(), warnings.catch_warnings(action="ignore"):
+                if inputs:
+                    self._small_payloads = run_stage_passes(executor, self._small_example, inputs).outputs
+        except Exception:
+            self.fails_on_one_row = True
+        finally:
+            executor.abort_step()
 
     def _run_step(self, executor: TorchStageExecutor) -> float:
         """Return the loss."""

@@ -4,11 +4,11 @@ import torch
 from torch import nn
 from torch.utils._pytree import tree_leaves
 
+from livestage.compute.guards.stale_attributes import create_stale_read_error
 from livestage.compute.guards.step_guard import create_lost_tensor_error
 from livestage.compute.partition.stage import ModuleStage
 from livestage.compute.state.object_graph import BufferNode
 from livestage.compute.step.passes import BuiltStage
-from livestage.protocol.errors import InvalidInputError
 
 
 def _name_by_class(module: nn.Module, attribute: str | None) -> str:
@@ -64,7 +64,4 @@ class SideChannels:
     def check_stages(self) -> None:
         for name, writer in self._writers.items():
             if readers := self._readers.get(name, set()) - {writer}:
-                raise InvalidInputError(
-                    f"stage {writer} changes {name} and stage {min(readers)} reads it, but each stage has "
-                    "its own copy; pass the value as an output of the stage"
-                )
+                raise create_stale_read_error(name, writer, min(readers))

@@ -141,7 +141,11 @@ def _build_module(model: PipelineModel, config: JobConfig) -> nn.Module:
                 )
             else:
                 module = model.build_stage(stage, stage_count)
-            return set_training_mode(module) if config.training_mode is True else module
+            return (
+                set_training_mode(module, config.has_compute_fixes)
+                if config.training_mode is True
+                else module
+            )
 
     first = build_stage(0, config.stage_count)
     if isinstance(model, ModuleModel) or config.stage_count == 1:

@@ -6,10 +6,11 @@ tests. Any other change is refused.
 """
 
 import functools
+import inspect
 import sys
 import types
 from collections.abc import Collection, Iterator
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
@@ -62,6 +63,15 @@ class _GlobalGraph(ObjectGraph):
         return not isinstance(value, nn.Module | PipelineModel) and super()._has_attributes(value)
 
 
+class CacheEntry(NamedTuple):
+    value: Any
+    description: list[object]
+    """Of `value` when the entry was listed."""
+
+    def includes_entry(self, other: "CacheEntry") -> bool:
+        return self.description == other.description or _has_grown(other.value, self.value)
+
+
 class GlobalVariables:
     def __init__(self, model: PipelineModel, module: nn.Module, is_extended: bool = False) -> None:
         """`is_extended` selects `ObjectGraph.extend_coverage`."""
@@ -80,6 +90,9 @@ class GlobalVariables:
             for path, value in self._graph.objects.items()
             if type(value) is _MEMOIZED_FUNCTION_TYPE and value.__module__ in self._module_names
         }
+        self.memoized_code = frozenset(
+            getattr(inspect.unwrap(item), "__code__", None) for item in self._memoized_functions.values()
+        )
         self._accepted_sizes = dict.fromkeys(self._memoized_functions, 0)
         # A variable's path depends on the modules that this process has imported, but its name does not.
         self.generators: list[tuple[str, Generator]] = [
@@ -137,10 +150,10 @@ class GlobalVariables:
             if change.name is None and change.holds_graph:
                 change.node.restore_initial()
 
-    def describe_cache_entries(self) -> dict[tuple[str, object], object]:
+    def describe_cache_entries(self) -> dict[tuple[str, object], CacheEntry]:
         """Return the entries added since `accept_changes`, by path and key. Refuse any other change."""
-        entries: dict[tuple[str, object], object] = {
-            (path, None): None for path in self._list_grown_functions()
+        entries: dict[tuple[str, object], CacheEntry] = {
+            (path, None): CacheEntry(None, []) for path in self._list_grown_functions()
         }
         for change in self._find_effective_changes():
             additions = _find_additions(change)
@@ -157,23 +170,42 @@ class GlobalVariables:
                     f"a step set the global variable or class attribute {change.path}, which {reader}() in "
                     "another stage or holder would not see; make it an attribute of a module"
                 )
-            entries |= {(change.path, key): _describe_value(value) for key, value in additions.items()}
+            entries |= {
+                (change.path, key): CacheEntry(value, _describe_value(value))
+                for key, value in additions.items()
+            }
         return entries
 
 
 def _find_additions(change: Change) -> dict[object, Any] | None:
     """Return the new values by key, or `None` if `change` replaces a value."""
-    if change.initial is None or change.initial is MISSING:
+    if change.initial is None or change.initial is MISSING or _has_grown(change.initial, change.value):
         return {None: change.value}
     if change.name is not None or not isinstance(target := change.node.target, dict):
         return None
     initial = dict(zip(change.initial[::2], change.initial[1::2], strict=True))
     changed = {key: value for key, value in target.items() if value is not initial.get(key)}
-    additions = {key: value for key, value in changed.items() if initial.get(key) is None}
+    additions = {
+        key: value
+        for key, value in changed.items()
+        if initial.get(key) is None or _has_grown(initial[key], value)
+    }
     is_replaced = any(
         _describe_value(changed[key]) != _describe_value(initial[key]) for key in changed.keys() - additions
     )
     return None if is_replaced else additions
+
+
+def _has_grown(initial: Any, value: Any) -> bool:
+    """Return whether `value` has larger tensors that start with those of `initial`, as a causal mask does."""
+    old_leaves, new_leaves = ([item] if type(item) is not tuple else item for item in (initial, value))
+    return 0 < len(old_leaves) == len(new_leaves) and all(
+        type(old) is type(new) is torch.Tensor
+        and old.ndim == new.ndim
+        and old.shape != new.shape
+        and _describe_value(new[tuple(map(slice, old.shape))]) == _describe_value(old)
+        for old, new in zip(old_leaves, new_leaves, strict=True)
+    )
 
 
 def _describe_value(value: Any) -> list[object]:

@@ -14,10 +14,10 @@ import operator
 import random
 import sys
 import traceback
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from contextvars import ContextVar
 from types import FrameType, ModuleType
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 import torch
@@ -25,6 +25,8 @@ from msgspec import Struct
 from torch import nn
 from torch.autograd.function import _SingleLevelFunction
 from torch.overrides import TorchFunctionMode, _pop_mode_temporarily
+from torch.utils._pytree import tree_leaves
+from torch.utils.hooks import RemovableHandle
 
 from livestage.compute.guards.generators import seed_python_generators
 from livestage.compute.partition.absent import METADATA_FUNCTIONS, AbsentTensor, AbsentValueError
@@ -52,6 +54,16 @@ class _EndOfStage(BaseException):
     """The arguments are the stage's outputs. An `except Exception` in `forward` does not catch it."""
 
 
+class RunRules(NamedTuple):
+    """The defaults are those of a step without `compute_version`."""
+
+    has_compute_fixes: bool = False
+    checks_hooks: bool = False
+    memoized_code: Collection[object] = ()
+    """The code objects of the model's functions that have a `functools` cache."""
+
+
+run_rules: ContextVar[RunRules] = ContextVar("run_rules", default=RunRules())  # noqa: B039
 _active_run: ContextVar["ForwardRun | None"] = ContextVar("forward_run", default=None)
 """`None` inside a call."""
 
@@ -73,6 +85,8 @@ def run_layer(name: str, function: Callable[..., Any], /, *arguments: Any, **opt
 class ForwardRun(TorchFunctionMode):
     def __init__(self, inputs: tuple[Any, ...], is_first: bool, is_last: bool) -> None:
         self._is_last = is_last
+        self._rules = run_rules.get()
+        self._first_hook_id = RemovableHandle.next_id
         self._call_count = 0
         self._outside_tensors: list[tuple[_CallRecord, torch.Tensor, int]] = []
         """The operators' first arguments that no call returned, with their earlier version counters."""
@@ -83,7 +97,7 @@ class ForwardRun(TorchFunctionMode):
             self._inputs = inputs
         else:
             self._header = msgspec.msgpack.decode(inputs[0].numpy().data, type=_Header)
-            self._table = ResultTable(self._header.tensors, inputs[1:])
+            self._table = ResultTable(self._header.tensors, inputs[1:], self._rules.has_compute_fixes)
             self._inputs = self._table.decode_value(self._header.inputs)
 
     def run_module(self, root: nn.Module) -> Any:
@@ -117,7 +131,34 @@ class ForwardRun(TorchFunctionMode):
     def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         if _active_run.get() is None or func in METADATA_FUNCTIONS or func is torch._C._set_grad_enabled:
             return func(*args, **kwargs or {})
+        if self._is_filling_cache((args, kwargs)):  # Not recorded, since another process may have the entry.
+            return func(*args, **kwargs or {})
         return self.run_call(func.__name__, func, args, kwargs or {}, is_layer=False)
+
+    def _is_filling_cache(self, arguments: Any) -> bool:
+        """Return whether a memoized function calls an operator on constants."""
+        return (
+            self._rules.has_compute_fixes
+            and bool(self._rules.memoized_code)
+            and any(frame.f_code in self._rules.memoized_code for frame in _list_model_frames())
+            and not any(
+                type(item) is not torch.Tensor or self._table.contains_tensor(item)
+                for item in tree_leaves(arguments)
+                if isinstance(item, torch.Tensor)
+            )
+        )
+
+    def _list_new_hooks(self, function: Callable[..., Any]) -> list[Any]:
+        """Return the hooks that this call of `forward` has registered in the layer that `function` runs."""
+        layer = getattr(function, "__self__", None)
+        if not self._rules.checks_hooks or RemovableHandle.next_id == self._first_hook_id:
+            return []
+        return [
+            hook
+            for module in (layer.modules() if isinstance(layer, nn.Module) else ())
+            for hook_id, hook in (module._forward_pre_hooks | module._forward_hooks).items()
+            if hook_id >= self._first_hook_id
+        ]
 
     def run_call(
         self, name: str, function: Callable[..., Any], arguments: Any, options: Any, is_layer: bool
@@ -152,9 +193,15 @@ class ForwardRun(TorchFunctionMode):
 
     def _record_layer(self, name: str, function: Callable[..., Any], arguments: Any, options: Any) -> Any:
         references = list(_iterate_references((arguments, options), set()))
+        hooks = self._list_new_hooks(function)
+        hook_references = _list_hook_references(hooks)
         result = function(*arguments, **options)
-        current = list(_iterate_references((arguments, options), set()))
-        if len(current) != len(references) or not all(map(operator.is_, current, references)):
+        if not _are_identical(_list_hook_references(hooks), hook_references):
+            raise InvalidInputError(
+                f"a hook that forward registers in layer {name} stores a value, which a later stage would "
+                "not see; return the value from the layer"
+            )
+        if not _are_identical(list(_iterate_references((arguments, options), set())), references):
             raise InvalidInputError(
                 f"layer {name} changes a list, dict or other object among its arguments, which a later "
                 "stage would not see; return the new value, or turn the cache off with use_cache=False"
@@ -188,6 +235,30 @@ def _iterate_references(value: Any, visited_ids: set[int]) -> Iterator[object]:
     for item in value.values() if isinstance(value, dict) else value:
         yield item
         yield from _iterate_references(item, visited_ids)
+
+
+def _list_hook_references(hooks: list[Any]) -> list[object]:
+    """Return the objects that `hooks` reach through their closures, defaults and bound arguments."""
+    pending, roots, visited_ids = list(hooks), [], set()
+    while pending:
+        if id(hook := pending.pop()) in visited_ids or isinstance(hook, nn.Module | type):
+            continue
+        visited_ids.add(id(hook))
+        if isinstance(hook, functools.partial):
+            values = [hook.func, *hook.args, *hook.keywords.values()]
+        else:
+            values = [getattr(hook, "__self__", None), *getattr(hook, "__dict__", {}).values()]
+            values += getattr(hook, "__defaults__", None) or ()
+            for cell in getattr(hook, "__closure__", None) or ():
+                with contextlib.suppress(ValueError):  # The variable is unbound.
+                    values.append(cell.cell_contents)
+        roots += values
+        pending += filter(callable, values)
+    return list(_iterate_references(roots, set()))
+
+
+def _are_identical(first: list[object], second: list[object]) -> bool:
+    return len(first) == len(second) and all(map(operator.is_, first, second))
 
 
 def _create_divergence_error(name: str, record: _CallRecord) -> InvalidInputError:

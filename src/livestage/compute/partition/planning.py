@@ -67,7 +67,7 @@ def _build_without_parameters(model: ModuleModel, config: JobConfig) -> nn.Modul
         root = build_partial_module(
             model._build_untied_module, config.seed, lambda name: False, config.has_build_fixes
         )
-        return set_training_mode(root) if config.training_mode is True else root
+        return set_training_mode(root, config.has_compute_fixes) if config.training_mode is True else root
 
 
 def _create_trace(model: ModuleModel, config: JobConfig) -> ModuleTrace:

@@ -37,9 +37,12 @@ def _find_record_type(module_name: str, name: str) -> Any:
 
 
 class ResultTable:
-    def __init__(self, records: Iterable[TensorRecord], received: Iterable[torch.Tensor]) -> None:
+    def __init__(
+        self, records: Iterable[TensorRecord], received: Iterable[torch.Tensor], keeps_strides: bool = False
+    ) -> None:
+        """`view_as` changes the stride of a dimension of size 1. Then `x[:, 0] += y` finds an overlap."""
         # Views, because the caller's references to `received` would make every tensor seem to be in use.
-        views = (tensor.view_as(tensor) for tensor in received)
+        views = (tensor[...] if keeps_strides else tensor.view_as(tensor) for tensor in received)
         self._tensors = [
             next(views)
             if record.is_sent

@@ -11,6 +11,7 @@ from livestage.compute.partition.absent import AbsentTensor, AbsentValueError
 from livestage.compute.partition.building import build_partial_module, iterate_tensors, replace_tensor
 from livestage.compute.partition.forward_run import ForwardRun, run_layer
 from livestage.compute.partition.tied_parameters import ParameterUse, tie_parameters
+from livestage.compute.training_mode import set_training_mode
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig
 
@@ -132,7 +133,12 @@ def build_module_stage(
     )
     if config.has_build_fixes:
         _check_state_dict(root)
-    return ModuleStage(root, stage_layers, stage)
+    if config.training_mode is True and config.has_compute_fixes:
+        set_training_mode(root, True)  # An override can still freeze or write other stages' parameters.
+    module = ModuleStage(root, stage_layers, stage)
+    if config.training_mode is True and not config.has_compute_fixes:
+        set_training_mode(root, False)
+    return module
 
 
 def _check_state_dict(root: nn.Module) -> None:

@@ -2,6 +2,7 @@
 
 import contextlib
 import enum
+import functools
 import math
 import struct
 import threading
@@ -16,12 +17,14 @@ from torch.utils._pytree import tree_leaves
 
 from livestage.compute.guards.global_flags import Flags, use_flags
 from livestage.compute.guards.host_inputs import HostInputs
+from livestage.compute.guards.stale_attributes import StaleAttributes
 from livestage.compute.guards.step_guard import ExactStepGuard, StepGuard
 from livestage.compute.model import PipelineModel
 from livestage.compute.numerics import _native
 from livestage.compute.numerics.convolution import are_native_convolutions_enabled
 from livestage.compute.numerics.fast_operators import are_fast_operators_enabled
 from livestage.compute.numerics.threaded_operators import install_threaded_operators
+from livestage.compute.partition.forward_run import RunRules, run_rules
 from livestage.compute.state.stage_state import StageState
 from livestage.compute.step.aliases import create_views, merge_aliases
 from livestage.compute.step.batch_edits import BatchEdits
@@ -98,6 +101,10 @@ class BuiltStage:
     def is_last(self) -> bool:
         return self.index == self.config.stage_count - 1
 
+    @functools.cached_property
+    def stale_attributes(self) -> StaleAttributes:
+        return StaleAttributes(self.module, self.state, self.index)
+
 
 @dataclass
 class _Microbatch:
@@ -146,6 +153,9 @@ class StepPasses:
         )
         self._has_fixes = stage.config.has_compute_fixes
         self._is_built_in = is_built_in_forecaster(stage.model)
+        self._rules = RunRules(self._has_fixes, self._has_fixes, stage.state.global_variables.memoized_code)
+        self._writers: dict[str, int] = {}
+        """The other stages' `PayloadLayout.changed`."""
         self._pass_count = 0
         self._microbatches: dict[int, _Microbatch] = {}
         self._loss_weights: list[float] | None = None
@@ -171,9 +181,11 @@ class StepPasses:
         with MODEL_CODE_LOCK, self._create_guard_context(phase, index):
             token = are_fast_operators_enabled.set(self._is_int8)
             convolution_token = are_native_convolutions_enabled.set(self._has_native_convolutions)
+            rules_token = run_rules.set(self._rules)
             try:
                 yield
             finally:
+                run_rules.reset(rules_token)
                 are_native_convolutions_enabled.reset(convolution_token)
                 are_fast_operators_enabled.reset(token)
 
@@ -207,6 +219,7 @@ class StepPasses:
         stage = self._stage
         inputs, layout = ([], PayloadLayout()) if stage.is_first else decode_arguments(activation)
         microbatch = self._microbatches[index] = _Microbatch(inputs, [], self._copy_rows(index))
+        self._writers |= layout.get("changed", {})
         if self._pass_count == 0:
             stage.gradients.load_tied_weights(layout.get("tied", {}))
         blocks = stage.gradients.direct_blocks
@@ -250,10 +263,25 @@ class StepPasses:
             bits = self.spec.full_plan.boundary_bits
             if self._pass_count == 0 and stage.gradients.tied.output_names:
                 output_layout["tied"] = stage.gradients.tied.encode_weights(layout.get("tied", {}), bits)
+            if index == get_shard_microbatches(self.spec, self.shard or 0)[-1]:
+                self._add_changes(output_layout, layout, is_forward=True)
             payload = encode_payload(microbatch.roots, output_layout, bits)
         if self._is_backward_immediate:
             self._run_backward(index, microbatch.loss_gradients or [])
         return payload
+
+    def _add_changes(self, layout: PayloadLayout, received: PayloadLayout, is_forward: bool) -> None:
+        if not self._is_built_in and (
+            changed := self._list_changes(is_forward) | received.get("changed", {})
+        ):
+            layout["changed"] = changed
+
+    def _list_changes(self, is_forward: bool) -> dict[str, int]:
+        return self._stage.stale_attributes.list_changes(is_forward, is_voted=True) if self._has_fixes else {}
+
+    def _check_reads(self) -> None:
+        if self._writers:
+            self._stage.stale_attributes.check_reads(self._writers)
 
     def _run_module(self, index: int, arguments: Tensors) -> Any:
         if self._stage.is_first:
@@ -380,6 +408,7 @@ class StepPasses:
         microbatch = self._microbatches[index]
         input_gradients = None
         gradients, layout = ([], PayloadLayout()) if self._stage.is_last else decode_arguments(gradient)
+        self._writers |= layout.get("changed", {})
         if microbatch.saved_tensors:
             input_gradients = self._run_direct_backward(microbatch, gradients)
         elif not self._stage.is_last:
@@ -397,7 +426,10 @@ class StepPasses:
         if self._stage.is_first:
             return b""
         input_gradients = input_gradients or _list_gradients(microbatch.inputs)
-        return encode_gradients(input_gradients, bits, PayloadLayout(tied=tied) if tied else None)
+        output_layout = PayloadLayout(tied=tied) if tied else PayloadLayout()
+        if not self._microbatches:
+            self._add_changes(output_layout, layout, is_forward=False)
+        return encode_gradients(input_gradients, bits, output_layout)
 
     def _run_direct_backward(self, microbatch: _Microbatch, gradients: Tensors) -> Tensors:
         if not (pairs := _pair_gradients(microbatch.roots, gradients)):
@@ -435,6 +467,7 @@ class StepPasses:
         self._check_order(None)
         with self.run_model_code(Phase.FINISH), self._stage.gradients.defer_weight_gradients():
             self.guard.check_passes()
+        self._check_reads()
 
     def run_parameter_hooks(self) -> None:
         with self.run_model_code(Phase.FINISH):
