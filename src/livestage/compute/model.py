@@ -6,6 +6,7 @@ import contextlib
 import functools
 import importlib
 import inspect
+import weakref
 from collections import OrderedDict
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextvars import ContextVar
@@ -24,7 +25,7 @@ from livestage.compute.guards.generators import (
 from livestage.compute.guards.global_flags import lock_profile, read_flags, write_flags
 from livestage.compute.guards.host_inputs import LoadingInputs
 from livestage.compute.guards.interception import rebind_imported_functions
-from livestage.compute.partition.outline import unsplit_builders
+from livestage.compute.partition.outline import other_layers, unsplit_builders
 from livestage.compute.partition.stage import build_module_stage
 from livestage.compute.partition.tied_parameters import ParameterUse, tie_parameters
 from livestage.compute.partition.untying import untie_parameters
@@ -191,6 +192,9 @@ def split_sequential(
     _check_no_shared_buffers(named_layers, modules)
     module = StageSequential(modules)
     unsplit_builders[module] = functools.partial(_build_unsplit_sequence, dict(named_layers) | modules)
+    other_layers[module] = weakref.WeakSet(
+        layer for name, layer in named_layers if name not in modules and isinstance(layer, nn.Module)
+    )
     module.unpacks_tuples = not isinstance(layers, nn.Sequential)
     uses = (
         ParameterUse(bisect.bisect_right(boundaries, index), name, owner, parameter)

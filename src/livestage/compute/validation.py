@@ -91,7 +91,7 @@ class ValidationExecutor(TorchStageExecutor):
             if _hash_tensor(tensor) != self._built_digests[path]
         ]
         with MODEL_CODE_LOCK:
-            set_evaluation_mode(module, bool(self._other_tensors))
+            set_evaluation_mode(module)
 
     def _discard_unexported_state(self) -> None:
         """An export has only the `state_dict`, which includes the persistent buffers that steps assigned."""

@@ -1,6 +1,5 @@
 """Makes a stage evaluate as its part of the unsplit module does."""
 
-import contextlib
 import sys
 import traceback
 from typing import Any
@@ -8,15 +7,14 @@ from typing import Any
 import torch
 from torch import nn
 
-from livestage.compute.partition.outline import unsplit_builders
+from livestage.compute.partition.outline import other_layers
 from livestage.compute.partition.stage import ModuleStage
 from livestage.compute.partition.unsplit_view import UnsplitView
 
 _INTERCEPTION_REASON = "some Tensor argument has_torch_function"
 
 
-def set_evaluation_mode(stage: nn.Module, has_other_layers: bool) -> None:
-    """With `has_other_layers`, the `PipelineModel` can call its copies of other stages' layers."""
+def set_evaluation_mode(stage: nn.Module) -> None:
     if isinstance(stage, ModuleStage):
         root = stage.get_root()
         with UnsplitView(stage, root, lists_other_stages=True).activate_placeholders():
@@ -26,12 +24,10 @@ def set_evaluation_mode(stage: nn.Module, has_other_layers: bool) -> None:
                 encoder.layers[-1].register_forward_hook(_zero_padded_positions)
         return
     stage.eval()
-    own_modules = set(stage.modules())
-    for module in own_modules if has_other_layers else ():
-        with contextlib.suppress(KeyError):  # It is no result of `split_sequential`.
-            for layer in unsplit_builders[module]().children():
-                if layer not in own_modules:
-                    layer.eval()
+    for module in stage.modules():
+        for layer in other_layers.get(module, ()):  # `compute_metrics` can call a constant one.
+            for item in layer.modules():
+                item.training = False  # An override of `train` could write a tied parameter again.
 
 
 def _zero_padded_positions(layer: nn.Module, arguments: Any, output: torch.Tensor) -> torch.Tensor:

@@ -1,0 +1,211 @@
+"""Each stage has its own copy of a module's Python objects, and of the process's caches."""
+
+import functools
+
+import pytest
+import torch
+from torch import nn
+
+from livestage.compute.manifest import build_manifest
+from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.records import BatchRecord
+from livestage.protocol.schedule import plan_step
+from tests.compute import composed
+from tests.compute.components import Dense
+from tests.compute.composed import assert_equals_unsplit, create_batch, start_pipeline
+from tests.compute.test_validation import assert_loss_equals_unsplit, train_and_validate
+from tests.known_bugs import split_models as models
+from tests.known_bugs.test_split_models import BATCHES, create_job
+
+HISTORY = None
+
+
+class Model(models.WeightedSplit):
+    def build_module(self):
+        return globals()[self.module_class](**self.module_options)
+
+
+class Recorder(Dense):
+    """Stores a number, a tensor, and a tensor in a list."""
+
+    def __init__(self):
+        super().__init__()
+        self.count, self.peak, self.peaks = 1, torch.ones(()), [torch.ones(())]
+
+    def forward(self, values):
+        self.count += 1
+        self.peak = self.peaks[0] = values.detach().max()
+        return super().forward(values)
+
+
+class RareRead(models.Pair):
+    """Only `BATCHES[1]` reads the attribute of `layer`, in the other stage."""
+
+    def __init__(self, layer, attribute):
+        super().__init__()
+        self.layer, self.attribute = layer, attribute
+        setattr(self, layer, Recorder())
+
+    def _read_value(self, layer, values):
+        if layer != self.layer or values.max() < 5:
+            return 1
+        value = getattr(getattr(self, layer), self.attribute)
+        return value[0] if isinstance(value, list) else value
+
+    def forward(self, values):
+        return super().forward(values / self._read_value("second", values)) * self._read_value(
+            "first", values
+        )
+
+
+@pytest.mark.parametrize("attribute", ["count", "peak", "peaks"])
+@pytest.mark.parametrize(("layer", "writer"), [("first", 0), ("second", 1)])
+def test_step_that_reads_a_stale_attribute_is_refused(layer, writer, attribute):
+    pipeline = start_pipeline(create_job(Model, module_class="RareRead", layer=layer, attribute=attribute))
+    pipeline.run_step(BATCHES[0])
+    message = f"stage {writer} changes module.{layer}.{attribute} and stage {1 - writer} reads it"
+    with pytest.raises(InvalidInputError, match=message):
+        pipeline.run_step(BATCHES[1])
+
+
+class ScalingHook(models.Pair):
+    def forward(self, values):
+        scales = [2]
+        with self.first.register_forward_hook(lambda *call: call[-1] * scales[0]):
+            return super().forward(values)
+
+
+class FreezingOverride(models.Pair):
+    def train(self, mode=True):
+        self.second.linear.bias.requires_grad = False
+        return super().train(mode)
+
+
+@pytest.mark.parametrize(
+    "job",
+    [
+        create_job(Model, module_class="RareRead", layer="first", attribute="training"),
+        create_job(Model, module_class="ScalingHook"),
+        create_job(Model, module_class="FreezingOverride"),
+    ],
+    ids=["constant_attribute", "hook_without_state", "freezing_override"],
+)
+def test_model_without_stale_copies_trains_as_unsplit(tmp_path, job):
+    assert_equals_unsplit(start_pipeline(job), BATCHES, tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("job", "message"),
+    [
+        (create_job(module_class="EvaluationScale"), "stage 0 changes module.first.scale and stage 1 reads"),
+        (create_job(models.WeightMetric), "stage 0 changes model.encoder.linear.weight and stage 1 reads"),
+    ],
+)
+def test_validation_that_reads_a_stale_copy_is_refused(tmp_path, job, message):
+    with pytest.raises(InvalidInputError, match=message):
+        train_and_validate(job, BATCHES[:1], tmp_path)
+
+
+class ConstantScale(nn.Dropout):
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("scale", torch.tensor(3.0))
+
+    def forward(self, values):
+        return super().forward(values) * self.scale
+
+
+class ConstantMetric(models.Sequence):
+    def build_unsplit(self):
+        self.scaling = ConstantScale()
+        return nn.Sequential(self.scaling, Dense())
+
+    def compute_metrics(self, output, batch):
+        return {"scale": self.scaling(torch.ones(100)).max()}
+
+
+def test_metric_calls_a_constant_layer_of_another_stage_in_evaluation_mode(tmp_path):
+    assert train_and_validate(create_job(ConstantMetric), BATCHES[:1], tmp_path)[0]["scale"] == 3
+
+
+class UnsavedScale(Dense):
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("scale", torch.ones(()), persistent=False)
+
+    def forward(self, values):
+        self.scale += self.training
+        return super().forward(values * self.scale.clone())
+
+
+class Unsaved(models.Pair):
+    def __init__(self):
+        super().__init__()
+        self.first = UnsavedScale()
+
+
+def test_validation_omits_a_buffer_that_the_export_lacks(tmp_path):
+    assert_loss_equals_unsplit(create_job(Model, module_class="Unsaved"), BATCHES[:2], tmp_path)
+
+
+@functools.cache
+def get_scale(length):
+    return torch.arange(length)[:, None] / length
+
+
+class CachedScale(models.Pair):
+    def forward(self, values):
+        return super().forward(values * get_scale(values.shape[1]))
+
+
+def test_holders_with_and_without_a_cache_entry_agree():
+    job = create_job(Model, module_class="CachedScale")
+    cold, warm = start_pipeline(job), start_pipeline(job)
+    for executor in cold.executors + warm.executors:
+        executor.is_replaying = True
+    get_scale.cache_clear()
+    cold.run_step(BATCHES[0])
+    get_scale(BATCHES[0]["features"].shape[1])
+    for executor in warm.executors:
+        executor.built.state.global_variables.accept_changes()
+    warm.run_step(BATCHES[0])
+    assert cold.results == warm.results
+
+
+class GrowingHistory(Dense):
+    def forward(self, values):
+        global HISTORY
+        HISTORY = torch.ones(1) if HISTORY is None else torch.cat([HISTORY, torch.ones(1)])
+        return super().forward(values / len(HISTORY))
+
+
+class History(models.Pair):
+    def __init__(self):
+        super().__init__()
+        self.first = GrowingHistory()
+
+
+def test_global_tensor_that_grows_with_each_step_is_refused():
+    with pytest.raises(InvalidInputError, match="HISTORY keeps a value that depends on earlier steps"):
+        build_manifest(composed.create_job(Model, 1, 1, module_class="History"))
+
+
+@pytest.mark.parametrize(
+    ("layer", "counts"), [("RowNormalization", [1, 1, 1, 3, 4]), ("Gate", [1, 2, 3, 4, 4])]
+)
+def test_only_a_model_that_fails_on_one_row_gets_fewer_microbatches(layer, counts):
+    manifest = build_manifest(create_job(microbatch_count=4, module_class="WithFirst", layer=layer))
+    batches = [BatchRecord(1, b"", row_count, "producer", 1) for row_count in (1, 2, 3, 7, 8)]
+    assert [plan_step(manifest, batch).microbatch_count for batch in batches] == counts
+
+
+@pytest.mark.parametrize(
+    ("job", "row_counts"),
+    [
+        (create_job(models.RowLoss, 4, 2, module_class="Squeezed"), [3, 7]),
+        (create_job(module_class="IndexedSum"), [1, 2]),
+    ],
+    ids=["empty_shard", "indexed_sum"],
+)
+def test_small_batches_train_as_unsplit(tmp_path, job, row_counts):
+    assert_equals_unsplit(start_pipeline(job), [create_batch(0, count) for count in row_counts], tmp_path)
