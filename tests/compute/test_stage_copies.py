@@ -10,7 +10,6 @@ from livestage.compute.manifest import build_manifest
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.records import BatchRecord
 from livestage.protocol.schedule import plan_step
-from tests.compute import composed
 from tests.compute.components import Dense
 from tests.compute.composed import assert_equals_unsplit, create_batch, start_pipeline
 from tests.compute.test_validation import assert_loss_equals_unsplit, train_and_validate
@@ -179,15 +178,14 @@ class GrowingHistory(Dense):
         return super().forward(values / len(HISTORY))
 
 
-class History(models.Pair):
-    def __init__(self):
-        super().__init__()
-        self.first = GrowingHistory()
+class History(models.Sequence):
+    def build_unsplit(self):
+        return nn.Sequential(GrowingHistory(), Dense())
 
 
 def test_global_tensor_that_grows_with_each_step_is_refused():
     with pytest.raises(InvalidInputError, match="HISTORY keeps a value that depends on earlier steps"):
-        build_manifest(composed.create_job(Model, 1, 1, module_class="History"))
+        build_manifest(create_job(History))
 
 
 @pytest.mark.parametrize(
