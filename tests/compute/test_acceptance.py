@@ -1,14 +1,19 @@
 """The acceptance test names the first wrong result, and accepts models that draw random numbers."""
 
+import ctypes
+import errno
 import random
+from unittest import mock
 
 import numpy as np
 import pytest
 import torch
+from torch import nn
 
+from livestage.compute.check.paging import page_tensors, repeat_values
 from livestage.compute.manifest import build_manifest, build_revised_manifest
 from livestage.protocol.errors import InvalidInputError
-from tests.compute.components import Dense
+from tests.compute.components import WIDTH, Dense
 from tests.known_bugs import split_models as models
 from tests.known_bugs.test_split_models import create_job
 
@@ -29,9 +34,8 @@ class NoisySequence(models.Sequence):
 
 
 @pytest.mark.parametrize("model", [NoisyModule, NoisySequence])
-def test_random_model_is_compared_and_accepted(caplog, model):
-    build_manifest(create_job(model, split_point="1"))
-    assert "not compared" not in caplog.text
+def test_random_model_is_compared_and_accepted(model):
+    assert len(build_manifest(create_job(model, split_point="1")).stages) == 2
 
 
 @pytest.mark.parametrize(
@@ -50,8 +54,87 @@ def test_new_job_and_update_are_refused_with_the_cause(job, message):
         build_revised_manifest(current, job)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only its output is compared")
-def test_large_model_with_a_wrong_gradient_is_refused(monkeypatch):
-    monkeypatch.setattr("livestage.compute.check.acceptance.MAX_TRAINED_STATE_BYTES", 0)
-    with pytest.raises(InvalidInputError):
+@pytest.fixture
+def paging(monkeypatch):
+    """Every model is large, and every tensor of 26 elements is evicted after each operator."""
+    monkeypatch.setattr("livestage.compute.check.acceptance.MAX_RESIDENT_STATE_BYTES", 0)
+    monkeypatch.setattr("livestage.compute.check.paging.BLOCK_BYTES", 8 * 7)
+    monkeypatch.setattr("livestage.compute.check.paging.MAX_RESIDENT_BYTES", 0)
+
+
+def test_large_model_with_a_wrong_gradient_is_refused(paging):
+    with pytest.raises(InvalidInputError, match=r"gradient of 'first\.linear\.weight'"):
         build_manifest(create_job(module_class="LateHook"))
+
+
+def test_large_model_with_a_wrong_update_is_refused(paging):
+    with pytest.raises(InvalidInputError, match=r"new value of 'first\.linear\.weight'"):
+        build_manifest(create_job(models.GlobalNorm))
+
+
+class WideModule(models.Split):
+    """Its tensors span pages, so that eviction frees them."""
+
+    def build_module(self):
+        return nn.Sequential(nn.Linear(WIDTH, 64), nn.Linear(64, 64), nn.Tanh(), nn.Linear(64, WIDTH))
+
+
+@pytest.mark.parametrize("settings", [{}, {"foreach": True}])
+def test_large_model_is_accepted(paging, settings):
+    build_manifest(create_job(WideModule, split_point="3", optimizer_settings=settings))
+
+
+def test_full_temporary_directory_is_named(paging, monkeypatch):
+    monkeypatch.setattr("os.pwrite", mock.Mock(side_effect=OSError(errno.ENOSPC, "No space left on device")))
+    with pytest.raises(InvalidInputError, match="No space left on device; set TMPDIR"):
+        build_manifest(create_job(WideModule, split_point="3"))
+
+
+def test_paged_tensors_keep_their_values_and_free_their_memory(monkeypatch):
+    monkeypatch.setattr("livestage.compute.check.paging.MAX_RESIDENT_BYTES", 0)
+    expected = torch.rand(2, 1 << 18)
+    repeat_values(expected[0])
+    with page_tensors():
+        tensors = [row.clone() for row in expected]
+        torch.zeros(1)
+        assert [ctypes.c_float.from_address(item.data_ptr() + (1 << 19)).value for item in tensors] == [0, 0]
+        assert torch.equal(tensors[0], expected[0])
+    assert torch.equal(torch.stack(tensors), expected)
+
+
+class SplitOnlyLayer(Dense):
+    def forward(self, values):
+        if values.grad_fn is not None and values.grad_fn.name() == "TanhBackward0":
+            raise RuntimeError("the layers are in one process")
+        return super().forward(values)
+
+
+class SplitOnly(models.Sequence):
+    def build_unsplit(self):
+        return nn.Sequential(nn.Sequential(Dense(), nn.Tanh()), SplitOnlyLayer())
+
+
+def test_model_that_fails_unsplit_is_refused():
+    with pytest.raises(InvalidInputError, match=r"cannot be compared.*the layers are in one process"):
+        build_manifest(create_job(SplitOnly))
+
+
+class StageOptimizerModel(models.Sequence):
+    """Its `create_optimizer` works only for a stage."""
+
+    def __init__(self, shares_statistics):
+        super().__init__()
+        self.unsplit = models.SharedStatistics if shares_statistics else NoisySequence
+
+    def build_unsplit(self):
+        return self.unsplit.build_unsplit(self)
+
+    def create_optimizer(self, module):
+        (layer,) = module.children()
+        return torch.optim.SGD(layer.parameters(), lr=0.1)
+
+
+def test_passes_are_compared_without_an_unsplit_optimizer():
+    build_manifest(create_job(StageOptimizerModel, shares_statistics=False))
+    with pytest.raises(InvalidInputError, match="the loss"):
+        build_manifest(create_job(StageOptimizerModel, shares_statistics=True))

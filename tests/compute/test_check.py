@@ -35,8 +35,8 @@ def test_command_reports_shapes_sizes_and_estimates(tmp_path, capsys):
         ("hidden_state", "the model is not deterministic.*activations"),
     ],
 )
-# As for a large model, which only this test of `check` covers.
-@mock.patch("livestage.compute.check.acceptance.MAX_TRAINED_STATE_BYTES", 0)
+# The acceptance test would refuse the model first.
+@mock.patch("livestage.compute.check.job_trial.check_training", lambda *arguments: None)
 def test_nondeterministic_model_is_refused(fault, message):
     with pytest.raises(InvalidInputError, match=f"stage 1: {message}"):
         profile_job(create_job("Faulty", fault=fault))

@@ -117,7 +117,7 @@ def test_tied_parameter_keeps_its_optimizer_state(tmp_path, optimizer):
     ],
 )
 # An earlier release accepted predecessors that differ from the unsplit model.
-@mock.patch("livestage.compute.check.acceptance.MAX_TRAINED_STATE_BYTES", 0)
+@mock.patch("livestage.compute.check.job_trial.check_training", lambda *arguments: None)
 def test_state_that_does_not_fit_the_new_stages_is_refused(tmp_path, job, options, message):
     pipeline = start_pipeline(job)
     pipeline.run_step(BATCHES[0])

@@ -3,20 +3,29 @@
 See journal/acceptance-test.md. Replay, recovery and the leader's own revisions never run it.
 """
 
-import logging
 import math
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, nullcontext
 from pathlib import Path
+from typing import NamedTuple
 
 import torch
 from msgspec.structs import replace
 
-from livestage.compute.check.splitting import RELATIVE_TOLERANCE, compute_norm, is_different, vary_rows
+from livestage.compute.check.paging import PagedImagePool, Pager, page_tensors, repeat_values
+from livestage.compute.check.splitting import (
+    RELATIVE_TOLERANCE,
+    compute_distance,
+    compute_norm,
+    is_different,
+    vary_rows,
+)
 from livestage.compute.check.trial import ExampleStep, report_model_errors
 from livestage.compute.check.unsplit import UnsplitModel, UnsplitModelError
 from livestage.compute.executor import CLIPPING_EPSILON, TorchStageExecutor
 from livestage.compute.guards.generators import align_draws
 from livestage.compute.guards.repetition import suppress_output
+from livestage.compute.model import ModuleModel, PipelineModel
 from livestage.compute.partition.building import iterate_tensors
 from livestage.compute.step.dense_block import is_built_in_forecaster
 from livestage.compute.step.passes import MODEL_CODE_LOCK
@@ -24,12 +33,14 @@ from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig, StageManifest
 from livestage.protocol.records import Reduction
+from livestage.protocol.schedule import get_microbatch_rows
 from livestage.storage.snapshots import SnapshotReader
 
-MAX_TRAINED_STATE_BYTES = 1 << 30
-"""Of all stages. The test needs about as much memory for this state as `check` for one stage of 1.5 GB."""
+MAX_RESIDENT_STATE_BYTES = 1 << 30
+"""Of all stages. A larger model is paged, which is slower, and has one stage in memory at a time."""
 _STEP_COUNT = 3
 _MAX_ROW_COUNT = 4
+_MAX_PAGED_ROW_COUNT = 2
 _UPDATE_TOLERANCE = 1e-2
 _FORWARD_CAUSE = (
     "a value passes between stages through an attribute, a hook, a random generator or a shared object, or "
@@ -46,27 +57,67 @@ _UPDATE_CAUSE = (
 )
 _BUILD_CAUSE = "the build of a layer depends on the split; initialize it alike in every stage"
 
-_logger = logging.getLogger(__name__)
+
+class _Attempt(NamedTuple):
+    examples: Sequence[ExampleStep]
+    repeats_values: bool
+    """Whether large weights and gradients repeat their first block, so that they need no disk space."""
+    chains_stages: bool = False
 
 
-def check_training(config: JobConfig, stages: Sequence[StageManifest], example: ExampleStep) -> None:
+class _DivergenceError(UnsplitModelError):
+    """A step after the first is not finite, with or without stages."""
+
+
+def check_training(
+    config: JobConfig, model: PipelineModel, stages: Sequence[StageManifest], example: ExampleStep
+) -> None:
     """Raise `InvalidInputError` with the first result that differs from the unsplit model's."""
-    if sum(stage.state_bytes for stage in stages) > MAX_TRAINED_STATE_BYTES:
-        return
+    is_paged = sum(stage.state_bytes for stage in stages) > MAX_RESIDENT_STATE_BYTES
+    if is_paged and is_built_in_forecaster(model):
+        return  # It has no code of the user's, and its options change only its size.
     config = _remove_approximations(config)
-    rows = example.resize(min(example.spec.row_count, _MAX_ROW_COUNT), 1)
-    failure = None
-    for examples in (  # The model may reject varied values, or another row count.
-        [vary_rows(rows, seed) for seed in range(_STEP_COUNT)],
-        [example.resize(example.spec.row_count, 1)] * _STEP_COUNT,
-    ):
-        try:
-            with MODEL_CODE_LOCK, suppress_output():
-                _Comparison(config).run_steps(examples)
+    failures = []
+    for attempt in _iterate_attempts(example, is_paged, isinstance(model, ModuleModel)):
+        with MODEL_CODE_LOCK, suppress_output(), page_tensors() if is_paged else nullcontext() as pager:
+            failure = _run_attempt(config, attempt, pager)
+        if failure is None:
             return
-        except UnsplitModelError as error:
-            failure = str(error)
-    _logger.warning("The stages were not compared with the unsplit model, which fails with %s", failure)
+        if type(failure) is InvalidInputError:
+            raise failure
+        failures.append(failure)
+    if not any(isinstance(failure, _DivergenceError) for failure in failures):
+        raise InvalidInputError(
+            f"the stages cannot be compared with the unsplit model, which fails in plain PyTorch with "
+            f"{failures[1]}; it must give a finite loss and gradient on the example batch"
+        )
+
+
+def _iterate_attempts(example: ExampleStep, is_paged: bool, has_module: bool) -> Iterator[_Attempt]:
+    """The model may reject varied values, a row count, repeating weights, or a `stage_count` of 1."""
+    spec = example.spec
+    rows = example.resize(min(spec.row_count, _MAX_PAGED_ROW_COUNT if is_paged else _MAX_ROW_COUNT), 1)
+    varied = [vary_rows(rows, seed) for seed in range(_STEP_COUNT)]
+    microbatch = [example.resize(len(get_microbatch_rows(spec, 0)), 1)] * _STEP_COUNT
+    whole = [example.resize(spec.row_count, 1)] * _STEP_COUNT
+    for chains_stages in (False,) if has_module else (False, True):
+        yield _Attempt(varied, is_paged, chains_stages)
+        if is_paged:
+            yield _Attempt(microbatch, True, chains_stages)
+        yield _Attempt(whole, False, chains_stages)
+        if spec.microbatch_count > 1:
+            yield _Attempt(microbatch, False, chains_stages)
+
+
+def _run_attempt(config: JobConfig, attempt: _Attempt, pager: Pager | None) -> Exception | None:
+    """The result has no traceback, whose frames would keep the tensors of all stages alive."""
+    try:
+        _Comparison(config, attempt, pager).run_steps()
+    except UnsplitModelError as error:
+        return type(error)(str(error))
+    except InvalidInputError as error:
+        return InvalidInputError(str(error))
+    return None
 
 
 def _remove_approximations(config: JobConfig) -> JobConfig:
@@ -89,26 +140,33 @@ class _Comparison:
     Otherwise Adam would scale the rounding errors of a zero gradient up to a full update.
     """
 
-    def __init__(self, config: JobConfig) -> None:
-        self._config = config
-        self._executors = self._create_executors()
-        for executor in self._executors:
-            executor.initialize()
-        self._unsplit = UnsplitModel(config)
+    def __init__(self, config: JobConfig, attempt: _Attempt, pager: Pager | None) -> None:
+        self._config, self._attempt, self._pager = config, attempt, pager
+        self._stages = range(config.stage_count)
+        self._pools = [PagedImagePool(pager) if pager else None for _ in self._stages]
+        self._unsplit = UnsplitModel(config, attempt.chains_stages)
+        self._executors = list(map(self._create_executor, self._stages))
 
-    def _create_executors(self) -> list[TorchStageExecutor]:
-        stages = range(self._config.stage_count)
-        executors = [TorchStageExecutor(self._config, stage, expects_pins=False) for stage in stages]
-        for executor in executors:
-            executor.is_replaying = True  # A repeated step would draw further random numbers.
-        return executors
+    def _create_executor(self, stage: int) -> TorchStageExecutor:
+        executor = TorchStageExecutor(self._config, stage, expects_pins=False, image_pool=self._pools[stage])
+        executor.is_replaying = True  # A repeated step would draw further random numbers.
+        return executor
 
-    def run_steps(self, examples: Sequence[ExampleStep]) -> None:
-        self._compare_initial_state()
+    @contextmanager
+    def _activate_stage(self, stage: int) -> Iterator[TorchStageExecutor]:
+        with self._pager.activate_stage(stage) if self._pager else nullcontext():
+            yield self._executors[stage]
+
+    def run_steps(self) -> None:
+        for stage in self._stages:
+            with self._activate_stage(stage) as executor:
+                executor.initialize()
+                self._compare_initial_state(stage)
+        self._unsplit.global_variables.accept_changes()
         self._unsplit.create_optimizer()
-        for step, example in enumerate(examples, 1):
-            if step == len(examples):
-                self._reload_stages()
+        for step, example in enumerate(self._attempt.examples, 1):
+            for stage in self._stages if step == len(self._attempt.examples) else ():
+                self._reload_stage(stage)
             try:
                 with align_draws(step, self._unsplit.global_variables.generators):
                     self._compare_step(ExampleStep(replace(example.spec, step=step), example.batch))
@@ -117,38 +175,44 @@ class _Comparison:
                     executor.abort_step()
                 self._unsplit.global_variables.discard_changes()
 
-    def _reload_stages(self) -> None:
-        for stage, executor in enumerate(self._create_executors()):
-            with report_model_errors(f"loading the state of stage {stage}"):
-                executor.load(self._executors[stage].capture())
-            self._executors[stage] = executor
+    def _reload_stage(self, stage: int) -> None:
+        with (
+            self._activate_stage(stage) as previous,
+            report_model_errors(f"loading the state of stage {stage}"),
+        ):
+            self._executors[stage] = self._create_executor(stage)
+            self._executors[stage].load(previous.capture())
 
-    def _iterate_tensors(self) -> Iterator[tuple[str, torch.Tensor, torch.Tensor]]:
+    def _iterate_tensors(self, stage: int) -> Iterator[tuple[str, torch.Tensor, torch.Tensor]]:
         """Yield the description of each parameter and buffer, the stage's tensor, and the unsplit one."""
-        expected = self._unsplit.get_tensors()
-        for stage, executor in enumerate(self._executors):
-            for name, tensor in iterate_tensors(executor.module):
-                if name not in expected or expected[name].shape != tensor.shape:
-                    raise UnsplitModelError(f"no tensor {name!r} of shape {list(tensor.shape)}")
-                if not executor.built.gradients.tied.is_received(tensor):
-                    yield f"{name!r} of stage {stage}", tensor, expected[name]
+        expected, executor = self._unsplit.get_tensors(), self._executors[stage]
+        for name, tensor in iterate_tensors(executor.module):
+            if name not in expected or expected[name].shape != tensor.shape:
+                raise UnsplitModelError(f"no tensor {name!r} of shape {list(tensor.shape)}")
+            if not executor.built.gradients.tied.is_received(tensor):
+                yield f"{name!r} of stage {stage}", tensor, expected[name]
 
-    def _compare_initial_state(self) -> None:
-        config = self._config
+    def _adopt_values(self, actual: torch.Tensor, expected: torch.Tensor) -> None:
+        if self._attempt.repeats_values and isinstance(actual, torch.nn.Parameter):
+            repeat_values(actual)
+        if not torch.equal(expected, actual):  # An expanded constant cannot be written.
+            expected.detach().copy_(actual.detach())
+
+    def _compare_initial_state(self, stage: int) -> None:
+        config, executor = self._config, self._executors[stage]
         # Only a `ModuleModel` defines its initial values independently of the split.
         is_defined = config.has_build_fixes and config.stage_layers and config.initial_snapshot is None
         # The forecaster's first update replaces a snapshot's buffers with those of the job's options.
-        has_constant_buffers = is_built_in_forecaster(self._executors[0].built.model)
-        for name, actual, expected in self._iterate_tensors():
+        has_constant_buffers = is_built_in_forecaster(executor.built.model)
+        for name, actual, expected in self._iterate_tensors(stage):
             if is_defined and is_different(actual.detach(), expected.detach()):
                 raise _create_difference_error(f"the initial value of {name}", _BUILD_CAUSE)
             if isinstance(actual, torch.nn.Parameter) or not has_constant_buffers:
-                _copy_values(expected, actual)
+                self._adopt_values(actual, expected)
             if expected.is_leaf:
                 expected.requires_grad_(actual.requires_grad)
         if not (config.has_build_fixes and config.stage_layers):
-            for executor in self._executors:
-                self._unsplit.copy_constants(executor.module)
+            self._unsplit.copy_constants(executor.module)
 
     def _compare_step(self, example: ExampleStep) -> None:
         unsplit, prefix = self._unsplit, f"in step {example.spec.step} on the example batch,"
@@ -159,80 +223,91 @@ class _Comparison:
         # The order of the draws is defined only in the forward pass.
         has_random_gradients = not torch.equal(forward_state, torch.get_rng_state())
         unsplit.global_variables.discard_changes()
-        if example.spec.step == 1 and not loss.isfinite():
-            raise UnsplitModelError(f"a loss of {loss.item()}")
+        error_type = UnsplitModelError if example.spec.step == 1 else _DivergenceError
+        if not loss.isfinite():
+            raise error_type(f"a loss of {loss.item()}")
         torch.set_rng_state(initial_state)
-        total = self._run_passes(example)
-        if loss.isfinite() and (
-            not math.isfinite(total.loss)
-            or is_different(torch.tensor(total.loss), loss.detach(), RELATIVE_TOLERANCE)
+        total, wrong_names = self._run_passes(example)
+        if not math.isfinite(total.loss) or is_different(
+            torch.tensor(total.loss), loss.detach(), RELATIVE_TOLERANCE
         ):
             result = f"{prefix} the loss ({total.loss:.6g}, expected {loss.item():.6g})"
             raise _create_difference_error(result, _FORWARD_CAUSE)
         if not example.spec.has_update(total):
-            raise UnsplitModelError(f"{total} in step {example.spec.step}")
-        if not has_random_gradients:
-            self._compare_gradients(prefix, math.sqrt(total.squared_norm))
-        self._copy_gradients(total)
-        previous = {name: expected.detach().clone() for name, _, expected in self._iterate_tensors()}
-        update_state = torch.get_rng_state()
-        unsplit.apply_update(total.loss)
-        has_random_update = not torch.equal(update_state, torch.get_rng_state())
-        for stage, executor in enumerate(self._executors):
-            with report_model_errors(f"stage {stage}"):
-                executor.apply(total)
-        if not has_random_update:
-            self._compare_state(prefix, previous)
-        for _, actual, expected in self._iterate_tensors():
-            _copy_values(expected, actual)
+            raise error_type(str(total))
+        if wrong_names and not has_random_gradients:
+            raise _create_difference_error(f"{prefix} the gradient of {wrong_names[0]}", _BACKWARD_CAUSE)
+        self._compare_update(prefix, total)
 
-    def _run_passes(self, example: ExampleStep) -> Reduction:
+    def _run_passes(self, example: ExampleStep) -> tuple[Reduction, list[str]]:
+        """Also return the parameters whose gradients differ."""
         payload: Buffer = b""
-        total, stages = Reduction(), list(enumerate(self._executors))
+        total, wrong_names = Reduction(), list[str]()
+        # A gradient that is zero in exact arithmetic consists of rounding errors.
+        noise = _UPDATE_TOLERANCE * math.hypot(*map(compute_norm, self._unsplit.iterate_gradients()))
         for executor in self._executors:
             executor.begin_step(example.spec, example.batch)
-        for stage, executor in stages:
-            with report_model_errors(f"stage {stage}"):
-                payload = executor.forward(0, payload)
-        for stage, executor in reversed(stages):
-            with report_model_errors(f"stage {stage}"):
-                payload = executor.backward(0, payload)
-                total = total.add(executor.finish_backward())
-        return total
+        for stage in self._stages:
+            with self._activate_stage(stage) as executor, report_model_errors(f"stage {stage}"):
+                payload = executor.passes.forward(0, payload)  # The executor would keep each payload.
+        for stage in reversed(self._stages):
+            with self._activate_stage(stage) as executor:
+                with report_model_errors(f"stage {stage}"):
+                    payload = executor.passes.backward(0, payload)
+                    total = total.add(executor.finish_backward())
+                wrong_names[:0] = self._adopt_gradients(stage, noise)
+        return total, wrong_names
 
-    def _compare_gradients(self, prefix: str, total_norm: float) -> None:
-        for name, *tensors in self._iterate_tensors():
-            if isinstance(tensors[0], torch.nn.Parameter):
-                actual, expected = (
-                    torch.zeros(()) if item.grad is None else item.grad.to_dense() for item in tensors
-                )
-                # A gradient that is zero in exact arithmetic consists of rounding errors.
-                if is_different(actual, expected, _UPDATE_TOLERANCE * total_norm):
-                    raise _create_difference_error(f"{prefix} the gradient of {name}", _BACKWARD_CAUSE)
+    def _adopt_gradients(self, stage: int, noise: float) -> list[str]:
+        """Return the parameters whose gradients differed."""
+        wrong_names = []
+        for name, actual, expected in self._iterate_tensors(stage):
+            if not isinstance(actual, torch.nn.Parameter):
+                continue
+            first, second = (
+                torch.zeros(()) if item.grad is None else item.grad.to_dense() for item in (actual, expected)
+            )
+            if is_different(first, second, noise):
+                wrong_names.append(name)
+            if actual.grad is not None and self._attempt.repeats_values:
+                repeat_values(actual.grad)
+            if actual.grad is not None and expected.grad is not None:
+                with self._pager.allocate_outside_stage() if self._pager else nullcontext():
+                    expected.grad = actual.grad.clone()
+        return wrong_names
 
-    def _copy_gradients(self, total: Reduction) -> None:
+    def _compare_update(self, prefix: str, total: Reduction) -> None:
         limit = self._config.max_gradient_norm or math.inf
-        divisor = max(1.0, (math.sqrt(total.squared_norm) + CLIPPING_EPSILON) / limit)
-        for _, actual, expected in self._iterate_tensors():
-            if (
-                isinstance(actual, torch.nn.Parameter)
-                and actual.grad is not None
-                and expected.grad is not None
-            ):
-                expected.grad = actual.grad / divisor
+        self._unsplit.divide_gradients(max(1.0, (math.sqrt(total.squared_norm) + CLIPPING_EPSILON) / limit))
+        previous = {
+            name: expected.detach().clone()
+            for stage in self._stages
+            for name, _, expected in self._iterate_tensors(stage)
+        }
+        update_state = torch.get_rng_state()
+        has_update = self._unsplit.apply_update(total.loss)
+        has_random_update = not torch.equal(update_state, torch.get_rng_state())
+        for stage in self._stages:
+            with self._activate_stage(stage) as executor:
+                with report_model_errors(f"stage {stage}"):
+                    executor.apply(total)
+                for name, actual, expected in self._iterate_tensors(stage):
+                    if has_update and not has_random_update:
+                        _compare_values(f"{prefix} the new value of {name}", actual, expected, previous[name])
+                    if isinstance(actual, torch.nn.Parameter):
+                        self._adopt_values(actual, expected)
+        for stage in self._stages:  # Several stages can have one buffer, so all were compared first.
+            for _, actual, expected in self._iterate_tensors(stage):
+                if not isinstance(actual, torch.nn.Parameter):
+                    self._adopt_values(actual, expected)
 
-    def _compare_state(self, prefix: str, previous: Mapping[str, torch.Tensor]) -> None:
-        for name, actual, expected in self._iterate_tensors():
-            values = expected.detach().double()
-            precision = torch.finfo(expected.dtype).eps if expected.is_floating_point() else 0.0
-            is_parameter = isinstance(actual, torch.nn.Parameter)
-            tolerance = max(8 * precision, 0.0 if is_parameter else RELATIVE_TOLERANCE) * compute_norm(values)
-            tolerance += _UPDATE_TOLERANCE * compute_norm(values - previous[name].double()) + precision
-            if compute_norm(actual.detach().double() - values) > tolerance:
-                cause = _UPDATE_CAUSE if is_parameter else _FORWARD_CAUSE
-                raise _create_difference_error(f"{prefix} the new value of {name}", cause)
 
-
-def _copy_values(target: torch.Tensor, source: torch.Tensor) -> None:
-    if not torch.equal(target, source):  # An expanded constant cannot be written.
-        target.detach().copy_(source.detach())
+def _compare_values(
+    result: str, actual: torch.Tensor, expected: torch.Tensor, previous: torch.Tensor
+) -> None:
+    precision = torch.finfo(expected.dtype).eps if expected.is_floating_point() else 0.0
+    is_parameter = isinstance(actual, torch.nn.Parameter)
+    tolerance = max(8 * precision, 0.0 if is_parameter else RELATIVE_TOLERANCE) * compute_norm(expected)
+    tolerance += _UPDATE_TOLERANCE * compute_distance(expected, previous) + precision
+    if compute_distance(actual, expected) > tolerance:
+        raise _create_difference_error(result, _UPDATE_CAUSE if is_parameter else _FORWARD_CAUSE)

@@ -113,7 +113,7 @@ class JobTrial:
                 effect = find_shard_effect(self._config, self._example)
             if effect is not None:
                 raise create_shard_dependence_error(effect)
-        check_training(self._config, self.stages, self._example)
+        check_training(self._config, self.model, self.stages, self._example)
 
     def _run_stage(self, stage: int) -> None:
         executor = TorchStageExecutor(self._config, stage, self.model, expects_pins=False)

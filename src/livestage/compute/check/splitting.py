@@ -27,7 +27,7 @@ from livestage.protocol.records import StepSpec
 
 RELATIVE_TOLERANCE = 1e-3
 """Far above the effect of the summation order in float32."""
-
+_CHUNK_ELEMENTS = 1 << 20
 _CONSTANT_DRAWS = {"bernoulli": 1.0} | dict.fromkeys(
     ("normal", "uniform", "exponential", "rand", "rand_like", "randn", "randn_like"), 0.5
 )
@@ -195,7 +195,14 @@ def _run_stage(
 
 
 def compute_norm(tensor: torch.Tensor) -> float:
-    return float(tensor.double().nan_to_num(0, 0, 0).square().sum().sqrt())
+    return compute_distance(tensor, torch.zeros(()))
+
+
+def compute_distance(first: torch.Tensor, second: torch.Tensor) -> float:
+    """Works in chunks, because float64 copies of a large tensor would multiply a stage's memory."""
+    tensors = torch.broadcast_tensors(first.detach(), second.detach())  # type: ignore[no-untyped-call]
+    chunks = zip(*(tensor.reshape(-1).split(_CHUNK_ELEMENTS) for tensor in tensors), strict=True)
+    return math.hypot(*(float((left.double() - right).nan_to_num_(0, 0, 0).norm()) for left, right in chunks))
 
 
 def _find_different_tensor(
@@ -211,6 +218,4 @@ def _find_different_tensor(
 def is_different(actual: torch.Tensor, expected: torch.Tensor, min_norm: float = 0.0) -> bool:
     precision = torch.finfo(expected.dtype).eps if expected.is_floating_point() else 0.0
     tolerance = max(RELATIVE_TOLERANCE, 8 * precision)
-    return compute_norm(actual.double() - expected.double()) > tolerance * max(
-        compute_norm(expected), min_norm
-    )
+    return compute_distance(actual, expected) > tolerance * max(compute_norm(expected), min_norm)

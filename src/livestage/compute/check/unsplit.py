@@ -63,12 +63,12 @@ def _merge_members(target: nn.Module, source: nn.Module) -> None:
 
 
 class UnsplitModel:
-    def __init__(self, config: JobConfig) -> None:
+    def __init__(self, config: JobConfig, chains_stages: bool) -> None:
         self._config, self._model = config, construct_model(config)
         self._flags = read_flags()
         self.global_variables = GlobalVariables(self._model, nn.Module(), True)
         with self._run_model_code():
-            self.module = _build_module(self._model, config)
+            self.module = _build_module(self._model, config, chains_stages)
             self._flags = read_flags()
         self.global_variables = GlobalVariables(self._model, self.module, True)
         self.global_variables.accept_changes()
@@ -103,9 +103,20 @@ class UnsplitModel:
                             attributes[name] = copy.deepcopy(value)
 
     def create_optimizer(self) -> None:
-        with self._run_model_code():
+        """`create_optimizer` need only work for a stage. Then no unsplit update is defined."""
+        self._has_optimizer = False
+        with contextlib.suppress(UnsplitModelError), self._run_model_code():
             self._optimizer = self._model.create_optimizer(self.module)
             self._scheduler = self._model.create_scheduler(self._optimizer)
+            self._has_optimizer = True
+
+    def iterate_gradients(self) -> Iterator[torch.Tensor]:
+        return (item.grad.to_dense() for item in self.module.parameters() if item.grad is not None)
+
+    def divide_gradients(self, divisor: float) -> None:
+        for parameter in self.module.parameters():
+            if parameter.grad is not None and divisor != 1:
+                parameter.grad = parameter.grad / divisor
 
     def compute_loss(self, batch: bytes) -> torch.Tensor:
         tensors = {name: item.clone() for name, item in sorted(safetensors.torch.load(batch).items())}
@@ -122,16 +133,20 @@ class UnsplitModel:
             if loss.requires_grad:
                 torch.autograd.backward(loss)
 
-    def apply_update(self, loss: float) -> None:
+    def apply_update(self, loss: float) -> bool:
+        """Return whether there is an unsplit update."""
+        if not self._has_optimizer:
+            return False
         with self._run_model_code(), zero_new_tensors():
             self._optimizer.step()
             if isinstance(self._scheduler, ReduceLROnPlateau):
                 self._scheduler.step(loss)
             elif self._scheduler is not None:
                 self._scheduler.step()
+        return True
 
 
-def _build_module(model: PipelineModel, config: JobConfig) -> nn.Module:
+def _build_module(model: PipelineModel, config: JobConfig, chains_stages: bool) -> nn.Module:
     def build_stage(stage: int, stage_count: int) -> nn.Module:
         seed = derive_seed(config, Phase.BUILD, stage)
         with seed_build(config, seed), UninitializedTensors(), zero_new_arrays():
@@ -150,7 +165,9 @@ def _build_module(model: PipelineModel, config: JobConfig) -> nn.Module:
     first = build_stage(0, config.stage_count)
     if isinstance(model, ModuleModel) or config.stage_count == 1:
         return first
-    if not any(isinstance(item, StageSequential) and not item.unpacks_tuples for item in first.modules()):
+    if chains_stages or not any(
+        isinstance(item, StageSequential) and not item.unpacks_tuples for item in first.modules()
+    ):
         others = (build_stage(stage, config.stage_count) for stage in range(1, config.stage_count))
         return _StageChain([first, *others])
     # Each stage is a slice of its own `nn.Sequential`, so a chain would not share what the layers share.
