@@ -291,6 +291,8 @@ class _Comparison:
             with self._activate_stage(stage) as executor:
                 with report_model_errors(f"stage {stage}"):
                     executor.apply(total)
+                if (pool := self._pools[stage]) is not None:
+                    pool.trim(1, min_spare_count=0)  # The parent version need not be paged.
                 for name, actual, expected in self._iterate_tensors(stage):
                     if has_update and not has_random_update:
                         _compare_values(f"{prefix} the new value of {name}", actual, expected, previous[name])

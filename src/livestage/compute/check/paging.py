@@ -32,6 +32,9 @@ MAX_RESIDENT_BYTES = 256 << 20
 _LIST_OPERATORS = ("aten::_foreach_", "aten::_fused_")
 _PUNCH_HOLE = 3
 """`FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE`."""
+_compare_memory = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p, ctypes.c_void_p, ctypes.c_size_t)(
+    ("memcmp", ctypes.CDLL(None))
+)
 
 
 def repeat_values(tensor: torch.Tensor) -> None:
@@ -184,13 +187,13 @@ class Pager(TorchDispatchMode):
             raise PagingError(error) from error
         region.runs, region.extent = runs, range(start, self._file_size)
         self._file_size += -self._file_size % mmap.PAGESIZE
-        padding = -storage.data_ptr() % mmap.PAGESIZE
-        size = max(0, blocks.nbytes - padding) // mmap.PAGESIZE * mmap.PAGESIZE
-        call_libc("madvise", storage.data_ptr() + padding, size, mmap.MADV_DONTNEED)
+        _advise_pages(blocks, mmap.MADV_DONTNEED)
 
     def _load_region(self, region: _Region) -> None:
         if region.runs is not None and (storage := region.storage()) is not None:
             blocks, offset = _view_blocks(storage), region.extent.start
+            with contextlib.suppress(OSError):  # The kernel has no transparent huge pages.
+                _advise_pages(blocks, mmap.MADV_HUGEPAGE)
             for first, distinct_end, end in region.runs:
                 data = blocks[first:distinct_end].data.cast("B")
                 while data:
@@ -258,10 +261,17 @@ def _view_blocks(storage: torch.UntypedStorage) -> np.ndarray:
     return np.frombuffer(memoryview(memory), np.uint64).reshape(count, BLOCK_BYTES // 8)
 
 
+def _advise_pages(blocks: np.ndarray, advice: int) -> None:
+    padding = -blocks.ctypes.data % mmap.PAGESIZE
+    size = max(0, blocks.nbytes - padding) // mmap.PAGESIZE * mmap.PAGESIZE
+    call_libc("madvise", blocks.ctypes.data + padding, size, advice)
+
+
 def _find_runs(blocks: np.ndarray) -> list[tuple[int, int, int]]:
     runs: list[tuple[int, int, int]] = []
-    for index, block in enumerate(blocks):
-        if index and np.array_equal(block, blocks[index - 1]):
+    start = blocks.ctypes.data
+    for index, address in enumerate(range(start, start + blocks.nbytes, BLOCK_BYTES)):
+        if index and not _compare_memory(address, address - BLOCK_BYTES, BLOCK_BYTES):
             runs[-1] = (*runs[-1][:2], index + 1)
         elif runs and runs[-1][1] == index:
             runs[-1] = (runs[-1][0], index + 1, index + 1)
