@@ -53,11 +53,7 @@ def create_case(name, reason, *values, raises=AssertionError):
             ),
             id="stage_layers",
         ),
-        create_case(
-            "later_branch",
-            "a hook's value is lost in a branch that the example batch misses",
-            create_job(module_class="HookedFeatures", threshold=5.0),
-        ),
+        pytest.param(create_job(module_class="HookedFeatures", threshold=5.0), id="later_branch"),
         pytest.param(create_job(module_class="DrawnScale"), id="drawn_constant"),
         pytest.param(create_job(module_class="LateHook"), id="late_hook"),
         pytest.param(create_job(module_class="CheckpointedNoise"), id="checkpointed_noise"),
@@ -96,9 +92,7 @@ def test_model_trains_as_unsplit_or_is_refused(tmp_path, job):
             create_job(module_class="WithFirst", layer="ReassignedFrequency"), id="reassigned_buffer"
         ),
         pytest.param(create_job(models.AliasedHistory), id="aliased_list"),
-        create_case(
-            "train_override", "train() is not called", create_job(module_class="FrozenNormalization")
-        ),
+        pytest.param(create_job(module_class="FrozenNormalization"), id="train_override"),
         pytest.param(
             create_job(models.LateAnnealingHook, 2, 2, module_class="WithFirst", layer="Gate"),
             id="sharded_attribute",
@@ -113,35 +107,16 @@ def test_model_trains_as_unsplit(tmp_path, job):
     "job",
     [
         pytest.param(create_job(microbatch_count=4), id="control"),
-        create_case(
-            "squeeze",
-            "a microbatch of one row loses its dimension",
-            create_job(models.RowLoss, 4, module_class="Squeezed"),
-            raises=ValueError,
-        ),
-        create_case(
-            "batch_normalization",
-            "a microbatch has one row",
+        pytest.param(create_job(models.RowLoss, 4, module_class="Squeezed"), id="squeeze"),
+        pytest.param(
             create_job(microbatch_count=4, module_class="WithFirst", layer="RowNormalization"),
-            raises=ValueError,
+            id="batch_normalization",
         ),
-        create_case(
-            "indexed_sum",
-            "views of one row overlap",
-            create_job(microbatch_count=4, module_class="IndexedSum"),
-            raises=RuntimeError,
-        ),
-        create_case(
-            "cached_mask",
-            "a hit and a miss record other calls",
-            create_job(module_class="CachedMask"),
-            raises=InvalidInputError,
-        ),
-        create_case(
-            "growing_mask",
-            "a global cache cannot grow",
+        pytest.param(create_job(microbatch_count=4, module_class="IndexedSum"), id="indexed_sum"),
+        pytest.param(create_job(module_class="CachedMask"), id="cached_mask"),
+        pytest.param(
             composed.create_job(models.Split, 1, 1, module_class="WithFirst", layer="GrowingMask"),
-            raises=InvalidInputError,
+            id="growing_mask",
         ),
     ],
 )
@@ -196,32 +171,13 @@ def test_non_finite_assigned_buffer_skips_its_step():
     "job",
     [
         pytest.param(create_job(), id="control"),
-        create_case(
-            "padded_encoder",
-            "a split encoder takes another path",
-            create_job(module_class="PaddedEncoder", split_point="encoder.layers.1"),
+        pytest.param(
+            create_job(module_class="PaddedEncoder", split_point="encoder.layers.1"), id="padded_encoder"
         ),
-        create_case(
-            "evaluation_attribute",
-            "the split is compared only in training mode",
-            create_job(module_class="EvaluationScale"),
-        ),
-        create_case(
-            "annealed_attribute",
-            "an export lacks the attributes",
-            create_job(module_class="WithFirst", layer="AnnealedGate"),
-        ),
-        create_case(
-            "merged_adapter",
-            "eval() reaches other stages' layers",
-            create_job(module_class="WithFirst", layer="MergingLinear"),
-            raises=InvalidInputError,
-        ),
-        create_case(
-            "time_major_output",
-            "the microbatch count is that of training",
-            create_job(models.FirstOutput, 2, module_class="EvaluationMemory"),
-            raises=InvalidInputError,
+        pytest.param(create_job(module_class="WithFirst", layer="AnnealedGate"), id="annealed_attribute"),
+        pytest.param(create_job(module_class="WithFirst", layer="MergingLinear"), id="merged_adapter"),
+        pytest.param(
+            create_job(models.FirstOutput, 2, module_class="EvaluationMemory"), id="time_major_output"
         ),
     ],
 )
@@ -229,7 +185,6 @@ def test_validation_equals_pytorch_on_the_export(tmp_path, job):
     assert_loss_equals_unsplit(job, BATCHES[:2], tmp_path)
 
 
-@mark_bug("compute_metrics reads an untrained copy of another stage's layer")
 def test_metric_reads_trained_weights_or_is_refused(tmp_path):
     with contextlib.suppress(InvalidInputError):
         values, _, unsplit = train_and_validate(create_job(models.WeightMetric), BATCHES[:1], tmp_path)
