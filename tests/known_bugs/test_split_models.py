@@ -33,14 +33,6 @@ def create_job(model=models.Split, microbatch_count=1, shard_count=1, split_poin
     return replace(job, split_points=(split_point,)) if issubclass(model, ModuleModel) else job
 
 
-def mark_bug(reason, raises=AssertionError):
-    return pytest.mark.xfail(strict=True, raises=raises, reason=reason)
-
-
-def create_case(name, reason, *values, raises=AssertionError):
-    return pytest.param(*values, id=name, marks=mark_bug(reason, raises))
-
-
 @pytest.mark.parametrize(
     "job",
     [

@@ -89,7 +89,7 @@ def check_training(
     if not any(isinstance(failure, _DivergenceError) for failure in failures):
         raise InvalidInputError(
             f"the stages cannot be compared with the unsplit model, which fails in plain PyTorch with "
-            f"{failures[1]}; it must give a finite loss and gradient on the example batch"
+            f"{failures[1]}; it must train on the example batch"
         )
 
 
@@ -204,6 +204,7 @@ class _Comparison:
         is_defined = config.has_build_fixes and config.stage_layers and config.initial_snapshot is None
         # The forecaster's first update replaces a snapshot's buffers with those of the job's options.
         has_constant_buffers = is_built_in_forecaster(executor.built.model)
+        self._unsplit.copy_assigned_buffers(executor.module)
         for name, actual, expected in self._iterate_tensors(stage):
             if is_defined and is_different(actual.detach(), expected.detach()):
                 raise _create_difference_error(f"the initial value of {name}", _BUILD_CAUSE)
@@ -295,7 +296,12 @@ class _Comparison:
                     pool.trim(1, min_spare_count=0)  # The parent version need not be paged.
                 for name, actual, expected in self._iterate_tensors(stage):
                     if has_update and not has_random_update:
-                        _compare_values(f"{prefix} the new value of {name}", actual, expected, previous[name])
+                        _compare_values(
+                            f"{prefix} the new value of {name}",
+                            actual,
+                            expected,
+                            previous.get(name, expected),
+                        )
                     if isinstance(actual, torch.nn.Parameter):
                         self._adopt_values(actual, expected)
         for stage in self._stages:  # Several stages can have one buffer, so all were compared first.

@@ -14,7 +14,7 @@ from torch.utils._pytree import tree_leaves
 
 from livestage.compute.executor import construct_model
 from livestage.compute.guards.generators import seed_generators
-from livestage.compute.guards.global_flags import read_flags, use_flags
+from livestage.compute.guards.global_flags import Flags, read_flags, use_flags, write_flags
 from livestage.compute.guards.global_variables import GlobalVariables
 from livestage.compute.guards.torchscript import disable_script_optimization
 from livestage.compute.guards.uninitialized import UninitializedTensors, zero_new_arrays, zero_new_tensors
@@ -36,16 +36,18 @@ class UnsplitModelError(Exception):
 class _StageChain(nn.Module):
     """Calls separately built stages in order, and has their members under the unsplit model's names."""
 
-    def __init__(self, stages: Sequence[nn.Module]) -> None:
+    def __init__(self, stages: Sequence[tuple[nn.Module, Flags]]) -> None:
+        """A flag that `build_stage` sets applies only to that stage."""
         super().__init__()
         self._stages = tuple(stages)
-        for stage in stages:
+        for stage, _ in stages:
             _merge_members(self, stage)
 
     def forward(self, *inputs: Any) -> Any:
         output: Any = inputs
-        for stage in self._stages:
-            output = stage(*output) if isinstance(output, tuple) else stage(output)
+        for stage, flags in self._stages:
+            with use_flags(flags):
+                output = stage(*output) if isinstance(output, tuple) else stage(output)
             _merge_members(self, stage)  # The stage may have assigned a buffer.
         return output
 
@@ -89,6 +91,14 @@ class UnsplitModel:
 
     def get_tensors(self) -> dict[str, torch.Tensor]:
         return dict(iterate_tensors(self.module))
+
+    def copy_assigned_buffers(self, stage: nn.Module) -> None:
+        """Take the buffers that were built as `None`, and that `stage` has read from a snapshot."""
+        modules = dict(self.module.named_modules(remove_duplicate=False))
+        for name, buffer in stage.named_buffers():
+            path, _, attribute = name.rpartition(".")
+            if path in modules and modules[path]._buffers.get(attribute) is None:
+                modules[path]._buffers[attribute] = buffer.clone()
 
     def copy_constants(self, stage: nn.Module) -> None:
         """Take the plain attributes of the layers of `stage`, whose build may have drawn other numbers."""
@@ -147,7 +157,10 @@ class UnsplitModel:
 
 
 def _build_module(model: PipelineModel, config: JobConfig, chains_stages: bool) -> nn.Module:
+    initial_flags = read_flags()
+
     def build_stage(stage: int, stage_count: int) -> nn.Module:
+        write_flags(initial_flags)
         seed = derive_seed(config, Phase.BUILD, stage)
         with seed_build(config, seed), UninitializedTensors(), zero_new_arrays():
             if isinstance(model, ModuleModel):
@@ -168,8 +181,10 @@ def _build_module(model: PipelineModel, config: JobConfig, chains_stages: bool) 
     if chains_stages or not any(
         isinstance(item, StageSequential) and not item.unpacks_tuples for item in first.modules()
     ):
-        others = (build_stage(stage, config.stage_count) for stage in range(1, config.stage_count))
-        return _StageChain([first, *others])
+        stages = [(first, read_flags())]
+        for stage in range(1, config.stage_count):
+            stages.append((build_stage(stage, config.stage_count), read_flags()))
+        return _StageChain(stages)
     # Each stage is a slice of its own `nn.Sequential`, so a chain would not share what the layers share.
     try:
         return build_stage(0, 1)
