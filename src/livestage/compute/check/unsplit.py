@@ -160,7 +160,6 @@ def _build_module(model: PipelineModel, config: JobConfig, chains_stages: bool) 
     initial_flags = read_flags()
 
     def build_stage(stage: int, stage_count: int) -> nn.Module:
-        write_flags(initial_flags)
         seed = derive_seed(config, Phase.BUILD, stage)
         with seed_build(config, seed), UninitializedTensors(), zero_new_arrays():
             if isinstance(model, ModuleModel):
@@ -183,6 +182,7 @@ def _build_module(model: PipelineModel, config: JobConfig, chains_stages: bool) 
     ):
         stages = [(first, read_flags())]
         for stage in range(1, config.stage_count):
+            write_flags(initial_flags)
             stages.append((build_stage(stage, config.stage_count), read_flags()))
         return _StageChain(stages)
     # Each stage is a slice of its own `nn.Sequential`, so a chain would not share what the layers share.
