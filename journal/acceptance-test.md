@@ -7,6 +7,18 @@ a tester found would have needed a guard of its own. All four now train the stag
 |---|---|---|
 | Adam turns the rounding error of a zero gradient into a full update | The unsplit model continues with the stages' gradients and weights, after comparing them | A loose tolerance, which hides real errors |
 | Each stage has its own seed | One PyTorch stream for both runs; other generators restart around each module | Constant draws, which hide noise that `checkpoint` recomputes wrongly |
-| The unsplit model may not fit in memory | Up to 1 GiB of state. Above it, the output comparison and the guards remain, so none was removed | File-backed weights, which need the job's size on disk several times |
+| The unsplit model may not fit in memory | Above 1 GiB of state, it is [paged](#large-models) | Smaller stand-in parameters, which break code that depends on shapes |
 
-A wrong call in the reference first showed only as the warning that the unsplit model fails, so a test asserts that warning's absence.
+A reference that failed gave only a warning at first. That hid three faults of the reference itself, so such a model is now refused.
+
+## Large models
+
+The test first omitted models above 1 GiB of state. File-backed tensors would need about three times the state on disk: both sides' weights, gradients
+and optimizer state. Instead, both sides get weights and gradients that repeat their first 32 KB, which elementwise optimizers preserve.
+A dispatch mode evicts unused tensors without loss, and stores only blocks that differ from their predecessor. So a wrong guess about repetition costs disk space, and never a result.
+Only the initial weights and each step's real gradients, which are compared in full, reach the disk.
+
+| Two stages of 0.75 GB, profiled | Time of the test |
+|---|---|
+| First version | 81 s, of which 28 s were page faults |
+| Huge pages, `memcmp`, and no paging of the parent image | 39 s |
