@@ -4,7 +4,7 @@ The revision that wrote an image may no longer be installed, so the image carrie
 """
 
 import functools
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 import msgspec
@@ -17,6 +17,7 @@ from livestage.compute.state.attribute_values import UnsupportedValueError, enco
 from livestage.compute.state.module_state import ModuleState
 from livestage.compute.state.object_graph import (
     MISSING,
+    SCHEDULE_ROOTS,
     ArrayNode,
     BufferNode,
     ContainerNode,
@@ -25,9 +26,11 @@ from livestage.compute.state.object_graph import (
     ObjectGraph,
 )
 from livestage.compute.state.optimizer import StageOptimizer
+from livestage.compute.state.state_keys import MAX_INDEX
 from livestage.compute.state.values import encode_values
 from livestage.compute.tensors import read_tensor_bytes
 from livestage.protocol.digests import compute_digest, compute_stream_digest
+from livestage.protocol.job import JobConfig
 
 _MAX_DESCRIBED_DEPTH = 3
 
@@ -46,6 +49,11 @@ class Baseline(Struct, frozen=True):
     """Digests by name. An uninitialized buffer has none."""
     attributes: list[tuple[str, str | None, Description]]
     """Of the attributes that the image stores."""
+    constants: dict[str, str] = {}
+    """By path, the digests of the built arrays and lists of numbers. The image has them once they change."""
+    seed: int = 0
+    """The job's, if there are `constants`."""
+    build_version: int = 0
 
     @classmethod
     def decode(cls, text: str) -> "Baseline":
@@ -62,6 +70,28 @@ def compute_tensor_digest(tensor: torch.Tensor) -> str:
     return compute_digest(read_tensor_bytes(tensor)).hex()
 
 
+def _is_portable_number(value: object) -> bool:
+    return type(value) is float or (type(value) is int and abs(value) < MAX_INDEX)
+
+
+def _iterate_constants(
+    graph: ObjectGraph, module: nn.Module, is_uninitialized: Callable[[torch.Tensor], bool]
+) -> Iterator[tuple[str, str]]:
+    """A view of a parameter, as `spectral_norm` keeps, follows that parameter."""
+    storages = {parameter.untyped_storage().data_ptr() for parameter in module.parameters()}
+    for path, node in graph.nodes.items():
+        value = node.target
+        if path.startswith(("optimizer", *SCHEDULE_ROOTS)):
+            continue
+        if isinstance(node, ArrayNode):
+            if not torch.is_tensor(value) or not (
+                is_uninitialized(value) or value.untyped_storage().data_ptr() in storages
+            ):
+                yield path, node.initial_digest.hex()
+        elif type(value) is list and node.initial and all(map(_is_portable_number, node.initial)):
+            yield path, compute_digest(repr(node.initial).encode()).hex()
+
+
 class InitialValues:
     """Create it before the stage loads a state. It gives the same answers afterwards."""
 
@@ -71,6 +101,7 @@ class InitialValues:
         module_state: ModuleState,
         optimizer: StageOptimizer,
         graph: ObjectGraph,
+        config: JobConfig,
         is_uninitialized: Callable[[torch.Tensor], bool],
     ) -> None:
         self._graph = graph
@@ -86,6 +117,7 @@ class InitialValues:
             if not is_uninitialized(buffer)
         }
         values = optimizer.get_values()
+        constants = dict(_iterate_constants(graph, module, is_uninitialized))
         self._baseline = Baseline(
             compute_digest(repr([name for name, _ in module.named_modules()]).encode()).hex(),
             encode_values({key: values[key] for key in ("groups", "scheduler")}),
@@ -95,6 +127,9 @@ class InitialValues:
                 if id(buffer) in self._buffer_digests
             },
             [],
+            constants,
+            config.seed if constants else 0,
+            config.build_version or 0,
         )
         self.describe_attribute = functools.cache(self._describe_attribute)
 

@@ -233,7 +233,7 @@ class ArrayNode(Node):
 
     def __init__(self, path: str, target: Any) -> None:
         super().__init__(path, target)
-        self._digest = self._compute_digest()
+        self.initial_digest = self._compute_digest()
 
     def _compute_digest(self) -> bytes:
         is_tensor = isinstance(self.target, torch.Tensor)
@@ -246,7 +246,7 @@ class ArrayNode(Node):
         (self.target.detach() if isinstance(self.target, torch.Tensor) else self.target)[...] = value
 
     def has_changed(self) -> bool:
-        return self._compute_digest() != self._digest
+        return self._compute_digest() != self.initial_digest
 
 
 class GeneratorNode(Node):

@@ -171,6 +171,7 @@ def _merge_baselines(
     baselines = [Baseline.decode(stored[BASELINE_KEY]) for stored in stored_values]
     settings = [decode_values(Baseline.decode(stored[BASELINE_KEY]).settings) for stored in trained]
     groups = [group for item in settings for group in item["groups"]]
+    constants = [pair for item in baselines for pair in item.constants.items()]
     baseline = Baseline(
         layers="",
         settings=encode_values(settings[0] | {"groups": groups})
@@ -183,6 +184,13 @@ def _merge_baselines(
             for path, name, description in item.attributes
             if (own_path := attributes.find_path(path))
         ],
+        constants={
+            own_path: digest
+            # A layer's own stage has the shorter path. The others reach their copies through `_root`.
+            for path, digest in sorted(constants, key=lambda item: -len(item[0]))
+            if (own_path := attributes.find_path(path))
+        },
+        build_version=baselines[0].build_version,
     )
     return {
         BASELINE_KEY: baseline.encode(),

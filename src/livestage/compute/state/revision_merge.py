@@ -124,6 +124,7 @@ class RevisionMerge:
         keys = tuple((path, name) for path, name, _ in stored.values)
         old, unscheduled_keys, is_upgrade = self._find_baseline(values, keys, revision_number)
         new = self._initial.create_baseline(keys)
+        self._check_constants(old, new, keys)
         old_attributes, new_attributes = old.index_attributes(), new.index_attributes()
         buffer_names = self._find_changed_buffers(image, old, new)
         changed_keys = {key for key, item in new_attributes.items() if old_attributes.get(key, item) != item}
@@ -136,6 +137,23 @@ class RevisionMerge:
         buffers = self._get_new_buffers(frozenset(buffer_names)) if buffer_names else {}
         attributes = self._merge_attributes(stored, {key: old_attributes[key] for key in changed_keys})
         return Differences(buffers, attributes, decode_values(old.settings), unscheduled_keys, is_upgrade)
+
+    def _check_constants(self, old: Baseline, new: Baseline, keys: tuple[AttributeKey, ...]) -> None:
+        """Refuse new draws for an attribute that the image lacks, unless `build_version` asks for them."""
+        if (old.seed, old.layers) == (new.seed, new.layers) or old.build_version != new.build_version:
+            return
+        stored_paths = (path if name is None else f"{path}.{name}" for path, name in keys)
+        prefixes = tuple(path + separator for path in stored_paths for separator in ".[")
+        for path, digest in new.constants.items():
+            if (
+                old.constants.get(path, digest) != digest
+                and not f"{path}.".startswith(prefixes)
+                and self._describe_variant(keys, is_legacy=False).constants.get(path) != digest
+            ):
+                raise InvalidInputError(
+                    f"attribute {path} is drawn at random when the stage is built, and the stored state was "
+                    "trained with other values; keep the seed, the split and the list of layers"
+                )
 
     def _select_attributes(self, stored: StoredAttributes) -> StoredAttributes:
         """The new code may lack an object of the old one."""

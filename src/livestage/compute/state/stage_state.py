@@ -127,7 +127,9 @@ class StageState:
         self._version_settings = ""
         """The encoded groups and scheduler of the current version."""
         if config.has_compute_fixes:
-            self.initial = InitialValues(module, self.module_state, self.optimizer, graph, is_uninitialized)
+            self.initial = InitialValues(
+                module, self.module_state, self.optimizer, graph, config, is_uninitialized
+            )
             self.merge = RevisionMerge(
                 config,
                 context,

@@ -4,14 +4,14 @@ import re
 from collections.abc import Iterator, MutableMapping
 from typing import Any
 
-_MAX_INDEX = 1 << 31
+MAX_INDEX = 1 << 31
 """A larger integer is probably an address, which differs between processes."""
 _INDEX_PATTERN = re.compile(r"\[(-?\d+)\]")
 
 
 def encode_key(key: object) -> str | None:
     """Return `None` for a key that `decode_key` would not restore."""
-    if type(key) is int and abs(key) < _MAX_INDEX:
+    if type(key) is int and abs(key) < MAX_INDEX:
         return f"[{key}]"
     return key if type(key) is str and not _INDEX_PATTERN.fullmatch(key) else None
 

@@ -1,0 +1,9 @@
+# A successor with another split drew a random attribute again
+
+- **Found by** the independent test of the operator's tools.
+- **Showed as** a loss of 6.18 instead of 0.060 in a full-state successor, for a layer with `self.projection = torch.randn(...)`.
+- **Cause:** an image has only the attributes that steps changed, and a layer's draws depend on the seed and on its stage.
+- **Fix:** the image's baseline has a digest of each built array and list of numbers. If the seed or the layers differ, one that differs is refused if a build with another seed shows that it is random. Storing the arrays would have enlarged every running job's state.
+- **Test:** `tests/compute/test_random_constants.py`.
+- **Cost:** the image's values grow. Such a model keeps its seed and its split. A buffer can move.
+- **Open:** an export without `compute_version` has no such digests, and a single random number has none.
