@@ -32,6 +32,8 @@ MAX_COPY_COUNT = 2
 """Copies that end without the worker reaching the head. One can be due to a fault that has since ended."""
 MIN_GAIN_FACTOR = 1.5
 """A copy, or a larger share of the link, must promise to shorten the catch-up by this factor."""
+MAX_BLOCKING_REPLAY_S = 20.0
+"""While commits wait, a replay this long still meets P4's 30 s, which a copy at an unknown rate may not."""
 
 
 class CatchUpPhase(enum.Enum):
@@ -203,9 +205,10 @@ class CatchUp:
         # Step records can be too small to measure the link, so their rate is only a lower bound.
         copy_s = self._context.state_bytes / max(self._get_rate(), ASSUMED_LINK_BYTES_PER_S)
         replay = CatchUpEstimate(0.0, view.head - own.version, own.step_compute_s)
+        if holder_count < QUORUM_SIZE or view.is_urgent:
+            return replay.work_s > max(MAX_BLOCKING_REPLAY_S, MIN_GAIN_FACTOR * copy_s)
         return (
-            holder_count >= QUORUM_SIZE
-            and replay.work_s > max(TIMEOUTS.trend_s, MIN_GAIN_FACTOR * copy_s)
+            replay.work_s > max(TIMEOUTS.trend_s, MIN_GAIN_FACTOR * copy_s)
             and replay.compute_time_to_head(view.step_period_s) > TIMEOUTS.restart_s
         )
 

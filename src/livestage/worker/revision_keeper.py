@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 from livestage.protocol.environment import Lane
 from livestage.protocol.executors import Installations
-from livestage.protocol.messages import MAX_TRACEBACK_LENGTH, NO_VERSION, Role, View
+from livestage.protocol.messages import MAX_TRACEBACK_LENGTH, Role, View
 from livestage.protocol.records import Revision
 from livestage.protocol.revisions import Proposal, ProposalResult
 from livestage.protocol.state import StateImage
@@ -58,8 +58,11 @@ class RevisionKeeper:
 
     def handle_tick(self, view: View, session: StageSession | None) -> None:
         """Also call it for each view, before the session gets that."""
-        base_version = NO_VERSION if session is None else session.get_base_version()
-        selection = SelectRevisions(view.revision, view.proposal, 0 <= base_version < view.revision_step)
+        if session is None:  # The stage's files are not listed yet, so a checkpoint can be of any revision.
+            retains_earlier = view.stage is not None and view.revision is not None
+        else:
+            retains_earlier = 0 <= session.get_base_version() < view.revision_step
+        selection = SelectRevisions(view.revision, view.proposal, retains_earlier)
         if view.proposal is not None and view.role is Role.LEARNER and self._report.refusal is not None:
             selection = SelectRevisions(view.proposal.revision, view.proposal, retains_earlier=True)
             self._check_replay(view.proposal, session)

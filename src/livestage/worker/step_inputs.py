@@ -197,6 +197,8 @@ class StepInputs:
             now - self._progress_time >= TIMEOUTS.silence_s
             or stepper.failed_attempt_count
             or not has_usual_source
+            # A lagging survivor that lacked the previous step's record lacks this one too.
+            or (view.is_urgent and 0 < self._fallback_step == step - 1)
         ):
             self._fallback_step = step
         return InputSource.BOTH if step == self._fallback_step else usual_source

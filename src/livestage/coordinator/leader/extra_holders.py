@@ -108,6 +108,7 @@ class ExtraHolders:
         now, cause = self._context.get_time(), f"lacks two equal votes for step {self._state.head + 1}"
         counted = self._committer.get_counted_votes()
         self._record_copies(counted)
+        self._record_outage(halt)
         if self._committer.rerun_count and self._state.generation != self._tied_generation:
             self._tied_generation = self._state.generation
             for stage in filter(self._has_serial_shards, self._committer.incomplete_stages):
@@ -161,6 +162,22 @@ class ExtraHolders:
                 )
         if not is_awaited or self._clock.get_running_s(now) is None:
             self._no_copy_time = now
+
+    def _record_outage(self, halt: Halt | None) -> None:
+        """An overdue step without evidence of a fault is a valid sample, since the job may be that slow."""
+        if (self._clock.get_running_s(self._context.get_time()) or 0.0) <= self._health.get_stuck_timeout():
+            return
+        lacks_holders = any(
+            count_hosts(filter(self._can_run_next_step, stage.get_live_holders())) < QUORUM_SIZE
+            for stage in self._fleet.stages
+        )
+        if halt is not None or lacks_holders or self.is_copy_awaited():
+            self._clock.record_outage()
+
+    def _can_run_next_step(self, worker: WorkerState) -> bool:
+        is_connected = worker.report is not None and worker.report.has_reached_neighbors
+        has_head = worker.version >= self._state.head
+        return is_connected and has_head and not has_reported_fault(worker, self._state)
 
     def _is_copying(self, stage: int) -> bool:
         """It stays true during the learner's promotion."""

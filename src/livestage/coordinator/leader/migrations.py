@@ -22,6 +22,8 @@ from livestage.protocol.timeouts import TIMEOUTS, compute_backoff
 MAX_ENDED_MIGRATIONS = 256
 DIVERGENCE_FACTOR = 5
 """A learner that works but comes no closer to the head gets this many times as long as an idle one."""
+MIN_SPEEDUP_FACTOR = 1.5
+"""A slow copy replaces one with fewer remaining bytes only if it would end sooner by this factor."""
 _NO_PROGRESS = CopyProgress(0, 0, 0, NO_VERSION, (), CatchUpEstimate())
 
 
@@ -45,6 +47,8 @@ class Migration:
     sources: tuple[str, ...] = ()
     """The last that the learner named."""
     is_deferred: bool = False
+    exclusive_s: float = 0.0
+    """For how long the stage's only holder has sent chunks to this learner first."""
     activity: object = None
     activity_time: float = -math.inf
     """When `activity` last changed. Unlike `active_time`, it does not advance while the learner waits."""
@@ -56,6 +60,11 @@ class Migration:
     def is_reported(self) -> bool:
         """Neither a learner that has not been heard nor one that initializes itself is migrating."""
         return self.progress.received_bytes > 0 if self.is_initial else self.progress is not _NO_PROGRESS
+
+    @property
+    def is_slow(self) -> bool:
+        """Whether commits wait for a copy that, at its measured rate, misses P4's 30 s."""
+        return self.exclusive_s >= TIMEOUTS.demotion_s and self.progress.estimate.copy_s > TIMEOUTS.restart_s
 
     def describe_failure(self) -> str:
         if self.unreachable_time < math.inf:
@@ -70,6 +79,10 @@ class _Failure(NamedTuple):
     problem: str
     repeat_count: int
     retry_time: float
+
+
+def _has_disk_error(worker: WorkerState) -> bool:
+    return worker.report is not None and worker.report.disk_error is not None
 
 
 class Migrations:
@@ -96,6 +109,13 @@ class Migrations:
 
     def is_deferred(self, name: str) -> bool:
         return name in self.running and self.running[name].is_deferred
+
+    def is_alternative_needed(self, name: str) -> bool:
+        """Return whether the stage of learner `name` should get another learner."""
+        migration = self.running.get(name)
+        return migration is not None and (
+            migration.phase is not MigrationPhase.CONVERGING or migration.is_slow
+        )
 
     def is_loading(self, worker: WorkerState) -> bool:
         """Return whether a learner is a restarted holder that makes progress with the state on its disk."""
@@ -204,28 +224,42 @@ class Migrations:
         return MigrationPhase.STALLED if unreachable_s > TIMEOUTS.demotion_s else MigrationPhase.CONVERGING
 
     def _defer_copies(self, index: int) -> None:
-        """A stage's only holder serves one learner first, since commits wait for the first copy to end."""
-        stage = self._fleet.stages[index]
-        waiting = (
-            list(filter(self._can_progress, stage.learners)) if len(stage.get_live_holders()) == 1 else []
-        )
-        if waiting:
-            waiting.remove(min(waiting, key=self._rank_learner))
+        """A stage's only holder serves one learner first, since commits wait for the first copy to end.
+
+        A slow copy pauses while another learner's rate is measured, since either link can be the limit.
+        """
+        stage, waiting = self._fleet.stages[index], []
+        has_one_holder = len(stage.get_live_holders()) == 1
+        if has_one_holder and (candidates := list(filter(self._can_progress, stage.learners))):
+            min_bytes = min(self._get_remaining_bytes(self.running[w.member.name]) for w in candidates)
+            first = min(candidates, key=lambda worker: self._rank_learner(worker, min_bytes))
+            waiting = [
+                w for w in stage.learners if w is not first and (w in candidates or _has_disk_error(w))
+            ]
+            migration = self.running[first.member.name]
+            if migration.progress.chunk_bytes and migration.progress.sources:
+                migration.exclusive_s += TIMEOUTS.tick_s
         for worker in stage.learners:
             migration = self.running[worker.member.name]
+            if not has_one_holder:
+                migration.exclusive_s = 0.0
             if worker in waiting and not migration.is_deferred:
                 self._context.environment.log_event("copy_deferred", worker=worker.member.name)
             migration.is_deferred = worker in waiting
 
     def _can_progress(self, worker: WorkerState) -> bool:
-        has_disk_error = worker.report is not None and worker.report.disk_error is not None
         is_converging = self.get_phase(worker.member.name) is MigrationPhase.CONVERGING
-        return worker.is_live and worker.version < self._state.head and is_converging and not has_disk_error
+        is_behind = worker.version < self._state.head
+        return worker.is_live and is_behind and is_converging and not _has_disk_error(worker)
 
-    def _rank_learner(self, worker: WorkerState) -> tuple[bool, bool, int, float]:
+    def _rank_learner(self, worker: WorkerState, min_remaining_bytes: int) -> tuple[float, ...]:
         member, migration = worker.member, self.running[worker.member.name]
         remaining_bytes = self._get_remaining_bytes(migration)
-        return migration.is_deferred, member.drain is not None, remaining_bytes, -(member.link_mbps or 0.0)
+        slow_copy_s = migration.progress.estimate.copy_s if migration.is_slow else 0.0
+        if remaining_bytes > min_remaining_bytes:
+            slow_copy_s *= MIN_SPEEDUP_FACTOR
+        is_draining = member.drain is not None
+        return slow_copy_s, migration.is_deferred, is_draining, remaining_bytes, -(member.link_mbps or 0.0)
 
     def _get_remaining_bytes(self, migration: Migration) -> int:
         state_bytes = self._context.manifest.stages[migration.stage].state_bytes

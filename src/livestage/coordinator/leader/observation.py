@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from livestage.coordinator.leader.assignments import Assignments
 from livestage.coordinator.leader.committer import Committer
 from livestage.coordinator.leader.fleet import WorkerState
-from livestage.coordinator.leader.migrations import MigrationPhase, Migrations
+from livestage.coordinator.leader.migrations import Migrations
 from livestage.coordinator.members import DrainKind, Member
 from livestage.coordinator.placement.roster import Roster, Server
 from livestage.protocol.job import JobManifest
@@ -27,7 +27,7 @@ def observe_worker(worker: WorkerState, migrations: Migrations, stage_count: int
     if member.stage is not None:
         server.has_state = member.role is Role.HOLDER or worker.needed_version != NO_VERSION or not heartbeat
         server.has_lost_state = worker.has_lost_state
-        server.is_stalled = migrations.get_phase(member.name) is not MigrationPhase.CONVERGING
+        server.is_stalled = migrations.is_alternative_needed(member.name)
         server.membership_version = 0 if report is None else report.membership_version
         server.has_reached_neighbors = report is not None and report.has_reached_neighbors
     return server

@@ -23,6 +23,7 @@ class StepClock:
         self._commit_times = [now]
         """Of consecutive steps that end at the head. The first can be the start of the term."""
         self._samples: deque[tuple[float, float]] = deque(maxlen=_SAMPLE_COUNT)
+        self._outage_step = 0
 
     @property
     def last_commit_time(self) -> float:
@@ -58,9 +59,15 @@ class StepClock:
     def limit_runnable_steps(self, last_step: int) -> None:
         self.runnable_step = min(self.runnable_step, last_step)
 
+    def record_outage(self) -> None:
+        """Exclude the step after the head from `step_time_s`, from which timeouts are derived."""
+        self._outage_step = self._head + 1
+
     def record_commit(self, now: float) -> None:
-        self._samples.append((now - self._start_time, now - self.last_commit_time))
-        self.step_time_s, period_s = map(statistics.median, zip(*self._samples, strict=True))
-        self._head, self._start_time, self.step_period_s = self._head + 1, now, period_s or math.inf
+        if self._outage_step != self._head + 1:
+            self._samples.append((now - self._start_time, now - self.last_commit_time))
+            self.step_time_s, period_s = map(statistics.median, zip(*self._samples, strict=True))
+            self.step_period_s = period_s or math.inf
+        self._head, self._start_time = self._head + 1, now
         self._commit_times.append(now)
         del self._commit_times[: max(0, bisect.bisect_right(self._commit_times, now - TIMEOUTS.trend_s) - 1)]

@@ -45,7 +45,11 @@ class _StagePlan:
             limit = self.source_count or _count_stranded_copies(roster, stage)
             if index in roster.recovering_stages:
                 limit = QUORUM_SIZE
-            live_learner_count = sum(server.is_live and not server.member.drain for server in stage.learners)
+            # The only holder defers the copies of learners with disk errors, so those cost it nothing.
+            live_learner_count = sum(
+                s.is_live and not s.member.drain and not (s.has_disk_error and self.source_count == 1)
+                for s in stage.learners
+            )
             self.copy_capacity = limit - len(self.learners)
             if index not in roster.recovering_stages:
                 self.copy_capacity = min(
@@ -172,6 +176,7 @@ def plan_assignments(roster: Roster) -> dict[str, int]:
     assignments: dict[str, int] = {}
     spares: dict[str, Server] = {}
     spares_by_disk: dict[int, list[Server]] = {}
+    reservations: dict[Server, _StagePlan] = {}
     if not any(plan.is_lost or plan.needs_learner() for plan in plans):
         return assignments
     for server in sorted(_list_spares(roster), key=_rank_spare):
@@ -183,6 +188,7 @@ def plan_assignments(roster: Roster) -> dict[str, int]:
             spares_by_disk.setdefault(disk_stage, []).append(server)
             source_hosts = plans[disk_stage].source_hosts
             if len(source_hosts) < QUORUM_SIZE and server.host not in source_hosts:
+                reservations[server] = plans[disk_stage]
                 continue  # Commits wait for its stage, of which it has a part.
         spares[server.member.name] = server
     queue = [plan.get_priority() for plan in plans]
@@ -192,7 +198,14 @@ def plan_assignments(roster: Roster) -> dict[str, int]:
         if not plan.needs_learner():
             continue
         returning = [s for s in spares_by_disk.get(plan.index, ()) if s.member.name not in assignments]
-        chosen = _choose_spare(plan, returning, spares) or _take_from_largest_stage(plan, plans, roster)
+        surplus = {
+            server.member.name: server
+            for server, owner in reservations.items()
+            if plan.is_short and not owner.is_short and server.member.name not in assignments
+        }
+        chosen = _choose_spare(plan, returning, spares | surplus) or _take_from_largest_stage(
+            plan, plans, roster
+        )
         if chosen is not None:
             spares.pop(chosen.member.name, None)
             assignments[chosen.member.name] = plan.index
