@@ -1,182 +1,13 @@
 """P4: commits resume within 30 s of a worker's crash or link drop."""
 
-import errno
-from collections.abc import Sequence
 from dataclasses import replace
-from unittest.mock import Mock
 
 import pytest
 
-from livestage.executor import installations as installations_module
-from livestage.protocol.digests import Buffer
-from livestage.protocol.messages import Role, View
-from livestage.protocol.records import StepSpec
 from tests.known_bugs.stalls import assert_commits_resume
-from tests.simulation import cluster as cluster_module
-from tests.simulation.executor import HashExecutor, ModelShape
-from tests.simulation.network import LinkFault
-from tests.simulation.node import Node
-from tests.simulation.scenarios import resume_feed, stop_feed, wait_for_setup
-from tests.simulation.settings import SLOW_COPIES, Settings
-from tests.simulation.simulation import Simulation, create_simulation
-from tests.simulation.supervision import SimulatedExecutor
-from tests.simulation.test_update_overlaps import update_job
-
-TWO_SPARES = replace(SLOW_COPIES, server_count=6, holders_per_stage=2)
-LONG_COPIES = replace(TWO_SPARES, link_bytes_per_s=(7e4,))
-"""One copy takes 17 s."""
-
-
-def cut_links(simulation: Simulation, first_nodes: list[Node], second_nodes: list[Node]) -> None:
-    first, second = (frozenset(node.name for node in nodes) for nodes in (first_nodes, second_nodes))
-    for senders, receivers in ((first, second), (second, first)):
-        simulation.cluster.network.add_fault(LinkFault(senders, receivers, loss_probability=1.0))
-
-
-def convert_to_spares(simulation: Simulation, holders: list[Node]) -> None:
-    """Drain and uncordon `holders`. They keep their checkpoints."""
-    names = [node.name for node in holders]
-
-    def have_role(role: Role) -> bool:
-        return all(simulation.history.members[name].role is role for name in names)
-
-    simulation.operator.drain_workers(names, 600)
-    simulation.wait_until(lambda: have_role(Role.RELEASED), 120, "scenario", "the release")
-    simulation.operator.uncordon_workers(names)
-    wait_for_setup(simulation, lambda: have_role(Role.SPARE), "spares")
-
-
-def crash_holder(simulation: Simulation) -> Node:
-    """Kill a holder of stage 0, and return the learner that replaces it."""
-    cluster, history = simulation.cluster, simulation.history
-    holders = cluster.get_holders(0)
-    cluster.kill_node(holders[0])
-
-    def list_learners() -> list[Node]:
-        return [node for node in map(cluster.get_node, history.get_learners()) if node not in holders]
-
-    wait_for_setup(simulation, list_learners, "a learner")
-    return list_learners()[0]
-
-
-def limit_disk_size(node: Node, byte_limit: float) -> None:
-    write = node.disk.write
-
-    def write_or_fail(path: str, offset: int, parts: Sequence[Buffer]) -> None:
-        other_bytes = sum(len(inode.data) for name, inode in node.disk.iterate_files() if name != path)
-        if other_bytes + offset + sum(map(len, parts)) > byte_limit:
-            raise OSError(errno.ENOSPC, "No space left on device", path)
-        write(path, offset, parts)
-
-    node.disk.write = write_or_fail
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a new leader takes an outage for the usual step time"
-)
-def test_link_drop_after_an_outage() -> None:
-    with create_simulation(settings=Settings(server_count=6, holders_per_stage=2)) as simulation:
-        cluster, scheduler = simulation.cluster, simulation.scheduler
-        simulation.warm_up()
-        stop_feed(simulation)
-        for node in cluster.get_holders(0):
-            cluster.kill_node(node)
-        cluster.kill_node(cluster.get_leader())
-        resume_feed(simulation)
-        simulation.producers[0].is_stopped = True
-        scheduler.run_for(25)
-        cluster.start_stopped_nodes()
-        stop_feed(simulation)
-        simulation.require_full_stages()
-        scheduler.run_for(15)
-        cut_links(simulation, cluster.get_holders(1)[:1], cluster.get_holders(0))
-        resume_feed(simulation)
-        assert_commits_resume(simulation)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cut stage boundary needs two serial copies")
-@pytest.mark.parametrize("server_count", [5, 6], ids=["one_spare", "two_spares"])
-def test_cut_stage_boundary(server_count: int) -> None:
-    with create_simulation(settings=replace(TWO_SPARES, server_count=server_count)) as simulation:
-        cluster = simulation.cluster
-        simulation.warm_up()
-        cut_links(simulation, cluster.get_holders(0), cluster.get_holders(1))
-        assert_commits_resume(simulation)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a spare replays every missed step, although a copy is faster"
-)
-def test_crash_with_a_stale_spare() -> None:
-    settings = Settings(
-        shape=ModelShape(2, 3, False, 64, 0.45, 0),
-        server_count=5,
-        holders_per_stage=2,
-        step_period_s=1.0,
-        retained_record_bytes=8 << 20,
-    )
-    with create_simulation(settings=settings) as simulation:
-        cluster = simulation.cluster
-        simulation.warm_up()
-        convert_to_spares(simulation, cluster.get_holders(0)[:1])
-        simulation.scheduler.run_for(120)
-        cluster.kill_node(cluster.get_holders(0)[-1])
-        assert_commits_resume(simulation)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="both spares are reserved for the stage that they once held"
-)
-def test_two_crashes_with_former_holders_as_spares() -> None:
-    with create_simulation(settings=LONG_COPIES) as simulation:
-        cluster = simulation.cluster
-        simulation.warm_up()
-        convert_to_spares(simulation, cluster.get_holders(0))
-        simulation.scheduler.run_for(60)
-        for stage in (0, 1):
-            cluster.kill_node(cluster.get_holders(stage)[0])
-        assert_commits_resume(simulation)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="any progress of a copy keeps a faster spare idle"
-)
-def test_crash_with_a_slow_spare() -> None:
-    with create_simulation(settings=TWO_SPARES) as simulation:
-        simulation.warm_up()
-        fault_time = simulation.scheduler.now
-        learner = crash_holder(simulation)
-        learner.ingress.bytes_per_s /= 5
-        assert_commits_resume(simulation, fault_time)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a learner without disk space competes for the holder's link"
-)
-def test_crash_with_a_nearly_full_spare() -> None:
-    with create_simulation(settings=TWO_SPARES) as simulation:
-        simulation.warm_up()
-        fault_time = simulation.scheduler.now
-        learner = crash_holder(simulation)
-        limit_disk_size(learner, 0.87 * TWO_SPARES.shape.state_bytes)
-        assert_commits_resume(simulation, fault_time)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="three learners with full disks exclude a fourth for 60 s"
-)
-def test_crash_with_three_full_spares() -> None:
-    settings = Settings(shape=ModelShape(1, 3, False, 64, 0.05, 0), server_count=5, holders_per_stage=2)
-    with create_simulation(settings=settings) as simulation:
-        cluster = simulation.cluster
-        simulation.warm_up()
-        for node in cluster.workers:
-            node.disk.is_full = node not in cluster.get_holders(0)
-        fault_time = simulation.scheduler.now
-        cluster.kill_node(cluster.get_holders(0)[0])
-        simulation.scheduler.run_for(10)
-        cluster.start_node(cluster.add_worker())
-        assert_commits_resume(simulation, fault_time)
+from tests.simulation.settings import Settings
+from tests.simulation.simulation import create_simulation
+from tests.simulation.test_worker_outages import LONG_COPIES, cut_links
 
 
 @pytest.mark.xfail(
@@ -213,56 +44,11 @@ def test_one_holder_returns_after_a_stage_crash() -> None:
         assert_commits_resume(simulation, fault_time)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the learner waits 1 s for each step that the survivor lacks"
-)
-def test_lagging_survivor_with_a_read_only_disk() -> None:
-    settings = Settings(server_count=6, max_lag_steps=64, step_period_s=0.15, checkpoint_interval_steps=1000)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="holders relay no inputs of a sharded step")
+def test_cut_stage_boundary_with_shards() -> None:
+    settings = Settings(server_count=9, holders_per_stage=4, data_parallel_size=2)
     with create_simulation(settings=settings) as simulation:
-        cluster, history = simulation.cluster, simulation.history
-        simulation.warm_up()
-        (survivor, *others), head = cluster.get_holders(0), history.head
-        survivor.disk.is_read_only = True
-        wait_for_setup(simulation, lambda: history.head >= head + 45, "a lag of 45 steps")
-        for node in others:
-            cluster.kill_node(node)
-        for _ in others:
-            cluster.start_node(cluster.add_worker())
-        assert_commits_resume(simulation)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the first view closes the template that the replay needs"
-)
-def test_restart_during_an_update_imports_each_revision_once(monkeypatch: pytest.MonkeyPatch) -> None:
-    """Each template imports the model. With a large library, three imports in series exceed 30 s."""
-    create_template = Mock(return_value=Mock(wait_for_refusal=lambda: None))
-    monkeypatch.setattr(installations_module, "ExecutorTemplate", create_template)
-    with create_simulation(settings=Settings(server_count=6, checkpoint_interval_steps=1000)) as simulation:
         cluster = simulation.cluster
         simulation.warm_up()
-        stop_feed(simulation)
-        holder = cluster.get_holders(0)[0]
-        cluster.network.add_fault(
-            LinkFault(None, None, lambda message: isinstance(message, View) and bool(message.revision), 1.0)
-        )
-        update_job(simulation, max_lag_steps=2)
-        for node in cluster.workers:
-            cluster.kill_node(node)
-        cluster.network.remove_all_faults()
-        installations = installations_module.TemplateInstallations(cluster.manifest, 1, None, Mock(), None)
-
-        def begin_step(executor: SimulatedExecutor, spec: StepSpec, batch: Buffer) -> None:
-            if executor is cluster.executors[holder.name]:
-                installations.find_refusal(spec.full_plan.revision)  # Starts the step's template.
-            HashExecutor.begin_step(executor, spec, batch)
-
-        monkeypatch.setattr(SimulatedExecutor, "begin_step", begin_step)
-        with monkeypatch.context() as patch:
-            patch.setattr(cluster_module, "SimulatedInstallations", lambda: installations)
-            cluster.start_node(holder)
-        cluster.start_stopped_nodes()
-        resume_feed(simulation)
-        simulation.require_progress("the_restart")
-        revisions = [call.args[0].revision for call in create_template.call_args_list]
-        assert len(revisions) == len(set(revisions)), f"imported revisions = {revisions}"
+        cut_links(simulation, cluster.get_holders(0), cluster.get_holders(1))
+        assert_commits_resume(simulation)

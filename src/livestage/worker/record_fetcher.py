@@ -34,7 +34,7 @@ class _FetchPhase(enum.Enum):
     READY = "ready"
 
 
-class _Download:
+class RecordDownload:
     """The ranges of one record. The first response gives its size."""
 
     def __init__(self, step: int) -> None:
@@ -67,7 +67,7 @@ class _Download:
 class _Fetch:
     commit: StageCommit
     phase: _FetchPhase = _FetchPhase.READING
-    download: _Download | None = None
+    download: RecordDownload | None = None
     record: StepRecord | None = None
     retry_time: float = field(default=-math.inf)
     request_count: int = 0
@@ -150,7 +150,7 @@ class RecordFetcher:
     def _continue_download(self, fetch: _Fetch, view: View) -> None:
         step, now = fetch.commit.spec.step, self._context.outbox.now
         if fetch.download is None:
-            fetch.download = _Download(step)
+            fetch.download = RecordDownload(step)
             self._reader.add_read(fetch.download.read)
         sources = [*view.get_copy_sources(), *fetch.offering_peers]
         fetch.download.read.sources = [name for name in fetch.download.read.sources if name in sources]

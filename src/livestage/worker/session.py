@@ -226,9 +226,10 @@ class StageSession:
         kind = request.kind if self._has_state_access(peer) else None
         if kind is messages.ObjectKind.STEP_RECORD:
             records, applied = self._keeper.records, self.stepper.applied
-            # A rollback's plan has the record's digest, so that record needs no commit.
-            has_rollback = bool(applied and applied.spec.rollback and records.store_record(applied.record))
-            records.serve_range(peer, request, self.stepper.version + has_rollback)
+            # The reader checks an uncommitted record against a rollback's plan, or else by its own vote.
+            is_pending = applied is not None and (applied.step > self.view.head or applied.spec.rollback)
+            is_durable = bool(applied and is_pending and records.store_record(applied.record))
+            records.serve_range(peer, request, self.stepper.version + is_durable)
         elif kind is not messages.ObjectKind.STATE:
             self._context.outbox.send(peer, create_refusal(request))
         elif self._rollback.is_target(request.digest):

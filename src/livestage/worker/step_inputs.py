@@ -3,6 +3,7 @@
     streams <-> records, for each step; either -> both, if a committed step's inputs stop arriving
 
 A holder takes the streams of the adjacent stages, and a learner takes step records from its own stage.
+So does a holder that is cut off from an adjacent stage.
 
 In a sharded step, a holder also exchanges gradients with its stage, and needs only the sums once the step is
 committed. A member that gets neither those nor the step record computes all shards and sums itself.
@@ -24,11 +25,13 @@ from livestage.protocol.messages import (
 )
 from livestage.protocol.records import Reduction, StageCommit, StageResult, StepSpec
 from livestage.protocol.timeouts import TIMEOUTS
+from livestage.storage.step_records import StepRecord
 from livestage.transfer.batch_fetcher import BatchFetcher
 from livestage.transfer.reader import RangeReader
 from livestage.worker.commit_cache import CommitCache
 from livestage.worker.context import StageContext
 from livestage.worker.gradient_fetcher import GradientFetcher
+from livestage.worker.input_relay import InputRelay
 from livestage.worker.record_fetcher import MAX_ATTEMPT_COUNT, RecordFetcher
 from livestage.worker.record_store import RecordStore
 from livestage.worker.rollback_loader import RollbackLoader
@@ -58,6 +61,7 @@ class StepInputs:
         self._reader = reader
         self._rollback = rollback
         self._gradients = GradientFetcher(context)
+        self._relay = InputRelay(context, reader)
         self._batch_fetcher = BatchFetcher(context.outbox, context.coordinator_names)
         self._batches: dict[int, tuple[bytes, memoryview]] = {}
         """Step to digest and payload."""
@@ -116,6 +120,7 @@ class StepInputs:
         self.record_fetcher.fetch_records(view, [], can_download=False)
         self._batch_fetcher.set_missing_batches([])
         self.streams.stop()
+        self._relay.stop_download()
         self._gradients.stop()
 
     def supply_inputs(self, view: View, stepper: Stepper, commits: CommitCache) -> None:
@@ -135,7 +140,8 @@ class StepInputs:
                 result = StageResult(empty, empty, empty, empty, digest)
                 needed_commits = [StageCommit(spec, Reduction(), result)]
         self.record_fetcher.fetch_records(view, needed_commits, InputSource.RECORDS in self.source)
-        record = record or self.record_fetcher.get_record(step)
+        relayed_record = self._fetch_relayed_record(view, run)
+        record = record or self.record_fetcher.get_record(step) or relayed_record
         if run is not None and record is not None:
             stepper.complete_inputs(run, record)
         elif spec is not None and stepper.can_start():
@@ -146,6 +152,18 @@ class StepInputs:
             _attach_commit(stepper.run, spec, view, commits)
         self._update_work(view, stepper, stepper.run)
         self._request_inputs(view, stepper, spec)
+
+    def _fetch_relayed_record(self, view: View, run: StepRun | None) -> StepRecord | None:
+        """A sharded step's record has only the sums, from which no second result can be computed."""
+        if (
+            run is not None
+            and run.step == view.head + 1
+            and run.shards is None
+            and not (run.has_all_inputs or self.streams.has_reached_neighbors)
+        ):
+            return self._relay.fetch_record(view, run.spec)
+        self._relay.stop_download()
+        return None
 
     def _update_work(self, view: View, stepper: Stepper, run: StepRun | None) -> None:
         if run is None or run.shards is None:
