@@ -91,7 +91,6 @@ def test_link_drop_after_an_outage() -> None:
         assert_commits_resume(simulation)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cut stage boundary needs two serial copies")
 @pytest.mark.parametrize("server_count", [5, 6], ids=["one_spare", "two_spares"])
 def test_cut_stage_boundary(server_count: int) -> None:
     with create_simulation(settings=replace(TWO_SPARES, server_count=server_count)) as simulation:
