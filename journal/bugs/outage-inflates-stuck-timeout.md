@@ -5,4 +5,4 @@
 - **Cause:** a new leader's only sample of the step time was the outage, and a step counts as stuck after three step times.
 - **Fix:** an overdue step is no sample if the job was halted, a copy was awaited, or a stage lacked two working holders. A fixed limit would have taken every step of a slow job for stuck.
 - **Test:** `test_link_drop_after_an_outage`.
-- **Cost:** such a leader reports no step time until its next commit.
+- **Cost:** until its next commit, such a leader uses the first step's timeout of 10 s, and reports the time from the outage's end to the commit as the step time.

@@ -86,6 +86,7 @@ def test_link_drop_after_an_outage() -> None:
         stop_feed(simulation)
         simulation.require_full_stages()
         scheduler.run_for(15)
+        assert 0 < cluster.get_status().step_time_s < 5
         cut_links(simulation, cluster.get_holders(1)[:1], cluster.get_holders(0))
         resume_feed(simulation)
         assert_commits_resume(simulation)

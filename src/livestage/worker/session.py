@@ -226,8 +226,10 @@ class StageSession:
         kind = request.kind if self._has_state_access(peer) else None
         if kind is messages.ObjectKind.STEP_RECORD:
             records, applied = self._keeper.records, self.stepper.applied
-            # The reader checks an uncommitted record against a rollback's plan, or else by its own vote.
-            is_pending = applied is not None and (applied.step > self.view.head or applied.spec.rollback)
+            # An uncommitted record is checked against a rollback's plan, or by the reading holder's vote.
+            # A learner would report one of an earlier generation as corrupt.
+            is_relayed = request.version > self.view.head and peer in self.view.get_other_holders()
+            is_pending = applied is not None and (is_relayed or applied.spec.rollback)
             is_durable = bool(applied and is_pending and records.store_record(applied.record))
             records.serve_range(peer, request, self.stepper.version + is_durable)
         elif kind is not messages.ObjectKind.STATE:

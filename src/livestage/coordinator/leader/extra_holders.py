@@ -172,7 +172,7 @@ class ExtraHolders:
             for stage in self._fleet.stages
         )
         if halt is not None or lacks_holders or self.is_copy_awaited():
-            self._clock.record_outage()
+            self._clock.record_outage(self._context.get_time())
 
     def _can_run_next_step(self, worker: WorkerState) -> bool:
         is_connected = worker.report is not None and worker.report.has_reached_neighbors

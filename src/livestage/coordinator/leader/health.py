@@ -85,7 +85,7 @@ class Health:
         return JobState.PAUSED if is_paused else JobState.RUNNING
 
     def get_stuck_timeout(self) -> float:
-        if self._clock.step_time_s is None:
+        if self._clock.step_time_s is None or not self._clock.has_samples:
             return TIMEOUTS.trend_s
         return max(TIMEOUTS.demotion_s + TIMEOUTS.silence_s, OVERDUE_STEP_FACTOR * self._clock.step_time_s)
 

@@ -23,11 +23,16 @@ class StepClock:
         self._commit_times = [now]
         """Of consecutive steps that end at the head. The first can be the start of the term."""
         self._samples: deque[tuple[float, float]] = deque(maxlen=_SAMPLE_COUNT)
-        self._outage_step = 0
+        self._outage_step, self._outage_time = 0, now
 
     @property
     def last_commit_time(self) -> float:
         return self._commit_times[-1]
+
+    @property
+    def has_samples(self) -> bool:
+        """If false, `step_time_s` is at most the part of one step that followed an outage."""
+        return bool(self._samples)
 
     def get_running_s(self, now: float) -> float | None:
         """Return for how long the step after the head has been runnable, if it is."""
@@ -59,15 +64,17 @@ class StepClock:
     def limit_runnable_steps(self, last_step: int) -> None:
         self.runnable_step = min(self.runnable_step, last_step)
 
-    def record_outage(self) -> None:
+    def record_outage(self, now: float) -> None:
         """Exclude the step after the head from `step_time_s`, from which timeouts are derived."""
-        self._outage_step = self._head + 1
+        self._outage_step, self._outage_time = self._head + 1, now
 
     def record_commit(self, now: float) -> None:
         if self._outage_step != self._head + 1:
             self._samples.append((now - self._start_time, now - self.last_commit_time))
             self.step_time_s, period_s = map(statistics.median, zip(*self._samples, strict=True))
             self.step_period_s = period_s or math.inf
+        elif not self._samples:
+            self.step_time_s = now - self._outage_time
         self._head, self._start_time = self._head + 1, now
         self._commit_times.append(now)
         del self._commit_times[: max(0, bisect.bisect_right(self._commit_times, now - TIMEOUTS.trend_s) - 1)]
