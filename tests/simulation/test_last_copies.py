@@ -2,6 +2,7 @@
 
 import errno
 from collections.abc import Callable
+from dataclasses import replace
 
 import pytest
 
@@ -9,13 +10,14 @@ from livestage.protocol.messages import Role
 from livestage.protocol.status import HaltReason
 from livestage.storage.witness_file import WITNESS_FILE
 from livestage.storage.worker_disk import CHECKPOINT_DIRECTORY, RECORD_DIRECTORY, get_record_path
+from tests.simulation.floor_checker import check_floor_periodically
 from tests.simulation.node import Node
 from tests.simulation.operations import Operations
 from tests.simulation.profiles import heal_and_require_progress
 from tests.simulation.scenarios import resume_feed, stop_feed, wait_for_setup
-from tests.simulation.scheduler import Violation
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import Simulation, create_simulation
+from tests.simulation.test_worker_outages import convert_to_spares
 
 
 def get_halt_reason(simulation: Simulation) -> HaltReason | None:
@@ -73,45 +75,80 @@ def test_holders_are_released_while_another_stage_is_lost(is_signal: bool, shard
 def drain_beside_lagging_survivor(simulation: Simulation) -> list[Node]:
     """Leave stage 0 only a disconnected holder that lags. Drain the holders of stage 1, and return them."""
     cluster = simulation.cluster
-    simulation.warm_up()
     (*others, survivor), leavers = cluster.get_holders(0), cluster.get_holders(1)
     simulation.faults.disconnect_nodes([survivor])
     simulation.scheduler.run_for(0.9)
     for node in others:
         cluster.replace_disk(node)
     wait_for_setup(simulation, lambda: get_halt_reason(simulation) is HaltReason.STAGE_LOST, "a halt")
+    assert simulation.history.retention_floor < simulation.history.head
     for node in leavers:
         Operations(simulation).drain_worker(node, 60, is_signal=False)
-    simulation.scheduler.run_for(30)
     return leavers
+
+
+def reclaim_released_holders(simulation: Simulation, leavers: list[Node]) -> None:
+    simulation.wait_until(
+        lambda: all(simulation.history.members[node.name].role is Role.RELEASED for node in leavers),
+        30,
+        "drain",
+        "the release of every holder",
+    )
+    for node in leavers:
+        simulation.cluster.replace_disk(node)
 
 
 LAGGING_SURVIVOR_SETTINGS = Settings(server_count=10, holders_per_stage=3, step_period_s=0.15)
 
 
-def test_drain_that_waits_for_a_lagging_holder_of_a_lost_stage_is_at_risk() -> None:
-    with create_simulation(settings=LAGGING_SURVIVOR_SETTINGS) as simulation:
-        cluster, history = simulation.cluster, simulation.history
-        leavers = drain_beside_lagging_survivor(simulation)
-        assert not any(history.members[node.name].role is Role.RELEASED for node in leavers)
-        risks = [drain.risk for drain in cluster.get_status().drains_at_risk]
-        assert len(risks) == len(leavers) and all("of the lost stage 0" in risk for risk in risks)
+@pytest.mark.parametrize("shard_count", [1, 2])
+@pytest.mark.parametrize("should_restart", [False, True])
+def test_lagging_holder_of_a_lost_stage_survives_the_reclaim_of_the_adjacent_stage(
+    shard_count: int, should_restart: bool
+) -> None:
+    settings = replace(
+        LAGGING_SURVIVOR_SETTINGS, data_parallel_size=shard_count, server_count=10 * shard_count
+    )
+    with create_simulation(settings=settings) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        check_floor_periodically(simulation)
+        reclaim_released_holders(simulation, drain_beside_lagging_survivor(simulation))
+        for node in cluster.get_holders(1) if should_restart else ():
+            cluster.kill_node(node)
+            cluster.start_node(node)
         cluster.network.remove_all_faults()
         simulation.require_progress("the_link_returns")
-        simulation.wait_until(
-            lambda: all(history.members[node.name].role is Role.RELEASED for node in leavers),
-            30,
-            "drain",
-            "the release of every holder",
-        )
 
 
-@pytest.mark.xfail(strict=True, raises=Violation, reason="learners copy the head, and no earlier step record")
-def test_lagging_holder_of_a_lost_stage_survives_the_reclaim_of_the_adjacent_stage() -> None:
-    with create_simulation(settings=LAGGING_SURVIVOR_SETTINGS) as simulation:
-        for node in drain_beside_lagging_survivor(simulation):
-            simulation.cluster.replace_disk(node)
+def test_former_holders_replace_the_holders_beside_a_lagging_survivor() -> None:
+    """Their checkpoints precede the oldest step record, and their copies follow the retention floor."""
+    settings = replace(LAGGING_SURVIVOR_SETTINGS, server_count=9, retained_record_bytes=1)
+    with create_simulation(settings=settings) as simulation:
+        simulation.warm_up()
+        convert_to_spares(simulation, simulation.cluster.get_holders(1))
+        simulation.scheduler.run_for(20)
+        reclaim_released_holders(simulation, drain_beside_lagging_survivor(simulation))
+        for _ in range(2):
+            simulation.cluster.start_node(simulation.cluster.add_worker())
         simulation.cluster.network.remove_all_faults()
+        simulation.require_progress("the_link_returns")
+
+
+@pytest.mark.parametrize("should_restart", [False, True])
+def test_interrupted_backfill_is_repeated(should_restart: bool) -> None:
+    with create_simulation(settings=LAGGING_SURVIVOR_SETTINGS) as simulation:
+        cluster, coverage = simulation.cluster, simulation.scheduler.coverage
+        simulation.warm_up()
+        check_floor_periodically(simulation)
+        leavers = drain_beside_lagging_survivor(simulation)
+        wait_for_setup(simulation, lambda: coverage["backfill_started"], "a backfill")
+        for node in map(cluster.get_node, simulation.history.get_learners()) if should_restart else ():
+            cluster.kill_node(node)
+            cluster.start_node(node)
+        cluster.replace_disk(leavers[0])
+        reclaim_released_holders(simulation, leavers[1:])
+        cluster.network.remove_all_faults()
         simulation.require_progress("the_link_returns")
 
 

@@ -29,11 +29,11 @@ def test_late_offer_decides_whether_a_copy_is_published(
     copy.partial = Mock(header=Mock(version=COPIED_VERSION), find_dirty_chunks=lambda descriptor: [0])
     copy.phase = CopyPhase.DOWNLOADING
     for outbox.now in (0.0, 2.0):
-        copy.continue_copy(view, has_checkpoint=False)
+        copy.continue_copy(view, is_promotable=False)
     assert copy.accepts_offers != is_urgent
     if first_record_step is not None:
         offer = PinResponse(0, HEAD, Mock(size=1, chunk_size=1), first_record_step, 1, 0.0)
         copy.handle_offer("source", offer, view, None, 1e6)
     outbox.now = 3.0 if first_record_step is None else 2.5
-    copy.continue_copy(view, has_checkpoint=False)
+    copy.continue_copy(view, is_promotable=False)
     assert copy.phase is expected_phase

@@ -15,6 +15,8 @@ class Timeouts:
     """A peer that should be sending, and is not heard for this long, is not live."""
     demotion_s: float = 3.0
     """A node that is silent or behind for this long loses its role."""
+    backfill_s: float = 4.0
+    """A retention floor that blocks a learner for this long was not raised by a demotion."""
     deadline_margin_s: float = 5.0
     """Nothing optional keeps a draining server during this time before its deadline."""
     trend_s: float = 10.0

@@ -52,6 +52,10 @@ def get_spill_path(stage: int, version: int) -> str:
     return f"{CHECKPOINT_DIRECTORY}/{stage:03d}-{version:012d}.pin{TEMPORARY_SUFFIX}"
 
 
+def get_backfill_path(stage: int) -> str:
+    return f"{CHECKPOINT_DIRECTORY}/{stage:03d}.backfill{TEMPORARY_SUFFIX}"
+
+
 def get_record_path(stage: int, step: int) -> str:
     return f"{RECORD_DIRECTORY}/{stage:03d}-{step:012d}.record"
 

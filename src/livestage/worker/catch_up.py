@@ -48,6 +48,8 @@ class OwnState(NamedTuple):
     version: int
     image: StateImage | None
     has_checkpoint: bool
+    can_reach_floor: bool
+    """Its checkpoints or step records may include the retention floor, so a promotion may rely on them."""
     last_record_step: int
     record_bytes: int
     step_compute_s: float
@@ -140,7 +142,7 @@ class CatchUp:
         if is_obsolete and copy.phase not in (CopyPhase.PUBLISHING, CopyPhase.DONE):
             copy.cancel()
         self._use_offers(copy, view, own, commits)
-        copy.continue_copy(view, own.has_checkpoint)
+        copy.continue_copy(view, own.has_checkpoint and own.can_reach_floor)
         if copy.phase not in (CopyPhase.DONE, CopyPhase.FAILED, CopyPhase.EXPIRED):
             return None
         self.phase, self.copy, self._offers = CatchUpPhase.REPLAYING, None, {}

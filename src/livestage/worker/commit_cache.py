@@ -45,6 +45,15 @@ class CommitCache:
             self._retry_times[step] = now + TIMEOUTS.retry_s
         return commit
 
+    def fetch_commits(self, view: View, steps: range) -> list[StageCommit]:
+        """Return those before the first that is missing."""
+        commits = []
+        for step in steps:
+            if (commit := self.fetch_commit(view, step)) is None:
+                break
+            commits.append(commit)
+        return commits
+
     def fetch_state_digest(self, view: View, version: int) -> bytes | None:
         if version == 0:
             return self._context.manifest.stages[self._context.stage].initial_digest

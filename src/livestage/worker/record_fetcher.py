@@ -25,7 +25,7 @@ MAX_ATTEMPT_COUNT = 8
 """Wrong records or failed executions of one committed step, after which a learner copies the state."""
 _PREFETCH_STEP_RANGE = (3, 16)
 _PREFETCH_BYTES = 2 << 20
-_MAX_RECORD_BYTES = 8 << 30
+_MAX_FILE_BYTES = 8 << 30
 
 
 class _FetchPhase(enum.Enum):
@@ -34,33 +34,44 @@ class _FetchPhase(enum.Enum):
     READY = "ready"
 
 
-class RecordDownload:
-    """The ranges of one record. The first response gives its size."""
+class FileDownload:
+    """The ranges of one file. The first response gives its size."""
 
-    def __init__(self, step: int) -> None:
+    def __init__(self, kind: ObjectKind, version: int) -> None:
         ranges: deque[tuple[str, int, memoryview, int]] = deque()
-        self.read = Read(ObjectKind.STEP_RECORD, step, lambda *response: ranges.append(response))
+        self.read = Read(kind, version, lambda *response: ranges.append(response))
         self.read.ranges.append((0, MIN_REQUEST_SIZE))
         self._received_ranges = ranges
         self._buffer: memoryview | None = None
         self._received_bytes = 0
+        self._name = ""
 
-    def assemble_record(self) -> StepRecord | None:
-        """Return the record once it is complete. Raises `CorruptDataError` or `InvalidInputError`."""
+    def assemble_file(self) -> memoryview | None:
+        """Return the file once it is complete. Raises `CorruptDataError`."""
         while self._received_ranges:
             source, offset, payload, size = self._received_ranges.popleft()
-            name = f"step record {self.read.version} from {source}"
-            if self._buffer is None and size <= _MAX_RECORD_BYTES:
+            self._name = f"{self.read.kind.name.lower().replace('_', ' ')} {self.read.version} from {source}"
+            if self._buffer is None and size <= _MAX_FILE_BYTES:
                 self._buffer = allocate_buffer(size)
                 if size > len(payload):
                     self.read.ranges.append((len(payload), size - len(payload)))
             if self._buffer is None or size != len(self._buffer):
-                raise CorruptDataError(f"{name}: unexpected size {size}")
+                raise CorruptDataError(f"{self._name}: unexpected size {size}")
             copy_bytes(self._buffer[offset : offset + len(payload)], payload)
             self._received_bytes += len(payload)
             if self._received_bytes == size:
-                return decode_step_record(self._buffer, name)
+                return self._buffer
         return None
+
+
+class RecordDownload(FileDownload):
+    def __init__(self, step: int) -> None:
+        super().__init__(ObjectKind.STEP_RECORD, step)
+
+    def assemble_record(self) -> StepRecord | None:
+        """Return the record once it is complete. Raises `CorruptDataError` or `InvalidInputError`."""
+        data = self.assemble_file()
+        return None if data is None else decode_step_record(data, self._name)
 
 
 @dataclass

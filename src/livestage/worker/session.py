@@ -11,10 +11,11 @@ from livestage.protocol.job import MAX_SHARD_COUNT
 from livestage.protocol.messages import MAIN_STREAM, NO_VERSION, CopyProgress, Direction, Message, View, Vote
 from livestage.protocol.state import StateImage
 from livestage.protocol.timeouts import TIMEOUTS
-from livestage.storage.worker_disk import StageFiles
+from livestage.storage.worker_disk import StageFiles, get_checkpoint_path
 from livestage.transfer.pins import create_refusal
 from livestage.transfer.reader import RangeReader
 from livestage.worker.actions import TaskFinished
+from livestage.worker.backfill import BASE_CHECKPOINT_VERSION, Backfill, BackfillTask, ReadCheckpointRange
 from livestage.worker.catch_up import CatchUp, OwnState
 from livestage.worker.checkpointer import ReadCheckpoint, WriteCheckpoint
 from livestage.worker.commit_cache import CommitCache
@@ -45,6 +46,7 @@ class StageSession:
         self._builder = StageBuilder(context)
         self._keeper = StateKeeper(context, files)
         self._catch_up = CatchUp(context, self._reader)
+        self._backfill = Backfill(context, self._keeper.records, self._reader)
         self._rollback = RollbackLoader(context)
         self._inputs = StepInputs(context, self._keeper.records, self._reader, self._rollback)
         self._publications: dict[tuple[int, Direction], Publication] = {}
@@ -123,6 +125,14 @@ class StageSession:
                 keeper.pins.handle_task(event)
             case CopyTask() if self._catch_up.copy is not None:
                 self._catch_up.copy.handle_task(event)
+            case BackfillTask():
+                if (version := self._backfill.handle_task(event, self.view)) is not None:
+                    keeper.adopt_backfill(version)
+                    self.stepper.discard_state()  # The replay computes the outputs for lagging neighbors.
+            case ReadCheckpointRange(peer, request):
+                self._context.outbox.send(
+                    peer, create_refusal(request) if isinstance(result, Exception) else result
+                )
             case BuildTask():
                 if (
                     image := self._builder.handle_task(event, self.view)
@@ -146,7 +156,8 @@ class StageSession:
         self._inputs.handle_tick(view, stepper)
         self._rollback.handle_tick(view)
         keeper.pins.handle_tick()
-        keeper.prune_files(view)
+        if not self._backfill.is_active:
+            keeper.prune_files(view)
         if not view.is_holder:
             is_fetching_records = bool(self._inputs.record_fetcher.get_sources())
             self._catch_up.handle_tick(view, keeper.records.record_bytes, is_fetching_records)
@@ -155,6 +166,7 @@ class StageSession:
     def close(self) -> None:
         self._rollback.set_target(None)
         self._inputs.stop(self.view)
+        self._backfill.stop_backfill(self.view)
         if self._catch_up.copy is not None:
             self._catch_up.copy.cancel()
 
@@ -234,6 +246,9 @@ class StageSession:
             records.serve_range(peer, request, self.stepper.version + is_durable)
         elif kind is not messages.ObjectKind.STATE:
             self._context.outbox.send(peer, create_refusal(request))
+        elif request.version == BASE_CHECKPOINT_VERSION and self._keeper.checkpointer.versions:
+            path = get_checkpoint_path(self._context.stage, self._keeper.checkpointer.base_version)
+            self._context.outbox.start_task(ReadCheckpointRange(peer, request, path))
         elif self._rollback.is_target(request.digest):
             self._context.outbox.send(peer, self._rollback.read_range(request))
         elif self._keeper.pins.handle_message(peer, request, self.view) == self.stepper.version:
@@ -262,6 +277,8 @@ class StageSession:
             self._catch_up.finish_catch_up()
         else:
             self._obtain_state()
+        version = NO_VERSION if self._catch_up.copy else self.get_durable_version()
+        self._backfill.continue_backfill(view, version, keeper.checkpointer.base_version, self._commits)
         keeper.set_settled_state(stepper.version, stepper.image, stepper.last_replay_s)
         if self.get_durable_version() == NO_VERSION or self._catch_up.is_copy_active:
             self._inputs.stop(view)
@@ -356,11 +373,13 @@ class StageSession:
         return versions[-1] if versions[-1] >= step and not can_replay else None
 
     def _describe_state(self) -> OwnState:
-        stepper, records = self.stepper, self._keeper.records
+        stepper, records, floor = self.stepper, self._keeper.records, self.view.retention_floor
+        versions = self._keeper.checkpointer.versions
         return OwnState(
             stepper.version,
             stepper.image,
-            bool(self._keeper.checkpointer.versions),
+            bool(versions),
+            floor in records.sizes or max([stepper.version, *versions]) >= floor,
             records.last_step,
             records.record_bytes,
             stepper.last_replay_s,

@@ -6,8 +6,8 @@ Each round downloads the chunks in which a pinned version differs from what the 
 its own older state, or the previous round. It then compares its version with a newer pin, and starts another
 round only if that catches up sooner than step records. A copy expires if neither would ever catch up.
 
-A complete copy replaces an older checkpoint only once the retention floor has reached its version, as any
-checkpoint does. A promotion that relies on the older one can therefore not be overtaken.
+If a promotion may rely on an older checkpoint, a complete copy replaces that only once the retention floor
+has reached its version, as any checkpoint does. The promotion can therefore not be overtaken.
 """
 
 import enum
@@ -162,7 +162,7 @@ class StateCopy:
                 self._context.report.add_counts(checkpoint_bytes=header.descriptor.size)
                 self._context.report.clear_write_errors(FileKind.COPY)
 
-    def continue_copy(self, view: View, has_checkpoint: bool) -> None:
+    def continue_copy(self, view: View, is_promotable: bool) -> None:
         while self._received_chunks and self.partial is not None:
             index, data = self._received_chunks.popleft()
             self.partial.add_chunk(index, data)
@@ -170,7 +170,7 @@ class StateCopy:
             self._finish_round(view)
         if self.phase is CopyPhase.COMPARING and self._outbox.now >= self._deadline:
             self._finish_comparison(view.head)
-        is_replaceable = not has_checkpoint or self.version <= view.retention_floor
+        is_replaceable = not is_promotable or self.version <= view.retention_floor
         if self.phase is CopyPhase.COMPLETE and is_replaceable and self.partial is not None:
             self.phase = CopyPhase.PUBLISHING
             self._outbox.start_task(partial_copy.PublishCopy(self.partial.header))

@@ -55,6 +55,11 @@ class StateKeeper:
         self.checkpointer.replace_checkpoints(version)
         self._schedule.start_interval(is_staggered=True)
 
+    def adopt_backfill(self, version: int) -> None:
+        """Make the durable checkpoint `version` the base. Step records connect it to the settled state."""
+        self.checkpointer.versions.insert(0, version)
+        self.records.last_step = self._version
+
     def prune_files(self, view: View) -> None:
         if self._image is not None:
             floors = {*self.pins.get_pinned_versions(), view.learner_floor} - {NO_VERSION}

@@ -130,7 +130,8 @@ class StepInputs:
         self.source = self._choose_source(view, stepper, spec is not None and spec.is_sharded)
         _attach_commit(run, spec, view, commits)
         first_step = step + 1 if run is not None and run.has_all_inputs else step
-        needed_commits = self._list_commits(view, commits, first_step)
+        needed_steps = range(first_step, view.head + 1)[: self.record_fetcher.get_prefetch_count()]
+        needed_commits = commits.fetch_commits(view, needed_steps)
         record = None
         if spec is not None and spec.rollback is not None:
             self.source = InputSource.RECORDS
@@ -220,14 +221,6 @@ class StepInputs:
         ):
             self._fallback_step = step
         return InputSource.BOTH if step == self._fallback_step else usual_source
-
-    def _list_commits(self, view: View, commits: CommitCache, first_step: int) -> list[StageCommit]:
-        known = []
-        for step in range(first_step, view.head + 1)[: self.record_fetcher.get_prefetch_count()]:
-            if (commit := commits.fetch_commit(view, step)) is None:
-                break
-            known.append(commit)
-        return known
 
     def _get_batch(self, spec: StepSpec) -> Buffer | None:
         if not self._context.needs_batch(spec):
