@@ -64,6 +64,10 @@ class PinServer:
         versions = {lease.version for lease in self._leases.values()}
         return [version for version in self._descriptors if version in versions]
 
+    def get_leased_versions(self) -> dict[str, int]:
+        """Return the pinned version of each peer that has one."""
+        return {peer: lease.version for peer, lease in self._leases.items() if lease.version is not None}
+
     def get_pinned_images(self) -> dict[int, StateImage]:
         """Return the pinned versions that are in memory."""
         return {v: self._images[v] for v in self.get_pinned_versions() if v in self._images}

@@ -53,7 +53,7 @@ class _Request:
 
 
 class RangeReader:
-    """Serves its reads in the order in which they were added, with one window per source."""
+    """Serves its reads in the order in which they were added, and states last. Each source has a window."""
 
     def __init__(self, messenger: Messenger, stage: int = 0) -> None:
         self.is_urgent = False
@@ -73,6 +73,7 @@ class RangeReader:
 
     def add_read(self, read: Read) -> None:
         self._reads.append(read)
+        self._reads.sort(key=lambda item: item.kind is ObjectKind.STATE)
         self.send_requests()
 
     def remove_read(self, read: Read) -> None:

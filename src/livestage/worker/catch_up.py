@@ -81,6 +81,13 @@ class CatchUp:
             return copy is not None and copy.is_receiving and copy.chunk_bytes > 0
         return copy.phase in (CopyPhase.READING, CopyPhase.PUBLISHING)
 
+    @property
+    def should_prefetch_records(self) -> bool:
+        """Whether a copy is running, and the holders may not keep the step records until it ends."""
+        context = self._context
+        has_low_limit = context.spare_disk_bytes < get_retained_bytes(context.state_bytes)
+        return self.copy is not None and self.copy.accepts_offers and (has_low_limit or self._copy_count > 0)
+
     def handle_view(self, view: View, is_new_assignment: bool) -> None:
         """Copies leave the leading holders alone, as long as each learner still has a source."""
         holders = list_replicas(view.members)

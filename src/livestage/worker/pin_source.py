@@ -3,7 +3,8 @@
 A step needs the settled image and the next one. Pins and a checkpoint in progress may hold one more, or
 as many as fit `MIN_EXTRA_IMAGE_BYTES`. Further pinned images are *spilled* to disk and served from there. An
 update that would exceed the bound waits for that write, or for the checkpoint. To avoid that wait, a
-checkpoint shares a pin's image where it can, and otherwise starts after the pinned image is spilled.
+checkpoint shares a pin's image where it can, and otherwise starts after the pinned image is spilled. So does
+a further copy. Without disk space for a spill, an export waits for a running copy.
 
 A leading holder gives up a pin that is read from other holders, and a spill stops once it is not needed.
 """
@@ -42,6 +43,8 @@ class _WriteSpill(SpillTask):
     image: StateImage
     should_stop: bool = False
     """Unlike after a cancellation, the task's result tells when the image is free."""
+    is_awaited: bool = False
+    """A copy waits for the image's memory."""
 
     def run(self, file_system: FileSystem) -> None:
         path, data = get_spill_path(self.stage, self.version), self.image.data
@@ -131,6 +134,8 @@ class PinSource:
                 self._server.renew_lease(sender, message.version)
                 self._context.outbox.start_task(_ReadSpill(sender, message, descriptor))
                 return None
+        if isinstance(message, PinRequest) and self._defer_request(sender, message, is_only_holder):
+            return None
         extra_count = 0 if is_operator(sender) else 1 + is_only_holder
         self._server.handle_message(sender, message, MAX_PINNED_VERSIONS + extra_count)
         if not isinstance(message, ReadRequest):
@@ -190,6 +195,25 @@ class PinSource:
         self._awaited_version = self._spilling_version
         return False
 
+    def _defer_request(self, sender: str, request: PinRequest, is_only_holder: bool) -> bool:
+        """Return whether to ignore a request for which memory is lacking. Its sender repeats it."""
+        leases, images = self._server.get_leased_versions(), self._server.get_pinned_images()
+        readers = [peer for peer, version in leases.items() if version in images]
+        if len(images) < self._max_extra_count or max(leases.values()) >= request.min_version:
+            return False
+        if not self._has_disk_space():
+            return is_operator(sender) and not all(map(is_operator, readers))
+        if is_operator(sender) or sender in leases or is_only_holder or self._is_read_elsewhere(min(images)):
+            return False
+        if self._spill is None:
+            self._spill_oldest_image()
+        if self._spill is not None:
+            self._spill.is_awaited = True
+        return True
+
+    def _is_read_elsewhere(self, version: int) -> bool:
+        return self._is_backup_source and version not in self._read_versions
+
     def _list_held_versions(self) -> set[int | None]:
         return {*self._server.get_pinned_images(), self._spilling_version}
 
@@ -204,7 +228,9 @@ class PinSource:
         if is_over_limit and self._spilling_version is None:
             self._spill_oldest_image()
         elif self._spill is not None:
-            is_needed = is_over_limit or self._spill.version == self._awaited_version
+            is_needed = (
+                is_over_limit or self._spill.is_awaited or self._spill.version == self._awaited_version
+            )
             self._spill.should_stop |= not is_needed or self._spill.version not in self.get_pinned_versions()
 
     def _has_disk_space(self) -> bool:
@@ -214,7 +240,7 @@ class PinSource:
     def _spill_oldest_image(self) -> None:
         images = self._server.get_pinned_images()
         version = min(images)
-        if self._is_backup_source and len(images) > 1 and version not in self._read_versions:
+        if len(images) > 1 and self._is_read_elsewhere(version):
             self._drop_version(version, "the version is read from other holders")
         elif self._has_disk_space():
             self._spill = _WriteSpill(self._context.stage, version, images[version])

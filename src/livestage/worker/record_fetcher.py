@@ -6,6 +6,7 @@ reading (its own file) -> downloading -> ready, for each step. A wrong record st
 import enum
 import math
 from collections import deque
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 from livestage.protocol.digests import compute_secure_digest
@@ -87,7 +88,14 @@ class _Fetch:
 
 
 class RecordFetcher:
-    def __init__(self, context: StageContext, records: RecordStore, reader: RangeReader) -> None:
+    def __init__(
+        self,
+        context: StageContext,
+        records: RecordStore,
+        reader: RangeReader,
+        prefetched_records: Mapping[int, StepRecord] | None = None,
+    ) -> None:
+        self._prefetched_records = {} if prefetched_records is None else prefetched_records
         self._context = context
         self._records = records
         self._reader = reader
@@ -135,7 +143,9 @@ class RecordFetcher:
             self._stop_download(fetch)
         for step, fetch in self._fetches.items():
             if fetch.phase is _FetchPhase.READING:
-                if step not in self._records.sizes:
+                if (record := self._prefetched_records.get(step)) is not None:
+                    self._check_record(fetch, record)
+                elif step not in self._records.sizes:
                     fetch.phase = _FetchPhase.DOWNLOADING
                 elif (record := self._records.load_record(step)) is not None:
                     self._check_record(fetch, record)  # It can belong to an attempt that did not commit.

@@ -275,6 +275,8 @@ class StageSession:
             stepper.discard_state()
         if view.is_holder and stepper.version >= 0 and self._catch_up.copy is None:
             self._catch_up.finish_catch_up()
+            if self._inputs.prefetcher.records:
+                self._prefetch_records()
         else:
             self._obtain_state()
         version = NO_VERSION if self._catch_up.copy else self.get_durable_version()
@@ -330,6 +332,7 @@ class StageSession:
         """Work toward a state from which the stepper can reach the head: a checkpoint, the seed or a copy."""
         view, stepper, catch_up = self.view, self.stepper, self._catch_up
         checkpointer = self._keeper.checkpointer
+        self._prefetch_records()
         if (copied := catch_up.continue_copy(view, self._describe_state(), self._commits)) is not None:
             self._keeper.adopt_copy(copied[0])
             stepper.load_state(*copied)
@@ -356,6 +359,13 @@ class StageSession:
         ):
             checkpointer.cancel_write()
             self._builder.prepare_executor()
+
+    def _prefetch_records(self) -> None:
+        prefetcher, copy = self._inputs.prefetcher, self._catch_up.copy
+        version = self.stepper.version if copy is None else copy.version
+        prefetcher.fetch_records(self.view, self._commits, version, self._catch_up.should_prefetch_records)
+        if copy is not None:
+            copy.prefetched_step = prefetcher.get_last_step(version)
 
     def _choose_checkpoint(self) -> int | None:
         versions, stepper = self._keeper.checkpointer.versions, self.stepper

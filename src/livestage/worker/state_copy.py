@@ -84,6 +84,8 @@ class StateCopy:
         self.chunk_bytes = 0
         """Counted once written, so that the leader sees no progress while the disk stalls."""
         self.source_compute_s = 0.0
+        self.prefetched_step = NO_VERSION
+        """The learner has the step records from `version` up to this step."""
         self._context = context
         self._outbox = context.outbox
         self._reader = reader
@@ -263,7 +265,7 @@ class StateCopy:
         dirty_bytes = len(partial.find_dirty_chunks(offer.descriptor)) * offer.descriptor.chunk_size
         if is_chunk_round_faster(offer, self.version, dirty_bytes, bytes_per_s):
             return True
-        if offer.first_record_step <= self.version + 1:
+        if offer.first_record_step <= max(self.version, self.prefetched_step) + 1:
             self.phase = CopyPhase.COMPLETE
         else:
             self._are_records_missing = True  # Another source may still have them.

@@ -33,6 +33,7 @@ from livestage.worker.context import StageContext
 from livestage.worker.gradient_fetcher import GradientFetcher
 from livestage.worker.input_relay import InputRelay
 from livestage.worker.record_fetcher import MAX_ATTEMPT_COUNT, RecordFetcher
+from livestage.worker.record_prefetcher import RecordPrefetcher
 from livestage.worker.record_store import RecordStore
 from livestage.worker.rollback_loader import RollbackLoader
 from livestage.worker.shard_work import Work
@@ -55,7 +56,8 @@ class StepInputs:
         self, context: StageContext, records: RecordStore, reader: RangeReader, rollback: RollbackLoader
     ) -> None:
         self.source = InputSource.NONE
-        self.record_fetcher = RecordFetcher(context, records, reader)
+        self.prefetcher = RecordPrefetcher(context, records, reader)
+        self.record_fetcher = RecordFetcher(context, records, reader, self.prefetcher.records)
         self.streams = StreamInputs(context)
         self._context = context
         self._reader = reader

@@ -5,7 +5,7 @@ import math
 import statistics
 from collections import deque
 
-from livestage.protocol.timeouts import TIMEOUTS
+from livestage.protocol.timeouts import OVERDUE_STEP_FACTOR, TIMEOUTS
 
 _SAMPLE_COUNT = 9
 
@@ -45,7 +45,8 @@ class StepClock:
     def is_mid_step(self, now: float) -> bool:
         """Return whether a change of holders would now discard work. A stuck step has none to discard."""
         running_s = self.get_running_s(now)
-        return running_s is not None and TIMEOUTS.tick_s < running_s < TIMEOUTS.trend_s
+        limit_s = max(TIMEOUTS.trend_s, OVERDUE_STEP_FACTOR * (self.step_time_s or 0.0))
+        return running_s is not None and TIMEOUTS.tick_s < running_s < limit_s
 
     def get_recent_head(self, now: float) -> int:
         """Return the version that a holder must have in order not to be late."""
