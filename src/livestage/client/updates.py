@@ -37,10 +37,14 @@ def apply_manifest(
 
 
 def wait_for_checkpoints(client: ApiClient, timeout_s: float) -> bool:
-    """Return whether, within `timeout_s`, no holder's restart needs the code of an earlier revision."""
+    """Return whether, within `timeout_s`, no holder's restart needs the code of an earlier revision.
+
+    It does not wait for a stage that has halted the job and has no live member.
+    """
     deadline = time.monotonic() + timeout_s
-    while client.get_status().is_earlier_revision_needed:
-        if time.monotonic() > deadline:
+    while (status := client.get_status()).is_earlier_revision_needed:
+        live_stages = {worker.stage for worker in status.workers if worker.is_live}
+        if time.monotonic() > deadline or (status.halt and not live_stages.issuperset(status.halt.stages)):
             return False
         time.sleep(_POLL_INTERVAL_S)
     return True

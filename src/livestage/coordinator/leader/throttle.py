@@ -75,7 +75,7 @@ class Throttle:
         deadline_delay_s = max(self._find_deadline_delay(index, head) for index in range(len(stages)))
         if deadline_delay_s < MAX_PLANNED_DELAY_S and self._is_within_feed_gap(deadline_delay_s):
             deadline_delay_s = 0.0
-        delay_s = max(self._gradual_delay_s, round(deadline_delay_s, 2))
+        delay_s = max(self._gradual_delay_s, round(max(deadline_delay_s, self._find_handoff_delay()), 2))
         if delay_s != self.delay_s:
             self._context.environment.log_event("throttle_changed", delay_s=delay_s)
         self.delay_s = delay_s
@@ -99,6 +99,14 @@ class Throttle:
             needed_s = 0.0
         limit_s = max(old_delay_s + DELAY_INCREMENT_S, old_delay_s * SAFETY_FACTOR)
         self._gradual_delay_s, self._replaced_stages = round(min(needed_s, limit_s), 3), replaced
+
+    def _find_handoff_delay(self) -> float:
+        """A successor can lag by a whole step. With long steps, that is too much for a single stall."""
+        if not self._replaced_stages or self._context.job.data_parallel_size > 1:
+            return 0.0
+        if not any(_has_replaced_leaver(self._fleet.stages[index]) for index in self._replaced_stages):
+            return 0.0
+        return max(0.0, min(MAX_PLANNED_DELAY_S, (self._clock.step_time_s or 0.0) - MAX_PLANNED_DELAY_S))
 
     def _is_within_feed_gap(self, delay_s: float) -> bool:
         return not self.delay_s and (self._clock.step_time_s or 0.0) + delay_s <= self._clock.step_period_s

@@ -104,6 +104,12 @@ def _should_stay(leaver: Server, roster: Roster, is_step_running: bool) -> bool:
         ):
             return True
         return not roster.request_departure(leaver) and time_left_s > TIMEOUTS.retry_s
+    if (
+        is_step_running
+        and roster.step_time_s > TIMEOUTS.deadline_margin_s
+        and time_left_s > TIMEOUTS.demotion_s
+    ):
+        return True  # A successor's lag would add to the delay that this step already had.
     if time_left_s <= TIMEOUTS.deadline_margin_s:
         can_leave_at_commit = count_hosts(s for s in staying if not s.is_late) >= QUORUM_SIZE
         return is_step_running and can_leave_at_commit and time_left_s > TIMEOUTS.retry_s

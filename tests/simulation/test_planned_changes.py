@@ -1,0 +1,102 @@
+"""P4: a planned change stalls training for at most 5 s, and its copy ends."""
+
+from dataclasses import replace
+from functools import partial
+
+import pytest
+
+from livestage.protocol.messages import Role
+from livestage.protocol.nodes import WorkerConfig
+from livestage.worker import pin_source
+from tests.known_bugs.stalls import assert_no_stall, measure_normal_step
+from tests.simulation import cluster as cluster_module
+from tests.simulation import node as node_module
+from tests.simulation.node import Node
+from tests.simulation.settings import SLOW_COPIES, Settings
+from tests.simulation.simulation import Simulation, create_simulation
+
+ONE_STAGE = replace(SLOW_COPIES, shape=replace(SLOW_COPIES.shape, stage_count=1))
+STATE_BYTES = SLOW_COPIES.shape.state_bytes
+
+
+def limit_worker_disks(monkeypatch: pytest.MonkeyPatch, state_count: float) -> None:
+    max_disk_mb = state_count * STATE_BYTES / 1e6
+    monkeypatch.setattr(cluster_module, "WorkerConfig", partial(WorkerConfig, max_disk_mb=max_disk_mb))
+
+
+def are_released(simulation: Simulation, nodes: list[Node]) -> bool:
+    return all(simulation.history.members[node.name].role is Role.RELEASED for node in nodes)
+
+
+def assert_drain_ends(simulation: Simulation, deadline_s: float, timeout_s: float) -> None:
+    leaver = simulation.cluster.get_holders(0)[0]
+    simulation.operator.drain_workers([leaver.name], deadline_s)
+    is_released = simulation.scheduler.run_until(lambda: are_released(simulation, [leaver]), timeout_s)
+    copy_events = {name: count for name, count in simulation.scheduler.coverage.items() if "copy_" in name}
+    assert is_released, f"no release within {timeout_s} s: {copy_events}"
+
+
+def test_staggered_drains_with_slow_disks(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(pin_source, "MIN_EXTRA_IMAGE_BYTES", 0)
+    settings = replace(ONE_STAGE, server_count=8, checkpoint_interval_steps=1000)
+    with create_simulation(settings=settings) as simulation:
+        simulation.warm_up()
+        # A write of the state takes 10 s. Without a slowdown, the simulator limits each wait to 1 s.
+        monkeypatch.setattr(node_module, "DISK_BYTES_PER_S", STATE_BYTES / 5)
+        for node in simulation.cluster.workers:
+            node.disk_slowdown = 2
+        normal_step_s = measure_normal_step(simulation)
+        leavers = simulation.cluster.get_holders(0)[:3]
+        for node in leavers:
+            simulation.operator.drain_workers([node.name], 600)
+            simulation.scheduler.run_for(2.2)
+        simulation.wait_until(lambda: are_released(simulation, leavers), 120, "scenario", "the releases")
+        assert_no_stall(simulation, normal_step_s)
+
+
+def test_drain_during_a_long_step() -> None:
+    settings = Settings(server_count=5, holders_per_stage=2, max_pending_batches=4)
+    with create_simulation(settings=settings) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        for node in cluster.workers:
+            if node not in cluster.get_holders(1):
+                node.compute_slowdown = 14 / settings.shape.step_compute_s
+        measure_normal_step(simulation)  # The leader needs some samples of the new step time.
+        normal_step_s = measure_normal_step(simulation)
+        simulation.scheduler.run_for(9)
+        leavers = cluster.get_holders(0)[:1]
+        simulation.operator.drain_workers([leavers[0].name], 60)
+        simulation.wait_until(lambda: are_released(simulation, leavers), 80, "scenario", "the release")
+        assert_no_stall(simulation, normal_step_s)
+
+
+def test_drain_with_a_disk_limit_and_exports(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(pin_source, "MIN_EXTRA_IMAGE_BYTES", 0)
+    limit_worker_disks(monkeypatch, state_count=2.7)
+    with create_simulation(settings=replace(ONE_STAGE, server_count=3, holders_per_stage=2)) as simulation:
+        simulation.warm_up()
+
+        def export_periodically() -> None:
+            # The export of the weights is shorter than that of the whole state.
+            simulation.scheduler.call_later(4, simulation.start_export().node.kill)
+            simulation.scheduler.call_later(10, export_periodically)
+
+        export_periodically()
+        simulation.scheduler.run_for(3)
+        assert_drain_ends(simulation, deadline_s=600, timeout_s=80)
+
+
+def test_drain_with_a_low_disk_limit(monkeypatch: pytest.MonkeyPatch) -> None:
+    limit_worker_disks(monkeypatch, state_count=2.23)
+    settings = replace(
+        SLOW_COPIES,
+        shape=replace(SLOW_COPIES.shape, activation_bytes=10_000),
+        server_count=5,
+        holders_per_stage=2,
+        step_period_s=0.8,
+        retained_record_bytes=STATE_BYTES,
+    )
+    with create_simulation(settings=settings) as simulation:
+        simulation.warm_up()
+        assert_drain_ends(simulation, deadline_s=120, timeout_s=120)
