@@ -40,9 +40,6 @@ def test_saturated_links_cause_no_further_switches_and_hide_no_crash(
         simulation.require_progress("crash")
 
 
-@pytest.mark.xfail(
-    strict=True, reason="the adjacent stages' streams leave the copies too little of the links"
-)
 def test_stage_with_two_saturated_holders_regains_its_holders() -> None:
     settings = Settings(
         shape=ModelShape(3, 73, False, 6400, 1 / 3, 0),

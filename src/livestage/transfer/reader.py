@@ -27,7 +27,7 @@ class Read:
     digest: bytes = b""
     first_refusal_s: float | None = None
     refused_duration_s: float = 0.0
-    """From the first to the last answer that a source lacks the object."""
+    """From the first to the last answer that a source lacks the object, since data last arrived."""
 
     def record_refusal(self, now_s: float) -> None:
         if self.first_refusal_s is None:
@@ -106,6 +106,7 @@ class RangeReader:
             self._fail_request(response.request_id)
         else:
             del self._requests[response.request_id]
+            request.read.first_refusal_s, request.read.refused_duration_s = None, 0.0
             window = self._windows[sender]
             window.in_flight_bytes -= request.length
             window.record_response(request.sent_s, now_s, len(payload), self.is_urgent)

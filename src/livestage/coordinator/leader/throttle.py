@@ -56,6 +56,7 @@ class Throttle:
         self._gradual_delay_s = 0.0
         self._delay_end_time = -math.inf
         self._adjustment_time = -math.inf
+        self._starved_stages: set[int] = set()
         self._replaced_stages: set[int] = set()
         """Those whose leavers, at the last adjustment, waited only for a gap between two steps."""
 
@@ -93,6 +94,9 @@ class Throttle:
         old_delay_s = self._gradual_delay_s
         replaced = {index for index, stage in enumerate(self._fleet.stages) if _has_replaced_leaver(stage)}
         needed_s = max(map(self._find_gradual_delay, self._fleet.stages))
+        self._starved_stages = set(filter(self._is_starved, range(len(self._fleet.stages))))
+        if self._starved_stages:
+            needed_s = max(needed_s, min(MAX_DELAY_S, self._clock.step_time_s or 0.0))
         if replaced and self._context.job.data_parallel_size == 1:  # With shards, a leaver needs no gap.
             needed_s = max(needed_s, old_delay_s, SOFT_MAX_DELAY_S * bool(replaced & self._replaced_stages))
         if self._is_within_feed_gap(needed_s):
@@ -150,6 +154,21 @@ class Throttle:
             or (missing_count == 0 and worker.member.last_version == NO_VERSION)
             else 0.0
             for worker, estimate in zip(filter(self._is_catching_up, stage.learners), estimates, strict=True)
+        )
+
+    def _is_starved(self, index: int) -> bool:
+        """Return whether the streams of two holders leave their learners too little of the links.
+
+        That lasts until those learners are holders, since the delay itself improves their estimates.
+        """
+        stage, step_time_s = self._fleet.stages[index], self._clock.step_time_s or math.inf
+        holder_count, estimates = len(stage.holders), self._list_estimates(stage)
+        if not estimates or holder_count >= self._context.job.target_holder_count:
+            return False
+        return index in self._starved_stages or (
+            holder_count == QUORUM_SIZE
+            and not self._clock.was_recently_idle(self._context.get_time())
+            and all(item.compute_time_to_head(step_time_s) > TIMEOUTS.absence_s for item in estimates)
         )
 
     def _list_times_left(self, stage: StageWorkers) -> list[float]:
