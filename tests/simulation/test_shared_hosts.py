@@ -1,5 +1,7 @@
 """Two copies are two servers, also if a server runs several workers."""
 
+from dataclasses import replace
+
 import pytest
 
 from livestage.coordinator.leader import fleet, membership
@@ -8,12 +10,14 @@ from livestage.coordinator.stop_safety import assess_stop
 from livestage.protocol.health import ConditionKind
 from livestage.protocol.messages import Role
 from livestage.protocol.status import JobState
+from tests.known_bugs.stalls import assert_commits_resume
 from tests.simulation.executor import ModelShape
 from tests.simulation.node import Node
 from tests.simulation.operations import Operations
 from tests.simulation.scenarios import wait_for_setup
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import Simulation, create_simulation
+from tests.simulation.test_worker_outages import LONG_COPIES
 
 
 def get_host(simulation: Simulation, node: Node) -> str:
@@ -99,6 +103,29 @@ def test_stage_gets_a_holder_of_another_stage_if_the_only_spare_shares_its_host(
         for node in list_workers(simulation, "w2"):
             simulation.cluster.replace_disk(node)
         simulation.require_progress("the_loss_of_a_host")
+
+
+@pytest.mark.parametrize("is_crash", [False, True])
+def test_holder_is_replaced_with_one_copy_if_the_only_spare_shares_the_other_host(is_crash: bool) -> None:
+    settings = replace(LONG_COPIES, server_count=7, host_worker_count=2)
+    with create_simulation(settings=settings) as simulation:
+        cluster = simulation.cluster
+        with pytest.MonkeyPatch.context() as patch:
+            place_workers(patch, {"w0": 0, "w2": 0, "w4": 1, "w6": 1})
+            simulation.warm_up()
+            for name in ("w3", "w5"):
+                cluster.kill_node(cluster.get_node(name))
+            simulation.scheduler.run_for(5)
+        simulation.scheduler.run_for(60)
+        leaver = cluster.get_node("w2")
+        if is_crash:
+            cluster.kill_node(leaver)
+            assert_commits_resume(simulation)
+        else:
+            drain_nodes(simulation, [leaver])
+            simulation.scheduler.run_for(2)
+            assert not cluster.get_status().drains_at_risk
+            assert simulation.scheduler.run_until(lambda: are_released(simulation, [leaver]), 30)
 
 
 @pytest.mark.parametrize(("server_count", "stage_count"), [(4, 2), (6, 3), (8, 2)])

@@ -167,6 +167,31 @@ def find_donor_stage(roster: Roster) -> int | None:
             for index, donor in enumerate(roster.stages):
                 if sum(s.host != host for s in donor.get_staying_holders()) >= QUORUM_SIZE:
                     return index
+    return _find_standby_donor(roster)
+
+
+def _find_standby_donor(roster: Roster) -> int | None:
+    """Return a donor for a stage on two hosts, if every server beyond the target shares one of them.
+
+    After a crash on the other host, P4's 30 s would not fit the two copies of an exchange.
+    """
+    members = [stage.list_staying_members() for stage in roster.stages]
+    if (
+        roster.head == 0
+        or roster.extra_holders
+        or any(len(item) < roster.holders_per_stage for item in members)
+    ):
+        return None
+    spare_hosts = {server.host for server in _list_spares(roster) if server.is_staying}
+    if len(spare_hosts) > 1:
+        return None
+    exposed_hosts = {s.host for item in members if count_hosts(item) == QUORUM_SIZE for s in item}
+    for index in sorted(range(len(members)), key=lambda index: -len(members[index])):
+        hosts = {server.host for server in members[index]}
+        has_surplus = len(members[index]) > roster.holders_per_stage
+        for host in sorted(spare_hosts or (hosts if has_surplus else ())):
+            if host in exposed_hosts and len(hosts - {host}) >= QUORUM_SIZE:
+                return index
     return None
 
 
