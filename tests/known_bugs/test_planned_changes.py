@@ -26,22 +26,3 @@ def test_streams_that_saturate_the_links() -> None:
         simulation.service_times_s.clear()
         simulation.scheduler.run_for(90)
         assert_no_stall(simulation, normal_step_s=4.0)
-
-
-@pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="depending on timing, two stages keep exchanging a server"
-)
-def test_placement_settles_with_unequal_links_and_no_spare() -> None:
-    settings = Settings(
-        shape=ModelShape(2, 3, False, 2048, 0.05, 0),
-        server_count=5,
-        link_bytes_per_s=(3e4, 1e6, 1e6),
-        max_pending_batches=4,
-    )
-    with create_simulation(settings=settings) as simulation:
-        promotions = []
-        simulation.history.promotion_listeners.append(lambda *promotion: promotions.append(promotion))
-        simulation.start()
-        simulation.scheduler.run_for(200)
-        # A server may move once and move back.
-        assert len(promotions) <= settings.server_count + 2, f"promotions = {promotions}"

@@ -5,9 +5,8 @@ from dataclasses import replace
 import pytest
 
 from tests.known_bugs.stalls import assert_commits_resume
-from tests.simulation.settings import Settings
 from tests.simulation.simulation import create_simulation
-from tests.simulation.test_worker_outages import LONG_COPIES, cut_links
+from tests.simulation.test_worker_outages import LONG_COPIES
 
 
 @pytest.mark.xfail(
@@ -42,13 +41,3 @@ def test_one_holder_returns_after_a_stage_crash() -> None:
         simulation.scheduler.run_for(4)  # The start-up of a real worker with a small model.
         cluster.start_node(holders[0])
         assert_commits_resume(simulation, fault_time)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="holders relay no inputs of a sharded step")
-def test_cut_stage_boundary_with_shards() -> None:
-    settings = Settings(server_count=9, holders_per_stage=4, data_parallel_size=2)
-    with create_simulation(settings=settings) as simulation:
-        cluster = simulation.cluster
-        simulation.warm_up()
-        cut_links(simulation, cluster.get_holders(0), cluster.get_holders(1))
-        assert_commits_resume(simulation)

@@ -11,6 +11,7 @@ from livestage.worker import pin_source
 from tests.known_bugs.stalls import assert_no_stall, measure_normal_step
 from tests.simulation import cluster as cluster_module
 from tests.simulation import node as node_module
+from tests.simulation.executor import ModelShape
 from tests.simulation.node import Node
 from tests.simulation.settings import SLOW_COPIES, Settings
 from tests.simulation.simulation import Simulation, create_simulation
@@ -100,3 +101,19 @@ def test_drain_with_a_low_disk_limit(monkeypatch: pytest.MonkeyPatch) -> None:
     with create_simulation(settings=settings) as simulation:
         simulation.warm_up()
         assert_drain_ends(simulation, deadline_s=120, timeout_s=120)
+
+
+def test_placement_settles_with_unequal_links_and_no_spare() -> None:
+    settings = Settings(
+        shape=ModelShape(2, 3, False, 2048, 0.05, 0),
+        server_count=5,
+        link_bytes_per_s=(3e4, 1e6, 1e6),
+        max_pending_batches=4,
+    )
+    with create_simulation(settings=settings) as simulation:
+        promotions = []
+        simulation.history.promotion_listeners.append(lambda *promotion: promotions.append(promotion))
+        simulation.start()
+        simulation.scheduler.run_for(200)
+        # A server may move once and move back.
+        assert len(promotions) <= settings.server_count + 2, f"promotions = {promotions}"

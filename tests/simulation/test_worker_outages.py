@@ -233,3 +233,14 @@ def test_relayed_inputs_do_not_confirm_a_wrong_reduction(stage: int) -> None:
         simulation.scheduler.run_for(5)
         cluster.network.remove_all_faults()
         assert_commits_resume(simulation)
+
+
+def test_cut_stage_boundary_with_shards() -> None:
+    settings = Settings(server_count=9, holders_per_stage=4, data_parallel_size=2)
+    with create_simulation(settings=settings) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        cut_links(simulation, cluster.get_holders(0), cluster.get_holders(1))
+        end_time = simulation.scheduler.now + 60
+        while simulation.scheduler.now < end_time:
+            assert_commits_resume(simulation)

@@ -50,6 +50,8 @@ class ExtraHolders:
         self._slow_times: dict[int, float] = {}
         """Since when each commit has waited for the stage's second vote."""
         self._slow_counts: Counter[int] = Counter()
+        self._slow_request_times: dict[int, float] = {}
+        """When each stage last got a further holder because of a slow one."""
         self._single_vote_s = [0.0] * context.job.stage_count
         """For how long each stage has lacked its second vote while all had their first, in any generation."""
         self._copy_times: dict[int, float] = {}
@@ -87,10 +89,11 @@ class ExtraHolders:
             stage
             for stage, slow_time in self._slow_times.items()
             if now - slow_time > compute_backoff(TIMEOUTS.trend_s, 2 * self._slow_counts[stage])
+            and not self._are_donors_slow(stage)
         ]
         if due and not self.counts:
             stage = max(due, key=lambda index: waits_s[index] + self._get_busy_spread(index))
-            self._slow_times[stage] = now
+            self._slow_times[stage] = self._slow_request_times[stage] = now
             self._slow_counts[stage] += 1
             self._add_holder(stage, 1, f"has a holder that delays each step by {waits_s[stage]:.2f} s")
 
@@ -196,6 +199,18 @@ class ExtraHolders:
             stage.learners or any(worker.member.drain for worker in stage.holders)
             for stage in self._fleet.stages
         )
+
+    def _are_donors_slow(self, slow_stage: int) -> bool:
+        """Return whether a further holder could only come from a stage that needs it for the same reason."""
+        if any(w.is_live and w.member.role is Role.SPARE for w in self._fleet.workers.values()):
+            return False
+        min_time = self._context.get_time() - TIMEOUTS.max_backoff_s
+        request_times = [
+            self._slow_request_times.get(index, -math.inf)
+            for index, stage in enumerate(self._fleet.stages)
+            if index != slow_stage and len(stage.get_live_holders()) > QUORUM_SIZE
+        ]
+        return min(request_times, default=-math.inf) > min_time
 
     def _has_serial_shards(self, stage: int) -> bool:
         holder_count = len(self._fleet.stages[stage].get_live_holders())

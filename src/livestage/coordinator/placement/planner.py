@@ -277,7 +277,13 @@ def _choose_spare(plan: _StagePlan, returning: list[Server], spares: dict[str, S
 
 def _take_from_largest_stage(plan: _StagePlan, plans: list[_StagePlan], roster: Roster) -> Server | None:
     # One at a time, or two stuck stages would take each other's learners in turn.
-    needs_any_server = plan.is_stuck and len(plan.holders) == plan.count < plan.essential_count
+    # With shards, a holder that is cut off from an adjacent stage gets no inputs from its own.
+    is_cut_off = roster.is_sharded and sum(s.has_reached_neighbors for s in plan.holders) == 1
+    needs_any_server = (
+        plan.is_stuck
+        and len(plan.holders) == plan.count
+        and (plan.count < plan.essential_count or is_cut_off)
+    )
     is_short = plan.is_short
     is_exchanging = plan.is_donor and plan.count == QUORUM_SIZE
     count = len(plan.hosts) if is_short else plan.count
@@ -303,6 +309,7 @@ def _take_from_largest_stage(plan: _StagePlan, plans: list[_StagePlan], roster: 
                 servers,
                 key=lambda s: (
                     s.member.role is Role.HOLDER,
+                    s.has_reached_neighbors,
                     not s.is_departing,
                     plan.count_on_host(s) - source.count_on_host(s),
                     plan.zones[s.member.zone],
