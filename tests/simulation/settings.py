@@ -9,7 +9,7 @@ import pytest
 
 from livestage.protocol.state import MIN_CHUNK_SIZE
 from livestage.storage import log_format
-from livestage.worker import catch_up, checkpoint_schedule, record_store
+from livestage.worker import catch_up, checkpoint_schedule, record_prefetcher, record_store
 from tests.simulation.executor import ModelShape
 
 LARGE_FLEET_STAGE_COUNTS = {240: 24, 1000: 96}
@@ -75,7 +75,7 @@ def scale_down_limits(settings: Settings) -> Iterator[None]:
         patch.setattr(log_format, "STEPS_PER_SEGMENT", settings.steps_per_segment)
         patch.setattr(log_format, "TRIM_MARGIN_STEPS", settings.trim_margin_steps)
         retained_bytes = settings.retained_record_bytes
-        for module in (record_store, catch_up):
+        for module in (record_store, record_prefetcher, catch_up):
             patch.setattr(module, "get_retained_bytes", lambda state_bytes: retained_bytes)
         # Records for a learner keep their ratio to the state.
         factor = record_store.LEARNER_RETENTION_FACTOR * max(1, settings.shape.state_bytes / retained_bytes)
