@@ -143,6 +143,7 @@ def test_interrupted_backfill_is_repeated(should_restart: bool) -> None:
         check_floor_periodically(simulation)
         leavers = drain_beside_lagging_survivor(simulation)
         wait_for_setup(simulation, lambda: coverage["backfill_started"], "a backfill")
+        assert not cluster.get_status().drains_at_risk
         for node in map(cluster.get_node, simulation.history.get_learners()) if should_restart else ():
             cluster.kill_node(node)
             cluster.start_node(node)

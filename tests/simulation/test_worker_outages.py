@@ -244,3 +244,14 @@ def test_cut_stage_boundary_with_shards() -> None:
         end_time = simulation.scheduler.now + 60
         while simulation.scheduler.now < end_time:
             assert_commits_resume(simulation)
+
+
+def test_holder_that_needs_relayed_inputs_is_replaced() -> None:
+    with create_simulation(settings=Settings(server_count=5, holders_per_stage=2)) as simulation:
+        cluster, history = simulation.cluster, simulation.history
+        simulation.warm_up()
+        holder = cluster.get_holders(1)[0]
+        cut_links(simulation, [holder], cluster.get_holders(0))
+        simulation.scheduler.run_for(8)
+        assert holder.name not in history.commits[history.head].voters[1]
+        assert simulation.scheduler.run_until(lambda: holder not in cluster.get_holders(1), 15)

@@ -162,6 +162,7 @@ class StepInputs:
             run is not None
             and run.step == view.head + 1
             and run.shards is None
+            and self._context.outbox.now - run.outputs.start_time >= TIMEOUTS.lag_s
             and not (run.has_all_inputs or self.streams.has_reached_neighbors)
         ):
             return self._relay.fetch_record(view, run.spec)

@@ -124,12 +124,10 @@ class DrainForecast:
         expected_s = self._estimate_replacement(stage, self._times_to_head_s, copy_s)
         if expected_s == math.inf:
             return copy_s, f"no server can take over stage {index}, which would have fewer than two holders"
-        if (holder := self._find_lagging_lost_holder()) is not None:
-            return copy_s, (
-                f"stage {index} gets no new holder until {holder.name} of the lost stage {holder.stage} "
-                "has caught up, or that stage is recovered"
-            )
-        throttled_s = self._estimate_replacement(stage, self._throttled_times_s, copy_s)
+        # The learner then needs a second copy, and a replay.
+        backfill_s = TIMEOUTS.backfill_s + copy_s + TIMEOUTS.trend_s if self._is_floor_blocked() else 0.0
+        expected_s += backfill_s
+        throttled_s = self._estimate_replacement(stage, self._throttled_times_s, copy_s) + backfill_s
         needed_s = throttled_s + compute_handoff_time(state_bytes)
         if needed_s <= time_left_s:
             return min(expected_s, time_left_s), None
@@ -144,13 +142,13 @@ class DrainForecast:
             f"{max(0.0, time_left_s):.1f} s; {consequence}"
         )
 
-    def _find_lagging_lost_holder(self) -> Member | None:
-        """Return a holder that keeps the retention floor below the head, and so blocks promotions."""
+    def _is_floor_blocked(self) -> bool:
+        """Return whether a holder of a lost stage keeps the retention floor below the head."""
         roster = self._roster
         holders = (
             holder for stage in roster.stages if roster.is_stage_lost(stage) for holder in stage.holders
         )
-        return next((holder.member for holder in holders if holder.version < roster.head), None)
+        return any(holder.version < roster.head for holder in holders)
 
     def _estimate_replacement(
         self,

@@ -54,6 +54,8 @@ class ExtraHolders:
         """When each stage last got a further holder because of a slow one."""
         self._single_vote_s = [0.0] * context.job.stage_count
         """For how long each stage has lacked its second vote while all had their first, in any generation."""
+        self._relay_times: dict[int, float] = {}
+        """Since when only one of the stage's holders has reached the adjacent stages."""
         self._copy_times: dict[int, float] = {}
         """When each stage last had a learner that was catching up."""
         self._no_copy_time = context.get_time()
@@ -131,6 +133,7 @@ class ExtraHolders:
             if (stuck_stage := self._find_stuck_stage(counted)) is not None:
                 self._add_holder(stuck_stage, MAX_EXTRA_HOLDERS, cause)
         self._check_stages_without_redundancy(counted, cause)
+        self._check_relaying_stages()
         if self._state.head < self._added_step or any(map(self._has_new_learner, self.counts)):
             self._needed_time = now
         elif now - self._needed_time > TIMEOUTS.trend_s:
@@ -154,6 +157,20 @@ class ExtraHolders:
             elif is_overdue and self.is_copy_awaited() and self._rerun_key[0] != self._state.head:
                 self._rerun_key = (self._state.head, self._state.generation)
                 self._context.environment.log_event("step_rerun_during_copy", step=self._state.head + 1)
+
+    def _check_relaying_stages(self) -> None:
+        """Relayed inputs keep a step from being stuck, but all votes then depend on one holder."""
+        now, job = self._context.get_time(), self._context.job
+        for index, stage in enumerate(self._fleet.stages if job.data_parallel_size == 1 else ()):
+            holders = stage.get_live_holders()
+            connected = [w for w in holders if w.report is None or w.report.has_reached_neighbors]
+            if not count_hosts(holders) > count_hosts(connected) == 1:
+                self._relay_times.pop(index, None)
+            elif now - self._relay_times.setdefault(index, now) > self._health.get_stuck_timeout():
+                self._needed_time = now
+                limit = min(MAX_EXTRA_HOLDERS, max(1, len(holders) + 1 - job.target_holder_count))
+                if self.counts.get(index, 0) < limit:
+                    self._add_holder(index, limit, "has only one holder that reaches the adjacent stages")
 
     def _record_copies(self, counted: StepVotes) -> None:
         now, is_awaited = self._context.get_time(), False
