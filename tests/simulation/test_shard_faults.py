@@ -262,8 +262,8 @@ MUTATIONS = {
         [
             Substitution(
                 shard_votes._Computations.list_agreed_results,
-                "len(names) >= computation_count and (len(names) > 1 or not self._list_conflicts(result))",
-                "True",
+                ">= computation_count",
+                ">= 0 or True",
             ),
         ],
         lambda: [
