@@ -152,6 +152,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A copy of a `cluster up` directory changed the original](bugs/copied-cluster-shares-store.md)
 - [A corrected reading would refuse released read logs](bugs/feed-reading-changes-across-releases.md)
 - [A counter in local time peaked at the clock change](bugs/feed-counter-has-no-peak-at-the-clock-change.md)
+- [A cut between two stages needed two spares](bugs/cut-stage-boundary.md)
 - [A cut-off follower served a revoked operator](bugs/cut-off-follower-served-revoked-operator.md)
 - [A damaged initial snapshot passed every check](bugs/damaged-initial-snapshot-verifies.md)
 - [A damaged manifest in a node's directory was trusted and copied](bugs/damaged-node-manifest-spreads.md)
@@ -161,7 +162,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A deposed leader answered reads after the store was rolled back](bugs/stale-reads-after-store-rollback.md)
 - [A drain after an update at step 0 stopped the job](bugs/drain-after-update-at-step-zero.md)
 - [A drain released the learner for which commits waited](bugs/drain-releases-copying-learner.md)
-- [A drain waits for a lagging holder of a lost stage](bugs/drain-waits-for-lagging-lost-holder.md)
+- [A drain stalled a job with long steps](bugs/drain-stalls-long-step.md)
+- [A drain waited for a lagging holder of a lost stage](bugs/drain-waits-for-lagging-lost-holder.md)
 - [A duration was read as the clock time](bugs/feed-duration-is-no-clock-time.md)
 - [A failed poll became a traffic peak](bugs/feed-failed-poll-is-a-gap.md)
 - [A fast 32-bit counter was read as a slower one](bugs/feed-32-bit-counter-is-refused-if-the-file-shows-further-wraps.md)
@@ -172,6 +174,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A file that lost its first rows and was compressed was fed twice](bugs/feed-trimmed-file-renamed.md)
 - [A file that moved to a subdirectory was fed twice](bugs/feed-file-moved-to-subdirectory.md)
 - [A file that was uploaded again was fed twice](bugs/feed-restored-file.md)
+- [A first row without numbers was taken for units](bugs/feed-first-row-taken-for-units.md)
 - [A fleet on one host waited for hosts that it had left](bugs/one-host-fleet-waits-for-absent-hosts.md)
 - [A fleet with too few hosts put both copies on its small host](bugs/small-host-holds-both-copies.md)
 - [A flipped bit changed a stored validation result, event or curve point](bugs/validation-result-bit-flip.md)
@@ -179,6 +182,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A former coordinator kept its keys as a worker](bugs/former-coordinator-kept-keys.md)
 - [A fully masked batch with a finite loss was skipped](bugs/masked-batch-skips-finite-update.md)
 - [A gap in a time table shifted forecast times](bugs/feed-time-table-with-a-gap-gives-its-times.md)
+- [A global cache passed `check`, and halted the job](bugs/global-cache-halts-checked-job.md)
 - [A holder that was 15% slower was not exchanged](bugs/slow-shard-holder-not-exchanged.md)
 - [A job of an earlier release kept eval mode or its predecessor's rate](bugs/old-job-keeps-modes-and-hyperparameters.md)
 - [A job was healthy while two coordinators' disks hung](bugs/healthy-while-coordinator-disks-hang.md)
@@ -188,12 +192,15 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A killed `tensorboard` command repeated points](bugs/killed-tensorboard-repeats-points.md)
 - [A lagging survivor on a read-only disk was never copied](bugs/restarted-lagging-survivor-with-read-only-disk.md)
 - [A layer that only masked rows used lost its momentum and decay](bugs/masked-microbatch-skips-parameter-update.md)
+- [A learner waited 1 s for each step that the survivor lacked](bugs/learner-waits-for-each-missing-record.md)
 - [A link to the current file was fed as a second file](bugs/feed-symbolic-link.md)
 - [A load reordered a scheduler's dict](bugs/scheduler-dict-reordered.md)
 - [A log copy omitted steps that the next trim deleted](bugs/log-copy-omits-steps.md)
+- [A lone 32-bit counter was refused if load delayed its polls](bugs/feed-load-delayed-polls-refused.md)
 - [A long outage of polls stopped the feed](bugs/feed-long-poll-outage-is-fed.md)
 - [A loss module's assigned buffer was in no state](bugs/loss-module-buffer-reset-by-migration.md)
 - [A lost `trim.json` was never repaired](bugs/missing-trim-marker.md)
+- [A microbatch of one row halted the job](bugs/microbatch-of-one-row-halts.md)
 - [A migration reset a counter in `__slots__`](bugs/slots-attribute-reset-by-migration.md)
 - [A migration reset a scheduler's closure](bugs/scheduler-closure-reset-by-migration.md)
 - [A nearly full disk could not be trimmed](bugs/trim-refused-on-nearly-full-disk.md)
@@ -208,6 +215,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A repeated carry-over trained on renumbered batches twice](bugs/repeated-carry-over-trains-twice.md)
 - [A repeated resubmit reported an omitted batch as accepted](bugs/repeated-resubmit-hides-omitted-batch.md)
 - [A repeated validation result was stored twice](bugs/repeated-validation-stored-twice.md)
+- [A restart during an update imported the model three times](bugs/restart-imports-model-three-times.md)
 - [A restart ended a quarantine](bugs/restart-ends-quarantine.md)
 - [A restore changed which references shared an object](bugs/restore-changes-object-identity.md)
 - [A restore of every coordinator dropped the last acknowledgements](bugs/unwitnessed-acknowledgements.md)
@@ -215,6 +223,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A returning worker exited without the earlier `python`](bugs/worker-exits-without-earlier-python.md)
 - [A returning worker refused the job without the earlier code](bugs/returning-worker-builds-earlier-revision.md)
 - [A reused inode hid a new file where birth times are unknown](bugs/feed-reused-inode.md)
+- [A revoked operator chose the history of a restored coordinator](bugs/revoked-operator-chose-history.md)
 - [A revoked operator completed open requests](bugs/revoked-operator-open-requests.md)
 - [A rollback exceeded `max_disk_mb`](bugs/rollback-exceeds-disk-limit.md)
 - [A rollback stopped training for the whole transfer of the state](bugs/rollback-stall-has-no-bound.md)
@@ -227,16 +236,21 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A scheduler that an update added started at position 0](bugs/added-scheduler-restarts-at-zero.md)
 - [A scheduler that pruned weights crashed the executor](bugs/scheduler-write-crashes-executor.md)
 - [A scheduler's history halted an upgraded job](bugs/scheduler-history-halts-upgraded-job.md)
+- [A second copy made updates wait for a disk write](bugs/further-copy-stalls-updates.md)
 - [A second history was overwritten after 32 terms](bugs/second-history-after-32-terms.md)
 - [A second history's queued batch vanishes if an earlier release dropped its term](bugs/second-history-in-dropped-term.md)
 - [A short file was fed again after a rename](bugs/feed-short-file-renamed.md)
 - [A short file with a future time was never read](bugs/feed-future-modification-time.md)
+- [A shortened poll interval was read as repeats](bugs/feed-shortened-poll-interval.md)
 - [A single coordinator lost a damaged batch, header or segment end](bugs/single-coordinator-log-damage.md)
 - [A slow producer's old batch could not be compared](bugs/feed-old-batch-of-a-slow-producer-is-compared.md)
 - [A slowly written file was fed again after compression](bugs/feed-slow-writer-compressed.md)
+- [A spare on the survivor's host needed two copies in series](bugs/spare-on-survivor-host.md)
+- [A spare replayed for a minute while commits waited](bugs/stale-spare-replays.md)
 - [A spike just after an update hid later spikes](bugs/early-spike-hides-later-spikes.md)
 - [A split that trains differently was accepted](bugs/split-differs-from-unsplit-model.md)
 - [A stage that started frozen never trained](bugs/frozen-stage-never-trains.md)
+- [A stage with two saturated holders did not regain its further holders](bugs/saturated-holders-starve-learners.md)
 - [A stage without holders was degraded](bugs/stage-without-holders-degraded.md)
 - [A stall across a coordinator restart was too short](bugs/stall-across-restart-too-short.md)
 - [A state with an added parameter group could not be loaded](bugs/added-parameter-group-unloadable.md)
@@ -246,6 +260,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A successor trained on a skipped spike](bugs/resubmit-trains-on-skipped-spike.md)
 - [A successor trained on queued batches that a rollback had skipped](bugs/resubmit-trains-on-batches-that-rollback-skipped.md)
 - [A successor with another optimizer class lost the queue](bugs/optimizer-change-successor-loses-batches.md)
+- [A successor with another split drew a random attribute again](bugs/successor-redraws-constant.md)
 - [A successor's feed without its read log repeated rows](bugs/successor-feed-without-read-log-repeats-rows.md)
 - [A temporary file on a read-only disk withheld the last copy](bugs/read-only-survivor-with-temporary-file.md)
 - [A tensor as learning rate broke replay](bugs/tensor-learning-rate-breaks-replay.md)
@@ -254,17 +269,22 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A trim made a concurrent log copy fail](bugs/trim-fails-log-copy.md)
 - [A truncated log copy verified as intact](bugs/truncated-log-copy-verifies.md)
 - [A validation chose an unreachable holder again](bugs/validation-retries-unreachable-holder.md)
+- [A validation differed from PyTorch on the export, or failed](bugs/validation-differs-from-export.md)
 - [A validation evaluated a new revision's step with the old code](bugs/validation-uses-old-revision.md)
 - [A validation trusted a holder's memory](bugs/validation-uses-corrupt-memory.md)
+- [A value was lost between stages in a branch that the example batch missed](bugs/stale-copy-in-later-branch.md)
 - [A waiting rollback was blamed on links](bugs/rollback-blamed-on-links.md)
+- [A worker without a leader served a revoked worker](bugs/cut-off-worker-served-revoked-worker.md)
 - [A wrapper such as Lookahead could not be built with `compute_version`](bugs/optimizer-wrapper-without-base-constructor.md)
 - [A write through a view that crossed a boundary had no gradient](bugs/write-through-view-loses-gradient.md)
 - [AdamW with prior state never started](bugs/adam-with-initial-state-never-starts.md)
+- [Adding a second coordinator stopped etcd](bugs/second-coordinator-stopped-etcd.md)
 - [Ambiguous dates on a pipe blocked silently](bugs/feed-ambiguous-dates-on-a-pipe-are-reported.md)
 - [An InfluxDB string field split a series](bugs/feed-influx-string-field-divides-no-series.md)
 - [An abandoned coordinator served its records as committed](bugs/abandoned-log-served.md)
 - [An activation above 1 GiB blocked the job](bugs/oversized-activation-blocks-job.md)
 - [An added coordinator got another initial snapshot](bugs/added-coordinator-wrong-initial-snapshot.md)
+- [An applied update waited five minutes for a lost stage](bugs/update-waits-for-lost-stage.md)
 - [An edit in the middle of a grown file went unnoticed](bugs/feed-edit-in-large-file.md)
 - [An edited first row fed a rotated file again](bugs/feed-edited-rotated-file.md)
 - [An emptied coordinator copied the other history's log](bugs/refill-from-other-history.md)
@@ -279,6 +299,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An old fleet starts a second history by itself](bugs/second-history-from-old-fleet.md)
 - [An optimizer that selects parameters by name was refused](bugs/optimizer-name-filter-is-refused.md)
 - [An optimizer's integer key halted an upgraded job](bugs/integer-key-halts-upgraded-job.md)
+- [An outage raised the timeout for the next fault](bugs/outage-inflates-stuck-timeout.md)
+- [An override of `train()` was not called](bugs/train-override-not-called.md)
 - [An overwritten file with a numbered stem was fed twice](bugs/feed-numbered-name-overwritten.md)
 - [An unreadable sector of the log was never repaired](bugs/unreadable-log-sector.md)
 - [An unreadable trim.json kept a coordinator from opening its log](bugs/unreadable-trim-marker.md)
@@ -301,39 +323,54 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [BST in a title or a zone column was read as UTC](bugs/feed-ambiguous-zone-is-not-utc.md)
 - [Batches that were never accepted filled the queue](bugs/unaccepted-batches-fill-queue.md)
 - [Both copies of a stage were on one server](bugs/two-workers-on-one-server.md)
+- [Business hours with a daily label were refused](bugs/feed-business-hours-refused.md)
+- [Commits waited for a slow spare beside a fast one](bugs/slow-spare-blocks-commits.md)
 - [Coordinators with empty disks led with a current store](bugs/empty-coordinators-lead.md)
+- [Copied rotated parts were read newest first](bugs/feed-copied-parts-out-of-order.md)
 - [Damage to a data key of one etcd member went undetected](bugs/etcd-data-key-damage.md)
+- [Dates before March 1973 stopped the second restart](bugs/feed-dates-of-1970-stopped-restart.md)
 - [Devices with equal interface names were one series](bugs/feed-devices-with-equal-interface-names-are-separate-series.md)
+- [Each export restarted a copy](bugs/export-restarts-copy.md)
 - [Each stage had another build's weights and constants](bugs/stages-draw-different-builds.md)
 - [Events omitted revocations](bugs/events-omitted-revocations.md)
 - [Every update advanced a resumed schedule](bugs/update-advances-resumed-schedule.md)
 - [Every update reset a rate that the optimizer decays](bugs/update-resets-rate-that-optimizer-decays.md)
 - [Exports kept `is_log_scale` after an update](bugs/forecaster-keeps-old-log-scale.md)
 - [Files without timestamps stopped the feed](bugs/feed-similar-parts-refused.md)
+- [Holders deleted the step records that a copy needed](bugs/disk-limit-deletes-records-of-copy.md)
+- [Holders renewed a cut-off coordinator's lease](bugs/holders-renewed-revocation-lease.md)
 - [Holders with slow disks could never roll back](bugs/slow-disk-prevents-rollback.md)
 - [Log retention deleted batches that `rollback --retrain` had yet to submit](bugs/retention-deletes-retrained-batches.md)
 - [MB/s and Mb/s of two files were one unit](bugs/feed-bytes-and-bits-of-two-files-are-not-mixed.md)
+- [Midnight rows took the time of another column](bugs/feed-midnight-took-other-clock.md)
 - [Monthly forecasts had wrong times](bugs/feed-monthly-series-continues-with-the-next-month.md)
+- [Mostly missed polls doubled the interval](bugs/feed-mostly-missed-polls.md)
 - [Obsolete batches queued on the link to a slow follower](bugs/slow-link-push-backlog.md)
 - [One NaN from a worker broke status, export and log copy](bugs/non-finite-worker-counter.md)
 - [One flipped bit in a base snapshot deleted two logs](bugs/flipped-base-step-deletes-logs.md)
 - [One flipped bit in a single coordinator's log lost a stage](bugs/damaged-record-blocks-restart.md)
 - [One long text from a worker stopped every coordinator permanently](bugs/long-worker-message-stops-coordinators.md)
 - [One partitioned holder stopped training during a rollback](bugs/partitioned-holder-blocks-rollback.md)
+- [One stage reserved every spare that had held it](bugs/spares-reserved-for-one-stage.md)
 - [Ordinary exports were refused: midnight dates with hours, compact clock times, months, `(#)` beside `(%)`, row counts and `/0`](bugs/feed-time-notation-is-read.md)
 - [Over 1,024 compressed files were fed twice](bugs/feed-many-compressed-files.md)
+- [Overlapping exports were refused as a fixed data set](bugs/feed-overlapping-exports-refused.md)
+- [Overlapping exports with different rounding were refused](bugs/feed-rounded-exports-refused.md)
 - [Reissued and removed keys stayed valid](bugs/obsolete-keys-stayed-valid.md)
 - [Repeated or late polls gave a wrong interval](bugs/feed-irregular-polls-keep-the-interval.md)
 - [Replay kept the global variables of an earlier revision](bugs/replay-keeps-globals-of-earlier-revision.md)
 - [Replay shared global variables between stages](bugs/replay-shares-globals-between-stages.md)
 - [Resubmit refused a successor in which every weight was resized](bugs/resubmit-refuses-fully-resized-weights.md)
 - [Rows whose text starts with `# ` were dropped](bugs/feed-text-row-taken-for-comment.md)
+- [Rows with the category `Average` were skipped](bugs/feed-category-taken-for-summary.md)
 - [Saturated holders starve their stage's copies (open)](bugs/saturated-holders-starve-copies.md)
 - [Shards discarded an attribute that the update assigned](bugs/shards-discard-updated-attribute.md)
 - [Shards dropped a counter's increments](bugs/shards-drop-buffer-updates.md)
 - [Short gaps in all heartbeats caused failovers on saturated links](bugs/short-heartbeat-gaps-cause-failovers.md)
 - [Snapshots were deleted for one that could not be taken](bugs/snapshots-deleted-without-replacement.md)
+- [Spares with full disks delayed a healthy one](bugs/full-spares-delay-recovery.md)
 - [The API port had no handshake limits](bugs/api-port-handshake-limits.md)
+- [The acceptance test omitted large models, and only warned if its reference failed](bugs/acceptance-test-omitted.md)
 - [The acceptance test refused a forecaster's snapshot with another scale](bugs/acceptance-refuses-other-log-scale.md)
 - [The automatic revision restarted a schedule with its own `step`](bugs/upgrade-restarts-wrapped-schedule.md)
 - [The automatic revision restarted a schedule](bugs/upgrade-restarts-warm-restart-schedule.md)
@@ -351,6 +388,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [The feed could not continue after an update that adds a column](bugs/feed-added-column.md)
 - [The feed was refused after an update of the batches](bugs/feed-refused-after-update.md)
 - [The first step after an update depended on the trial's image](bugs/update-depends-on-trial-image.md)
+- [The frame's column order followed each file](bugs/feed-column-order-followed-file.md)
 - [The header was lost with olddir](bugs/feed-olddir-header.md)
 - [The id and wrap checks stopped correct files](bugs/feed-false-stops-of-id-and-wrap-checks.md)
 - [The last row of a UTF-16 file was never fed](bugs/feed-utf16-last-row.md)
@@ -359,6 +397,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [The native Adam ignored a replaced `step`](bugs/adam-ignores-replaced-step.md)
 - [The old host of a moved node received its messages](bugs/old-host-receives-messages.md)
 - [The printed --id-column was refused](bugs/feed-printed-id-option-continues-the-feed.md)
+- [The region `West` was read as a time zone](bugs/feed-region-west-read-as-zone.md)
 - [The rotated parts of an idle port were not fed](bugs/feed-idle-parts-lost.md)
 - [The scheduler ran before the native Adam's update](bugs/scheduler-runs-before-adam-update.md)
 - [The smoothed loss rose before the loss](bugs/smoothed-loss-rises-early.md)
@@ -368,11 +407,13 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Two parameters' gradients shared memory](bugs/parameter-gradients-share-memory.md)
 - [Two rotations with `extension` hung the feed](bugs/feed-extension-hang.md)
 - [Two simulator profiles ran without updates](bugs/simulator-profiles-without-updates.md)
+- [Two slow stages kept taking a server from each other](bugs/slow-stages-exchange-a-server.md)
 - [Uninitialized bytes crossed a stage boundary](bugs/uninitialized-tensor-crosses-boundary.md)
 - [Weights without a gradient drifted under `gradient_bits`](bugs/zero-gradient-weights-drift.md)
 - [With shards, one defective server committed a wrong step](bugs/one-server-confirms-its-own-shard.md)
 - [`--follow` fed an archived copy at once](bugs/feed-archived-copy.md)
 - [`--new-file '*'` fed the rest of a cut row](bugs/feed-wildcard-cut-row.md)
+- [`--reissue` left a key valid whose certificate was gone](bugs/reissue-kept-unrecorded-key.md)
 - [`--replace-etcd` could not replace a learner](bugs/replace-etcd-ignores-learner.md)
 - [`--steps` skipped or repeated rows after a change of the batch size](bugs/feed-steps-batch-size.md)
 - [`--steps` was refused in a successor with other batches](bugs/feed-steps-in-successor.md)
@@ -400,6 +441,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`init --update` ignored an edit in place](bugs/edited-fleet-file-ignored.md)
 - [`init` accepted unusable worker settings](bugs/unusable-worker-settings.md)
 - [`init` promised to revoke a key that it did not know](bugs/reissue-of-unrecorded-key.md)
+- [`log copy` failed on a leader that had lost all other nodes](bugs/log-copy-needed-confirmed-status.md)
 - [`log resubmit` failed after a rollback of an idle job](bugs/resubmit-fails-after-idle-rollback.md)
 - [`log resubmit` lost a producer of a trimmed log of version 0.1](bugs/resubmit-loses-producer-of-trimmed-old-log.md)
 - [`log resubmit` stopped at numbers that the old job had inherited](bugs/resubmit-stops-at-inherited-gap.md)
@@ -411,6 +453,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`recover` gave up a snapshot after one connection reset](bugs/recover-discards-interrupted-snapshot.md)
 - [`recover` served a rebuilt stage's state to a worker of any stage](bugs/recover-serves-any-stage.md)
 - [`renew` was stuck after the expiry](bugs/renew-stuck-after-expiry.md)
+- [`revoke` returned while a cut-off coordinator still served the name](bugs/revoke-returned-before-leases-ended.md)
 - [`rollback --retrain` failed on an old batch schema after the commit](bugs/retrain-fails-after-rollback.md)
 - [`rollback --retrain` never returned in a paused job](bugs/retrain-hangs-in-paused-job.md)
 - [`rollback --retrain` reported batches that a later rollback had skipped](bugs/skipped-retraining-reported-as-submitted.md)
@@ -420,5 +463,6 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`safe-to-stop` missed a cut between two etcd members](bugs/safe-to-stop-missed-cut-etcd-link.md)
 - [`submit_batch` dropped a masked array's mask](bugs/batch-mask-dropped.md)
 - [`validate --every` kept its batches after an update](bugs/periodic-validation-keeps-old-batches.md)
+- [`validate` refused the files that the feed accepts after an update](bugs/feed-validate-refused-added-column.md)
 - [copytruncate of two rows exited the feed](bugs/feed-copytruncate-two-rows.md)
 - [copytruncate stopped the feed permanently](bugs/feed-copytruncate-lost-rows.md)
