@@ -494,13 +494,23 @@ def test_related_file_without_the_first_rows_is_refused(trial, operation, start,
     assert trial.list_indices() == list(range(510))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Only the first and the last lines are recorded"
-)
-def test_rotated_copy_without_the_first_and_the_last_rows_is_not_fed(trial):
-    path = trial.write_rows("a.csv", 0, 50)
-    trial.run_feed()
-    replace_file(path, HEADER + format_rows(10, 40), "a.csv.1")
+@pytest.mark.parametrize(("start", "stop"), [(10, 40), (9, 150), (200, 340), (350, 490)])
+def test_rotated_copy_without_the_first_and_the_last_rows_is_refused(trial, start, stop):
+    row_count = 50 if stop == 40 else 500
+    for count in (row_count // 5, row_count // 2, row_count):
+        path = trial.write_rows("a.csv", 0, count)
+        trial.run_feed(rows_per_batch=5)
+    replace_file(path, HEADER + format_rows(start, stop), "a.csv.1")
+    with pytest.raises(SourceChangedError, match="has some of the"):
+        trial.run_feed(rows_per_batch=5)
+    assert trial.list_indices() == list(range(row_count))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only some lines of each file are recorded")
+def test_rotated_copy_with_a_few_middle_rows_is_not_fed(trial):
+    path = trial.write_rows("a.csv", 0, 500)
+    trial.run_feed(rows_per_batch=10)
+    replace_file(path, HEADER + format_rows(70, 100), "a.csv.1")
     with contextlib.suppress(SourceChangedError):
-        trial.run_feed()
-    assert trial.list_indices() == list(range(50))
+        trial.run_feed(rows_per_batch=10)
+    assert trial.list_indices() == list(range(500))

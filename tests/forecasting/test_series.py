@@ -109,3 +109,10 @@ def test_mostly_missed_polls_keep_the_interval(seed, observed_share, jitter_s):
     series = build_series("a", times, np.ones(len(slots)), SECONDS)
     assert series.slots.tolist() == (slots - slots[0]).tolist()
     assert series.interval_s == pytest.approx(300, abs=1)
+
+
+def test_faster_polls_show_the_wraps_within_a_slot():
+    times = np.r_[0:120_000:300, 120_000:132_001:60]
+    totals = 5e6 * times + 14e6 * np.maximum(times - 120_000, 0)
+    series = build_series("a", START_TIME + times, totals % 2**32, SECONDS, is_counter=True)
+    assert series.values[-39:] == pytest.approx([300 * 19e6] * 39, rel=1e-6)

@@ -1,6 +1,7 @@
 """Recognizes the bytes that were read from a file, whatever the options that parse them."""
 
 import itertools
+import struct
 import zlib
 from collections.abc import Iterable, Iterator, Sequence
 
@@ -10,6 +11,8 @@ SAMPLE_LINE_COUNT = 8
 HEAD_LINE_COUNT = 256
 """A file's first lines that are searched for a sample. They include its titles and its header."""
 MAX_HEAD_BYTES = 1 << 22
+MAX_WINDOW_COUNT = 8
+_WINDOW_FORMAT = struct.Struct(f"<{SAMPLE_LINE_COUNT}I")
 
 
 class FileContent(Struct, frozen=True, array_like=True):
@@ -22,6 +25,10 @@ class FileContent(Struct, frozen=True, array_like=True):
     """The CRC-32 of each of the first data lines. It finds an incomplete or edited copy."""
     tail: tuple[int, ...] = ()
     """The CRC-32 of each of the last lines. It finds a copy that lacks the first lines."""
+    line_count: int = 0
+    """Of the terminated lines that are not empty."""
+    windows: tuple[int | None, ...] = ()
+    """`compute_window_key` of evenly spaced, distinct lines. They find a copy that lacks both ends."""
 
     def is_start_of(self, chunks: Iterable[bytes]) -> bool:
         size = checksum = 0
@@ -79,7 +86,13 @@ class ContentRecorder:
         elif len(sample) < SAMPLE_LINE_COUNT:
             sample += compute_line_checksums(data, SAMPLE_LINE_COUNT - len(sample))
         checksum = zlib.crc32(data, content.checksum)
-        self.content = FileContent(content.size + len(data), checksum, sample, self._extend_tail(data))
+        tail = list(content.tail[:-1] if self._partial_line else content.tail)
+        lines, self._partial_line = _split_lines(self._partial_line + data)
+        line_count, windows = content.line_count + len(lines), _extend_windows(content, tail, lines)
+        tail += map(zlib.crc32, filter(None, [*lines[-SAMPLE_LINE_COUNT:], self._partial_line]))
+        self.content = FileContent(
+            content.size + len(data), checksum, sample, tuple(tail[-SAMPLE_LINE_COUNT:]), line_count, windows
+        )
 
     def start_sample(self, line_number: int) -> None:
         """Only the first call has an effect. `line_number` is that of the first data row."""
@@ -88,11 +101,27 @@ class ContentRecorder:
             sample, self._head = compute_line_checksums(data, SAMPLE_LINE_COUNT), None
             self.content = structs.replace(self.content, sample=sample)
 
-    def _extend_tail(self, data: bytes) -> tuple[int, ...]:
-        tail = self.content.tail[:-1] if self._partial_line else self.content.tail
-        lines, self._partial_line = _split_lines(self._partial_line + data)
-        last_lines = filter(None, [*lines[-SAMPLE_LINE_COUNT:], self._partial_line])
-        return (*tail, *map(zlib.crc32, last_lines))[-SAMPLE_LINE_COUNT:]
+
+def _extend_windows(content: FileContent, tail: list[int], lines: list[bytes]) -> tuple[int | None, ...]:
+    """Return the windows that end at each multiple of the stride. `tail` precedes the new `lines`."""
+    old_count, count = content.line_count, content.line_count + len(lines)
+    old_stride, stride = _get_window_stride(old_count), _get_window_stride(count)
+    windows = list(content.windows[stride // old_stride - 1 :: stride // old_stride])
+    for stop in range((len(windows) + 1) * stride - old_count, len(lines) + 1, stride):
+        checksums = [*tail, *map(zlib.crc32, lines[max(0, stop - SAMPLE_LINE_COUNT) : stop])]
+        window = checksums[-SAMPLE_LINE_COUNT:]
+        windows.append(compute_window_key(window) if len(set(window)) == SAMPLE_LINE_COUNT else None)
+    return tuple(windows)
+
+
+def _get_window_stride(line_count: int) -> int:
+    """The stride doubles as the file grows, so that every other window is kept."""
+    return SAMPLE_LINE_COUNT << (line_count // (SAMPLE_LINE_COUNT * MAX_WINDOW_COUNT)).bit_length()
+
+
+def compute_window_key(lines: Sequence[int]) -> int:
+    """It has 64 bits, since each window of a file is compared with those of all positions."""
+    return lines[0] << 32 | zlib.crc32(_WINDOW_FORMAT.pack(*lines))
 
 
 def iterate_line_windows(chunks: Iterable[bytes]) -> Iterator[tuple[int, ...]]:

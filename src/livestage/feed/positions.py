@@ -5,7 +5,7 @@ import posixpath
 from collections.abc import Hashable, Iterable, Mapping
 
 from livestage.feed.csv_reader.rows import RowPrefix
-from livestage.feed.file_content import iterate_line_windows
+from livestage.feed.file_content import compute_window_key, iterate_line_windows
 from livestage.feed.file_names import get_unrotated_stem
 from livestage.feed.file_reader import Position
 
@@ -59,14 +59,14 @@ class PositionTable:
         return set().union(*(self._ids_by_key.get(key, ()) for key in (*line_checksums, first_row)))
 
     def find_overlapping_ids(self, start: Position, chunks: Iterable[bytes]) -> set[int]:
-        """Return the files whose last lines are in `chunks`, the bytes of the new file `start`.
+        """Return the files with a tail or a window in `chunks`, the bytes of the new file `start`.
 
         `chunks` is read only if some file had the stem or the inode of `start`.
         """
         if start.content is None or self._ids_by_key.keys().isdisjoint(_list_file_system_keys(start)):
             return set()
-        tails = filter(self._ids_by_key.__contains__, iterate_line_windows(chunks))
-        return {file_id for tail in tails for file_id in self._ids_by_key[tail]} | {
+        keys = (key for lines in iterate_line_windows(chunks) for key in (lines, compute_window_key(lines)))
+        return {i for key in filter(self._ids_by_key.__contains__, keys) for i in self._ids_by_key[key]} | {
             file_id
             for file_id in self._ids_by_key.get(start.content.sample[:2], ())
             if (content := self.positions[file_id].content) and content.ends_with_start_of(start.content)
@@ -97,7 +97,7 @@ def _list_keys(position: Position) -> set[Hashable]:
     keys = {position.first_row, *sample[:1], *sample[-1:], *_list_file_system_keys(position)}
     if position.content and position.content.has_distinct_tail():
         keys |= {position.content.tail, *itertools.pairwise(position.content.tail)}
-    return keys
+    return keys | set(filter(None, position.content.windows if position.content else ()))
 
 
 def _list_file_system_keys(position: Position) -> set[Hashable]:

@@ -99,6 +99,18 @@ def compute_increases(times: FloatArray, values: FloatArray) -> FloatArray:
     return increases
 
 
+def add_wraps_within_slots(
+    times: FloatArray, values: FloatArray, starts: NDArray[np.intp], increases: FloatArray
+) -> FloatArray:
+    """Return the `increases` between the polls `starts`, with the wraps that only the other polls show."""
+    if values.max() >= COUNTER_MODULI[0] or len(starts) < 2:
+        return increases
+    indices = np.flatnonzero(np.diff(times[: starts[-1] + 1], prepend=-np.inf))
+    parts = compute_increases(times[indices], values[indices])
+    sums = np.add.reduceat(parts, np.searchsorted(indices, starts[:-1]))
+    return np.where(sums >= COUNTER_MODULI[0], sums, increases)
+
+
 def mark_repeated_slots(
     times: FloatArray, values: FloatArray, starts: NDArray[np.intp], interval: float
 ) -> NDArray[np.bool_]:
@@ -107,6 +119,7 @@ def mark_repeated_slots(
     is_instant = np.maximum.reduceat(times, starts) - times[starts] < MAX_REPEAT_DELAY * interval
     is_repeated = is_instant & (4 * (highest - lowest) > np.abs(np.diff(lowest, append=np.inf)))
     is_interleaved = (lowest[:-1] < lowest[1:]) & (lowest[1:] < highest[:-1]) & (highest[:-1] < highest[1:])
+    is_interleaved &= np.diff(starts) <= 2  # With more polls, it is a faster poller of a counter that wraps.
     return np.asarray(
         (is_repeated & (lowest > 0)) | np.append(is_interleaved, False) | np.append(False, is_interleaved)
     )

@@ -97,6 +97,7 @@ def build_series(
     if is_counter:
         increases, durations = counters.compute_increases(slot_times, values[starts]), np.diff(slot_times)
         if len(starts) < len(values):
+            increases = counters.add_wraps_within_slots(times, values, starts, increases)
             is_repeated = counters.mark_repeated_slots(times, values, starts, interval)
             increases[is_repeated[1:] | is_repeated[:-1]] = np.nan
         if scale:
