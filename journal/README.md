@@ -152,6 +152,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A copy of a `cluster up` directory changed the original](bugs/copied-cluster-shares-store.md)
 - [A corrected reading would refuse released read logs](bugs/feed-reading-changes-across-releases.md)
 - [A counter in local time peaked at the clock change](bugs/feed-counter-has-no-peak-at-the-clock-change.md)
+- [A counter lost the wraps that its faster polls showed](bugs/feed-wraps-within-a-slot.md)
 - [A cut between two stages needed two spares](bugs/cut-stage-boundary.md)
 - [A cut-off follower served a revoked operator](bugs/cut-off-follower-served-revoked-operator.md)
 - [A damaged initial snapshot passed every check](bugs/damaged-initial-snapshot-verifies.md)
