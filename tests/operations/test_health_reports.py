@@ -75,6 +75,22 @@ def test_safe_stop_beside_cut_off_holder():
         assert_approved_stop_keeps_commits(simulation, stopped)
 
 
+@pytest.mark.parametrize("cut_count", [0, 1, 2])
+def test_holder_through_which_the_adjacent_stage_is_reached_is_unsafe_to_stop(cut_count):
+    with create_simulation(settings=Settings(server_count=6, holders_per_stage=3)) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        stop_feed(simulation)
+        simulation.scheduler.run_for(2)
+        leaver, *others = cluster.get_holders(0)
+        groups = [
+            frozenset(node.name for node in nodes) for nodes in (others, cluster.get_holders(1)[:cut_count])
+        ]
+        for senders, receivers in (groups, groups[::-1]):
+            cluster.network.add_fault(LinkFault(senders, receivers, loss_probability=1.0))
+        assert is_stop_approved(simulation, leaver) == (cut_count < 2)
+
+
 def test_safe_stop_beside_hung_holder():
     settings = Settings(shape=replace(Settings().shape, stage_count=1), server_count=3)
     with create_simulation(settings=settings) as simulation:

@@ -5,7 +5,7 @@ release runs no probe, so it counts on its heartbeats alone.
 """
 
 import bisect
-from collections.abc import Callable
+from collections.abc import Callable, Set
 
 from livestage.protocol.messages import Heartbeat, ReadinessProbe
 from livestage.protocol.replication import CoordinatorHeartbeat
@@ -57,6 +57,13 @@ class Readiness:
         if not self._has_passed(report.passed_probe, request_time):
             return "has not synced its disk and reached the adjacent stages since the request"
         return None
+
+    def has_reached_holders(self, report: Heartbeat, request_time: float, names: Set[str]) -> bool:
+        """Return whether one of `names`, which hold an adjacent stage, has answered since `request_time`."""
+        passed = report.passed_probe
+        return passed is None or (
+            self._has_passed(passed, request_time) and not names.isdisjoint(passed.reached_holders)
+        )
 
     def find_coordinator_problem(
         self, heartbeat: CoordinatorHeartbeat | None, request_time: float, head: int, tail: int

@@ -80,6 +80,8 @@ def _check_workers(facts: ClusterFacts, stopped: set[str], problems: Mapping[str
                 f"commits need. Run `livestage drain {' '.join(names)}` first."
                 + _describe_problems(problems, set(stage.holders) - stopped)
             )
+        elif needed_names := problems.keys() & set(names):
+            yield f"{_describe_problems(problems, needed_names).lstrip()} Restore the network first."
         elif names and lost_neighbors:
             yield (
                 f"The lost {format_stages(lost_neighbors)} may need the outputs of {format_names(names)}. "

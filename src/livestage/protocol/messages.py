@@ -42,6 +42,8 @@ class ReadinessProbe(Struct, frozen=True, array_like=True):
     incarnation: int = 0
     request_time: float = 0.0
     """On the clock of the leader's `incarnation`."""
+    reached_holders: tuple[str, ...] = ()
+    """In a worker's answer: the holders of adjacent stages that have answered it since the request."""
 
 
 # Worker to coordinator.

@@ -18,6 +18,8 @@ class NeighborLink(Protocol):
 
     def has_answer_since(self, start_time: float) -> bool: ...
 
+    def list_answering_holders(self, start_time: float) -> list[str]: ...
+
 
 @dataclass(frozen=True)
 class StageContext:

@@ -3,6 +3,8 @@
 import math
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from livestage.protocol.environment import FileSystem, Lane
 from livestage.protocol.messages import ReadinessProbe
 from livestage.protocol.timeouts import TIMEOUTS
@@ -22,6 +24,7 @@ class SyncProbeFile(DiskTask):
 class ReadinessProber:
     def __init__(self, outbox: Outbox) -> None:
         self.passed_probe = self._started_probe = ReadinessProbe()
+        self._has_passed = True
         self._outbox = outbox
         self._start_time = self._retry_time = -math.inf
         self._is_syncing = self._has_synced = False
@@ -42,14 +45,16 @@ class ReadinessProber:
     def continue_probe(self, requested: ReadinessProbe, links: Sequence[NeighborLink]) -> None:
         """A probe is repeated until it passes. Only then does a newer one start, so none is starved."""
         now = self._outbox.now
-        if self._started_probe == self.passed_probe:
-            if requested in (self.passed_probe, ReadinessProbe()):
+        if self._has_passed:
+            if requested in (self._started_probe, ReadinessProbe()):
+                if now < self._start_time + TIMEOUTS.demotion_s:  # Further holders can answer later.
+                    self._record_pass(links)
                 return
-            self._started_probe, self._has_synced = requested, False
+            self._started_probe, self._has_synced, self._has_passed = requested, False, False
             self._start_time = self._retry_time = now
         has_answers = all(link.has_answer_since(self._start_time) for link in links)
         if self._has_synced and has_answers:
-            self.passed_probe = self._started_probe
+            self._record_pass(links)
         elif now >= self._retry_time:
             self._retry_time = now + TIMEOUTS.retry_s
             if not has_answers:
@@ -58,3 +63,7 @@ class ReadinessProber:
             if not (self._has_synced or self._is_syncing):
                 self._is_syncing = True
                 self._outbox.start_task(SyncProbeFile())
+
+    def _record_pass(self, links: Sequence[NeighborLink]) -> None:
+        names = sorted(name for link in links for name in link.list_answering_holders(self._start_time))
+        self.passed_probe, self._has_passed = replace(self._started_probe, reached_holders=tuple(names)), True

@@ -97,8 +97,11 @@ class Subscription:
 
     def has_answer_since(self, start_time: float) -> bool:
         """Like `has_reached_stage`, but only an answer after `start_time` counts."""
+        return not self._replicas or bool(self.list_answering_holders(start_time))
+
+    def list_answering_holders(self, start_time: float) -> list[str]:
         times = self._probes.answer_times
-        return not self._replicas or any(times.get(name, -math.inf) > start_time for name in self._replicas)
+        return [name for name in self._replicas if times.get(name, -math.inf) > start_time]
 
     def accepts_message(self, sender: str, message: Announce | StreamPayload) -> bool:
         """A new source restarts at the first missing payload, so ignoring other senders loses nothing."""
