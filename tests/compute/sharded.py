@@ -134,6 +134,17 @@ class Stateful(Composed):
         return super().create_optimizer(module)
 
 
+class WeightedAbsoluteLoss(Composed):
+    """PyTorch drops the `weight` of `l1_loss` inside any `TorchFunctionMode`."""
+
+    def build_unsplit(self):
+        return nn.Sequential(Dense(), Dense(), StatefulLayer("none", 0.0))
+
+    def compute_loss(self, output, batch):
+        weight = batch["target"].abs()
+        return nn.functional.l1_loss(output, batch["target"], reduction="sum", weight=weight) / len(output)
+
+
 def create_job(
     model=Composed, shard_count=3, gradient_bits=32, boundary_bits=32, precision="float32", **options
 ):

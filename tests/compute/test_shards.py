@@ -21,7 +21,15 @@ from tests.compute import components, composed, models, process_state
 from tests.compute.composed import assert_equals_unsplit, create_batch, start_pipeline
 from tests.compute.hazards import TRIGGER_VALUE, create_triggering_batch
 from tests.compute.pipeline import LocalPipeline
-from tests.compute.sharded import ProcessModel, ProcessModule, Regressor, Stateful, Triggered, create_job
+from tests.compute.sharded import (
+    ProcessModel,
+    ProcessModule,
+    Regressor,
+    Stateful,
+    Triggered,
+    WeightedAbsoluteLoss,
+    create_job,
+)
 
 BATCHES = [create_batch(seed, row_count) for seed, row_count in enumerate([10, 2, 1, 7])]
 REGRESSOR_BATCHES = [models.create_batch(seed, row_count) for seed, row_count in enumerate([8, 2, 7])]
@@ -239,23 +247,15 @@ def create_rising_batch():
     return batch
 
 
-@pytest.mark.parametrize(
-    "action",
-    [
-        "sum_rows",
-        pytest.param(
-            "maximum", marks=pytest.mark.xfail(strict=True, reason="it reads its buffer, as an average does")
-        ),
-    ],
-)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a buffer keeps shard 0's value")
+@pytest.mark.parametrize("action", ["sum_rows", "maximum"])
 def test_buffer_that_only_a_later_batch_changes_has_the_rows_of_all_shards(tmp_path, action):
     batch = create_rising_batch()
     assert train_total(tmp_path, action, 3, batch) == pytest.approx(train_total(tmp_path, action, 1, batch))
 
 
-def test_bits_of_a_sum_are_independent_of_the_shards_that_a_holder_computed():
-    job = create_job(Stateful, gradient_bits=8, action="sum_rows", threshold=TRIGGER_VALUE)
-    assert_bits_independent_of_holder(job, [create_rising_batch()] * 2)
+def test_loss_keeps_its_weights_in_a_stage_with_a_buffer(tmp_path):
+    assert_equals_unsplit(LocalPipeline(create_job(WeightedAbsoluteLoss)), BATCHES, tmp_path)
 
 
 @pytest.mark.parametrize("action", ["average", "count_and_average"])

@@ -115,12 +115,7 @@ class ExactStepGuard(StepGuard):
 
     @contextlib.contextmanager
     def run_pass(self, seed: int) -> Iterator[None]:
-        with (
-            self.run_update(seed),
-            self.writes.intercept(),
-            record_backward_calls(self._recorder),
-            self._state.accumulators.observe_operators(),
-        ):
+        with self.run_update(seed), self.writes.intercept(), record_backward_calls(self._recorder):
             yield
 
     def find_loss_side_channel(self) -> str | None:

@@ -3,7 +3,7 @@
 So capturing a version and loading one copy no weights, and a failed update cannot damage its parent.
 """
 
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Mapping
 from typing import Any
 
 import torch
@@ -13,7 +13,6 @@ from torch import nn
 from livestage.compute.guards.global_variables import GlobalVariables
 from livestage.compute.model import PipelineModel
 from livestage.compute.partition.tied_parameters import find_tied_parameters, hide_received_parameters
-from livestage.compute.state.accumulators import Accumulators
 from livestage.compute.state.adam import (
     BlockwiseAdam,
     Gradients,
@@ -97,8 +96,6 @@ class StageState:
         self._entries = {parameter: entry for entry, parameter in self.module_state.parameters.items()}
         constants = self.module_state.buffers if context.has_constant_buffers else {}
         self._constant_buffers = {entry: buffer.clone() for entry, buffer in constants.items()}
-        has_increments = config.has_compute_fixes and config.data_parallel_size > 1 and not constants
-        self.accumulators = Accumulators(module, self.module_state, has_increments)
         self._pool = image_pool or ImagePool()
         self.quantized_weights = QuantizedWeights()
         self._module, self._snapshot_names = module, model.snapshot_names
@@ -342,7 +339,6 @@ class StageState:
         """Undo what the passes of a step changed."""
         self.module_state.bind_parameters(self._buffer)
         self.module_state.load_buffers(self._buffer)
-        self.accumulators.reset_records()
         if not self._has_untracked_attributes:
             self.attributes.restore(self._stored_attributes)
 
@@ -368,20 +364,11 @@ class StageState:
             if not torch.equal(view_as_bytes(value), view_as_bytes(self._buffer.get_tensor(entry)))
         }
 
-    def compute_increments(self) -> dict[TensorEntry, torch.Tensor]:
-        return self.accumulators.compute_increments(self.find_changed_buffers(), self._buffer)
-
     def adopt_pass_results(
-        self,
-        buffers: dict[TensorEntry, torch.Tensor],
-        attributes: StoredAttributes,
-        increments: Iterable[Mapping[TensorEntry, torch.Tensor]],
+        self, buffers: dict[TensorEntry, torch.Tensor], attributes: StoredAttributes
     ) -> None:
-        """Set the buffers and attributes as shard 0's passes left them, and add the others' `increments`."""
-        buffers = self.module_state.get_buffers() | buffers
-        for shard_increments in increments:
-            buffers |= {entry: buffers[entry] + value for entry, value in shard_increments.items()}
-        self.module_state.set_buffers(buffers)
+        """Set the buffers and attributes as another executor's passes left them."""
+        self.module_state.set_buffers(self.module_state.get_buffers() | buffers)
         self.attributes.restore(attributes)
 
     def find_gradient_storage(self) -> dict[nn.Parameter, torch.Tensor]:

@@ -19,11 +19,14 @@ def try_update(state: StageState) -> bool:
     optimizer = state.optimizer
     if optimizer.optimizer is None or get_user_package(type(optimizer.optimizer)) is None:
         return False  # `StageOptimizer.list_missing_entries` covers PyTorch's classes.
-    key = _find_missing_key(state)
-    if key is not None:
+    stored_keys = _list_state_keys(state)
+    # A parameter without state may never get a gradient.
+    parameters = {owner for owner, values in _list_states(state) if values}
+    key = _find_missing_key(state, parameters)
+    if key is not None and key not in stored_keys:
         state.attributes.restore(StoredAttributes())
         optimizer.load_state_values({})
-        if _find_missing_key(state) is None and key in _list_state_keys(state):
+        if _find_missing_key(state, parameters) is None and key in _list_state_keys(state):
             raise InvalidInputError(
                 f"the stored state does not fit: the optimizer needs {key!r}, which only its first step "
                 "creates; keep its settings, or start a new job from a weights-only export"
@@ -31,12 +34,13 @@ def try_update(state: StageState) -> bool:
     return True
 
 
-def _find_missing_key(state: StageState) -> str | None:
+def _find_missing_key(state: StageState, parameters: set[object]) -> str | None:
     optimizer = state.optimizer
     optimizer.set_state({entry.name: value.clone() for entry, value in optimizer.get_tensors().items()})
     for parameter in state.module_state.parameter_names:
         parameter.data = parameter.data.clone()
-        parameter.grad = torch.ones_like(parameter) if parameter.requires_grad else None
+        has_gradient = parameter.requires_grad and parameter in parameters
+        parameter.grad = torch.ones_like(parameter) if has_gradient else None
     with contextlib.suppress(Exception), suppress_output():
         try:
             optimizer.step_with_scaled_update(1.0)
@@ -45,14 +49,16 @@ def _find_missing_key(state: StageState) -> str | None:
     return None
 
 
-def _list_state_keys(state: StageState) -> set[str]:
-    """Include those of wrapped optimizers."""
-    objects = state.attributes.graph.objects.values()
-    return {
-        str(key)
-        for item in objects
+def _list_states(state: StageState) -> list[tuple[object, dict[object, object]]]:
+    """Return the items of the optimizer's `state`, and of those of wrapped optimizers."""
+    return [
+        (owner, values)
+        for item in state.attributes.graph.objects.values()
         if isinstance(item, torch.optim.Optimizer)
-        for values in getattr(item, "state", {}).values()
+        for owner, values in getattr(item, "state", {}).items()
         if isinstance(values, dict)
-        for key in values
-    }
+    ]
+
+
+def _list_state_keys(state: StageState) -> set[str]:
+    return {str(key) for _, values in _list_states(state) for key in values}

@@ -22,13 +22,7 @@ from livestage.compute.step.flat_gradient import Segment
 from livestage.compute.step.gradient_codec import EncodedGradient, GradientCodec
 from livestage.compute.step.passes import BuiltStage, Phase, derive_seed
 from livestage.compute.step.shard_limits import create_shard_dependence_error
-from livestage.compute.step.shard_state import (
-    ShardState,
-    decode_buffers,
-    decode_shard_state,
-    encode_buffers,
-    encode_shard_state,
-)
+from livestage.compute.step.shard_state import ShardState, decode_shard_state, encode_shard_state
 from livestage.compute.step.zero_masks import (
     ZeroMask,
     apply_mask,
@@ -65,16 +59,9 @@ class _MaskedHeader(_Header):
     """By the segment's index in the slice."""
 
 
-class _FullHeader(_MaskedHeader):
-    """Written only if there is an increment."""
-
-    increments: list[dict[str, bytes]] = []
-    """In slice 0, `StageState.compute_increments` of each shard after shard 0 that has any."""
-
-
 class _Payload(NamedTuple):
     reduction: Reduction
-    header: _FullHeader
+    header: _Header
     segments: dict[Segment, memoryview]
     zero_masks: dict[Segment, ZeroMask]
 
@@ -92,7 +79,6 @@ class GradientSlices:
         self._summed_segments: set[Segment] = set()
         self._gradients: dict[nn.Parameter, EncodedGradient] = {}
         self._shard_state: tuple[dict[TensorEntry, torch.Tensor], StoredAttributes] | None = None
-        self._increments: list[dict[TensorEntry, torch.Tensor]] = []
 
     def compute_piece(self, shard: int, slice_index: int, loss: float) -> Buffer:
         """Complete and encode the parameters' gradients in one slice."""
@@ -102,21 +88,20 @@ class GradientSlices:
         packed = self._stage.gradients.packed_gradients
         presence = [item.parameter in packed or item.parameter.grad is not None for item in segments]
         header = _Header(slice_index, presence)
-        reduction, increments = Reduction(), {}
+        reduction = Reduction()
         if slice_index == 0 and state.has_overflowed_buffer():
             reduction = Reduction(loss, math.inf)
         elif slice_index == 0:
             reduction, attributes = Reduction(loss), state.attributes.capture(has_canonical_nans=True)
             header.attribute_digests = state.attributes.compute_input_digests(state.stored_attributes)
             header.state = encode_shard_state(state, attributes) if shard == 0 else None
-            increments = encode_buffers(state.compute_increments()) if shard > 0 else {}
         values = {}
         for segment in segments:
             if segment.parameter not in packed and (gradient := segment.parameter.grad) is not None:
                 gradient = segment.parameter.grad = gradient.detach().to_dense().contiguous()
                 values[segment] = gradient.view(-1)[segment.start : segment.stop].float().numpy()
         masks = {segment: find_zeros(values[segment]) for segment in values if self._keeps_zeros}
-        payload, outputs = self._allocate_payload(header, masks, [increments] if increments else [])
+        payload, outputs = self._allocate_payload(header, masks)
         for segment in segments:
             if (product := packed.get(segment.parameter)) is not None:
                 elements = range(segment.start, segment.stop)
@@ -139,8 +124,7 @@ class GradientSlices:
             )
             for segment in {segment for piece in pieces for segment in piece.zero_masks}
         }
-        increments = [item for piece in pieces for item in piece.header.increments]
-        payload, outputs = self._allocate_payload(header, masks, increments)
+        payload, outputs = self._allocate_payload(header, masks)
         total = functools.reduce(Reduction.add, (piece.reduction for piece in pieces))
         squared_norm = total.squared_norm
         for segment, output in outputs.items():
@@ -180,7 +164,6 @@ class GradientSlices:
         parsed = self._parse_payload(slice_index, payload)
         if slice_index == 0 and parsed.header.state is not None:
             self._shard_state = decode_shard_state(self._stage.state, parsed.header.state)
-            self._increments = [decode_buffers(self._stage.state, item) for item in parsed.header.increments]
         elif slice_index == 0 and math.isfinite(parsed.reduction.squared_norm):
             raise CorruptDataError("the sum of slice 0 lacks the buffers and attributes of shard 0")
         if slice_index in self._sum_headers:
@@ -221,7 +204,7 @@ class GradientSlices:
                 raise CorruptDataError(f"the sums have only a part of the gradient of {name!r}")
             gradients[parameter] = self._restore_zeros(parameter)
         if self._shard_state is not None:
-            self._stage.state.adopt_pass_results(*self._shard_state, self._increments)
+            self._stage.state.adopt_pass_results(*self._shard_state)
         return gradients
 
     def _restore_zeros(self, parameter: nn.Parameter) -> EncodedGradient:
@@ -249,7 +232,7 @@ class GradientSlices:
         return ranges, offset
 
     def _allocate_payload(
-        self, header: _Header, masks: Mapping[Segment, ZeroMask | None], increments: list[dict[str, bytes]]
+        self, header: _Header, masks: Mapping[Segment, ZeroMask | None]
     ) -> tuple[memoryview, dict[Segment, memoryview]]:
         """The caller writes the `Reduction` and the returned segments."""
         segments = enumerate(self._layout.slices[header.slice_index])
@@ -257,8 +240,6 @@ class GradientSlices:
             index: encode_mask(mask) for index, item in segments if (mask := masks.get(item)) is not None
         }:
             header = _MaskedHeader(**msgspec.structs.asdict(header), zero_masks=encoded_masks)
-        if increments:
-            header = _FullHeader(**msgspec.structs.asdict(header), increments=increments)
         encoded = msgspec.msgpack.encode(header)
         data_offset = _HEADER_OFFSET + len(encoded)
         ranges, size = self._locate_segments(header, data_offset)
@@ -271,7 +252,7 @@ class GradientSlices:
         description = f"the payload of gradient slice {slice_index}, of {len(view)} bytes,"
         data_offset = _HEADER_OFFSET + int.from_bytes(view[REDUCTION_SIZE:_HEADER_OFFSET], "little")
         try:
-            header = msgspec.msgpack.decode(view[_HEADER_OFFSET:data_offset], type=_FullHeader)
+            header = msgspec.msgpack.decode(view[_HEADER_OFFSET:data_offset], type=_MaskedHeader)
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
             raise CorruptDataError(f"{description} has a malformed header: {error}") from error
         if (header.slice_index, len(header.presence)) != (slice_index, segment_count):

@@ -1,7 +1,5 @@
 """The buffers and attributes that a shard's passes leave. Every holder adopts those of shard 0."""
 
-from collections.abc import Mapping
-
 import numpy as np
 import torch
 from msgspec import Struct
@@ -23,31 +21,10 @@ class ShardState(Struct, frozen=True, array_like=True):
     """`None` stands for the parent version's tensor at that index, such as a wrapped optimizer's moments."""
 
 
-def encode_buffers(buffers: Mapping[TensorEntry, torch.Tensor]) -> dict[str, bytes]:
-    return {entry.name: bytes(read_tensor_bytes(value)) for entry, value in buffers.items()}
-
-
-def decode_buffers(state: StageState, encoded: Mapping[str, bytes]) -> dict[TensorEntry, torch.Tensor]:
-    known_buffers = {entry.name: (entry, value) for entry, value in state.module_state.get_buffers().items()}
-    buffers = {}
-    try:
-        for name, data in encoded.items():
-            entry, value = known_buffers[name]
-            buffers[entry] = torch.empty(entry.shape, dtype=value.dtype)
-            view_as_bytes(buffers[entry]).numpy().data[:] = data
-    except (KeyError, ValueError) as error:
-        raise _create_payload_error(error) from error
-    return buffers
-
-
-def _create_payload_error(error: Exception) -> CorruptDataError:
-    return CorruptDataError(f"the buffers or attributes of a gradient sum are malformed: {error!r}")
-
-
 def encode_shard_state(state: StageState, attributes: StoredAttributes) -> ShardState:
     parent = state.stored_attributes.tensors
     return ShardState(
-        encode_buffers(state.find_changed_buffers()),
+        {entry.name: bytes(read_tensor_bytes(item)) for entry, item in state.find_changed_buffers().items()},
         encode_values({ATTRIBUTES_KEY: attributes.values}),
         [
             None
@@ -62,8 +39,13 @@ def decode_shard_state(
     state: StageState, encoded: ShardState
 ) -> tuple[dict[TensorEntry, torch.Tensor], StoredAttributes]:
     """Return the changed buffers and all attributes, or raise `CorruptDataError`."""
-    graph, buffers = state.attributes.graph, decode_buffers(state, encoded.buffers)
+    known_buffers = {entry.name: (entry, value) for entry, value in state.module_state.get_buffers().items()}
+    graph, buffers = state.attributes.graph, {}
     try:
+        for name, data in encoded.buffers.items():
+            entry, value = known_buffers[name]
+            buffers[entry] = torch.empty(entry.shape, dtype=value.dtype)
+            view_as_bytes(buffers[entry]).numpy().data[:] = data
         tensors = [
             state.stored_attributes.tensors[index]
             if data is None
@@ -76,5 +58,7 @@ def decode_shard_state(
                 raise KeyError(path)
             decode_attribute(data, graph, tensors)
     except (AttributeError, LookupError, RuntimeError, TypeError, ValueError) as error:
-        raise _create_payload_error(error) from error
+        raise CorruptDataError(
+            f"the buffers or attributes of a gradient sum are malformed: {error!r}"
+        ) from error
     return buffers, StoredAttributes(values, tensors)
