@@ -1,6 +1,7 @@
 """Each stage has its own copy of a module's Python objects, and of the process's caches."""
 
 import functools
+from typing import ClassVar
 
 import pytest
 import torch
@@ -12,11 +13,13 @@ from livestage.protocol.records import BatchRecord
 from livestage.protocol.schedule import plan_step
 from tests.compute.components import Dense
 from tests.compute.composed import assert_equals_unsplit, create_batch, start_pipeline
+from tests.compute.pipeline import LocalPipeline
 from tests.compute.test_validation import assert_loss_equals_unsplit, train_and_validate
 from tests.known_bugs import split_models as models
-from tests.known_bugs.test_split_models import BATCHES, create_job
+from tests.known_bugs.test_split_models import BATCHES, UNEVEN_BATCHES, create_job
 
-HISTORY = None
+HISTORY = MASK = None
+MASKS = {}
 
 
 class Model(models.WeightedSplit):
@@ -168,6 +171,49 @@ def test_holders_with_and_without_a_cache_entry_agree():
     for executor in warm.executors:
         executor.built.state.global_variables.accept_changes()
     warm.run_step(BATCHES[0])
+    assert cold.results == warm.results
+
+
+def get_growing_mask(length):
+    global MASK
+    if MASK is None or len(MASK) < length:
+        MASK = torch.ones(length, length).tril()
+    return MASK[:length, :length]
+
+
+def get_stored_mask(length):
+    if length in MASKS:
+        return MASKS[length]
+    mask = torch.ones(length, length)
+    MASKS[length] = mask.tril()
+    return MASKS[length]
+
+
+class OuterMask(models.Pair):
+    masks: ClassVar = {}
+
+    def __init__(self, cache):
+        super().__init__()
+        self.cache = cache
+
+    def forward(self, values):
+        length = len(values)
+        if self.cache != "class":
+            mask = {"growing": get_growing_mask, "dict": get_stored_mask}[self.cache](length)
+        elif (mask := self.masks.get(length)) is None:
+            mask = self.masks[length] = torch.ones(length, length).tril()
+        return super().forward(values) * mask[:, 1, None, None]
+
+
+@pytest.mark.parametrize("cache", ["growing", "dict", "class"])
+def test_global_cache_outside_the_layers_trains_as_unsplit(tmp_path, monkeypatch, cache):
+    job = build_manifest(create_job(Model, module_class="OuterMask", cache=cache)).config
+    for name, value in {"MASK": None, "MASKS": {}, "OuterMask.masks": {}}.items():
+        monkeypatch.setattr(f"{__name__}.{name}", value)  # As in a worker's process.
+    cold = LocalPipeline(job)
+    for batch in UNEVEN_BATCHES:
+        cold.run_step(batch)
+    assert_equals_unsplit(warm := LocalPipeline(job), UNEVEN_BATCHES, tmp_path)
     assert cold.results == warm.results
 
 

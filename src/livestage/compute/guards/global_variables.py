@@ -17,6 +17,7 @@ import torch
 from torch import nn
 from torch.utils._pytree import tree_leaves
 
+from livestage.compute.guards.cache_code import ALL_OFFSETS, find_filling_offsets
 from livestage.compute.guards.generators import Generator, is_generator
 from livestage.compute.guards.interception import rebind_imported_functions
 from livestage.compute.guards.logged_values import LoggedValues
@@ -90,9 +91,7 @@ class GlobalVariables:
             for path, value in self._graph.objects.items()
             if type(value) is _MEMOIZED_FUNCTION_TYPE and value.__module__ in self._module_names
         }
-        self.memoized_code = frozenset(
-            getattr(inspect.unwrap(item), "__code__", None) for item in self._memoized_functions.values()
-        )
+        self.cache_code = self._find_cache_code()
         self._accepted_sizes = dict.fromkeys(self._memoized_functions, 0)
         # A variable's path depends on the modules that this process has imported, but its name does not.
         self.generators: list[tuple[str, Generator]] = [
@@ -100,6 +99,18 @@ class GlobalVariables:
             for path, node in self._graph.nodes.items()
             if isinstance(node, GeneratorNode)
         ]
+
+    def _find_cache_code(self) -> dict[types.CodeType, list[range]]:
+        """Return, by function, the bytecode offsets that fill a cache."""
+        objects = self._graph.objects
+        names = frozenset(path.rpartition(".")[2] for path, item in objects.items() if isinstance(item, dict))
+        cache_code = {}
+        for path, item in objects.items():
+            if (is_memoized := path in self._memoized_functions) or isinstance(item, types.FunctionType):
+                code = getattr(inspect.unwrap(item), "__code__", None)
+                if code and (offsets := [ALL_OFFSETS] if is_memoized else find_filling_offsets(code, names)):
+                    cache_code[code] = offsets
+        return cache_code
 
     @property
     def objects(self) -> dict[str, Any]:

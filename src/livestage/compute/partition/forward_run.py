@@ -14,9 +14,9 @@ import operator
 import random
 import sys
 import traceback
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextvars import ContextVar
-from types import FrameType, ModuleType
+from types import CodeType, FrameType, ModuleType
 from typing import Any, NamedTuple
 
 import msgspec
@@ -59,8 +59,8 @@ class RunRules(NamedTuple):
 
     has_compute_fixes: bool = False
     checks_hooks: bool = False
-    memoized_code: Collection[object] = ()
-    """The code objects of the model's functions that have a `functools` cache."""
+    cache_code: Mapping[CodeType, list[range]] = {}
+    """`GlobalVariables.cache_code`."""
 
 
 run_rules: ContextVar[RunRules] = ContextVar("run_rules", default=RunRules())  # noqa: B039
@@ -131,16 +131,22 @@ class ForwardRun(TorchFunctionMode):
     def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         if _active_run.get() is None or func in METADATA_FUNCTIONS or func is torch._C._set_grad_enabled:
             return func(*args, **kwargs or {})
-        if self._is_filling_cache((args, kwargs)):  # Not recorded, since another process may have the entry.
+        if self._is_filling_cache(func.__name__, (args, kwargs)):  # Another process may have the entry.
             return func(*args, **kwargs or {})
         return self.run_call(func.__name__, func, args, kwargs or {}, is_layer=False)
 
-    def _is_filling_cache(self, arguments: Any) -> bool:
-        """Return whether a memoized function calls an operator on constants."""
+    def _is_filling_cache(self, name: str, arguments: Any) -> bool:
+        """Return whether the operator computes a constant for a global cache. Then it is not recorded."""
+        cache_code = self._rules.cache_code
         return (
             self._rules.has_compute_fixes
-            and bool(self._rules.memoized_code)
-            and any(frame.f_code in self._rules.memoized_code for frame in _list_model_frames())
+            and bool(cache_code)
+            and any(
+                frame.f_lasti in offsets
+                for frame in _list_model_frames()
+                for offsets in cache_code.get(frame.f_code, ())
+            )
+            and not _is_random(name)
             and not any(
                 type(item) is not torch.Tensor or self._table.contains_tensor(item)
                 for item in tree_leaves(arguments)
@@ -217,6 +223,13 @@ class ForwardRun(TorchFunctionMode):
         record.result = self._table.encode_value(result)
         self._header.calls.append(record)
         return result
+
+
+@functools.cache
+def _is_random(operator_name: str) -> bool:
+    packet = getattr(torch.ops.aten, operator_name, None)
+    overloads = packet.overloads() if isinstance(packet, torch._ops.OpOverloadPacket) else ()
+    return any(torch.Tag.nondeterministic_seeded in getattr(packet, name).tags for name in overloads)
 
 
 def _list_model_frames() -> list[FrameType]:
