@@ -1,5 +1,6 @@
 """Each stage has its own copy of a module's Python objects, and of the process's caches."""
 
+import contextlib
 import functools
 from typing import ClassVar
 
@@ -150,6 +151,21 @@ def test_validation_omits_a_buffer_that_the_export_lacks(tmp_path):
     assert_loss_equals_unsplit(create_job(Model, module_class="Unsaved"), BATCHES[:2], tmp_path)
 
 
+class Rescaling(models.Pair):
+    is_rescaled = False
+
+    def forward(self, values):
+        if not (self.training or self.is_rescaled):
+            self.is_rescaled = True
+            for layer in (self.first, self.second):
+                layer.linear.weight.div_(2)
+        return super().forward(values)
+
+
+def test_validation_rescales_the_weights_of_all_stages_once(tmp_path):
+    assert_loss_equals_unsplit(create_job(Model, 2, module_class="Rescaling"), BATCHES[:2], tmp_path)
+
+
 @functools.cache
 def get_scale(length):
     return torch.arange(length)[:, None] / length
@@ -253,3 +269,39 @@ def test_only_a_model_that_fails_on_one_row_gets_fewer_microbatches(layer, count
 )
 def test_small_batches_train_as_unsplit(tmp_path, job, row_counts):
     assert_equals_unsplit(start_pipeline(job), [create_batch(0, count) for count in row_counts], tmp_path)
+
+
+class RareHook(models.Pair):
+    """Only `BATCHES[1]` hooks the gradient of a tensor that both stages use."""
+
+    def forward(self, values):
+        hidden = self.first(values)
+        output = hidden.square() / 4 + self.second(hidden)
+        if hidden.requires_grad and values.max() > 5:
+            hidden.register_hook(lambda gradient: gradient / 10)
+        return output
+
+
+class RareNumber(Dense):
+    scale = 1.0
+
+    def forward(self, values):
+        if values.max() > 5:
+            self.scale = 0.5
+        return super().forward(values)
+
+
+class RareNumberRead(models.Pair):
+    def __init__(self):
+        super().__init__()
+        self.first = RareNumber()
+
+    def forward(self, values):
+        return super().forward(values) * (self.first.scale if values.max() > 5 else 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the example batch misses the branch")
+@pytest.mark.parametrize("module_class", ["RareHook", "RareNumberRead"])
+def test_rare_branch_trains_as_unsplit_or_is_refused(tmp_path, module_class):
+    with contextlib.suppress(InvalidInputError):
+        assert_equals_unsplit(start_pipeline(create_job(Model, module_class=module_class)), BATCHES, tmp_path)

@@ -153,7 +153,7 @@ class _ForwardPasses(StepPasses):
     ) -> None:
         """Both of the last two are paths from the `PipelineModel`, which has a copy in every stage."""
         super().__init__(stage, spec, 0, batch, host_inputs)
-        self._rules = self._rules._replace(checks_hooks=True)
+        self._rules = self._rules._replace(is_validation=True)
         self._trained_paths, self._has_other_tensors = trained_paths, bool(other_tensors)
         self._uses = _TensorUses(other_tensors)
 
@@ -163,6 +163,7 @@ class _ForwardPasses(StepPasses):
 
     def _check_reads(self) -> None:
         super()._check_reads()
+        self._stage.gradients.tied.check_unchanged()
         for path in sorted(self._uses.paths & self._writers.keys()):
             raise create_stale_read_error(path, self._writers[path], self._stage.index)
 

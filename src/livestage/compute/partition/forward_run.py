@@ -33,6 +33,9 @@ from livestage.compute.partition.absent import METADATA_FUNCTIONS, AbsentTensor,
 from livestage.compute.partition.results import ResultTable, TensorRecord
 from livestage.protocol.errors import InvalidInputError
 
+_DEFERRED_WRITE = ["deferred"]
+"""The result of a call that the stage with its first argument runs."""
+
 
 class _CallRecord(Struct, array_like=True):
     name: str
@@ -58,7 +61,7 @@ class RunRules(NamedTuple):
     """The defaults are those of a step without `compute_version`."""
 
     has_compute_fixes: bool = False
-    checks_hooks: bool = False
+    is_validation: bool = False
     cache_code: Mapping[CodeType, list[range]] = {}
     """`GlobalVariables.cache_code`."""
 
@@ -157,7 +160,8 @@ class ForwardRun(TorchFunctionMode):
     def _list_new_hooks(self, function: Callable[..., Any]) -> list[Any]:
         """Return the hooks that this call of `forward` has registered in the layer that `function` runs."""
         layer = getattr(function, "__self__", None)
-        if not self._rules.checks_hooks or RemovableHandle.next_id == self._first_hook_id:
+        is_checked = self._rules.has_compute_fixes or self._rules.is_validation
+        if not is_checked or RemovableHandle.next_id == self._first_hook_id:
             return []
         return [
             hook
@@ -173,7 +177,7 @@ class ForwardRun(TorchFunctionMode):
         token = _active_run.set(None)
         try:
             if self._call_count <= len(self._header.calls):
-                return self._read_result(name, arguments)
+                return self._read_result(name, function, arguments)
             if self._is_last:
                 return function(*arguments, **options)
             return (self._record_layer if is_layer else self._record_operator)(
@@ -188,10 +192,12 @@ class ForwardRun(TorchFunctionMode):
                 self._synchronize_generators()
             _active_run.reset(token)
 
-    def _read_result(self, name: str, arguments: Any) -> Any:
+    def _read_result(self, name: str, function: Callable[..., Any], arguments: Any) -> Any:
         record = self._header.calls[self._call_count - 1]
         if record.name != name:
             raise _create_divergence_error(name, record)
+        if record.result == _DEFERRED_WRITE:
+            return arguments[0] if isinstance(arguments[0], AbsentTensor) else function(*arguments)
         written = self._table.decode_value(record.written_tensor)
         if written is not None and AbsentTensor not in (type(written), type(arguments[0])):
             self._table.move_tensor(written, arguments[0])
@@ -217,12 +223,25 @@ class ForwardRun(TorchFunctionMode):
 
     def _record_operator(self, name: str, function: Callable[..., Any], arguments: Any, options: Any) -> Any:
         record, first = _CallRecord(name, None), arguments[0] if arguments else None
+        if self._rules.is_validation and not options and _is_later_write(name, arguments):
+            self._header.calls.append(_CallRecord(name, _DEFERRED_WRITE))
+            return first
         if type(first) is torch.Tensor and not self._table.contains_tensor(first):
             self._outside_tensors.append((record, first, first._version))
         result = function(*arguments, **options)
         record.result = self._table.encode_value(result)
         self._header.calls.append(record)
         return result
+
+
+def _is_later_write(name: str, arguments: Any) -> bool:
+    """RWKV's `forward` rescales the weights of all layers in evaluation mode, before it calls the first."""
+    return (
+        name in ("mul_", "div_")
+        and isinstance(arguments[0], AbsentTensor)
+        and arguments[0].is_in_later_stage
+        and isinstance(arguments[1], int | float)
+    )
 
 
 @functools.cache

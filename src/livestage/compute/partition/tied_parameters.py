@@ -58,7 +58,7 @@ class TiedParameters:
             raise CorruptDataError(
                 f"tensor payload has weights {list(payloads)}, expected {self.input_names}"
             )
-        self._check_unchanged()
+        self.check_unchanged()
         for name, parameter in self.received.items():
             values = _decode_tensor(name, payloads[name], parameter)
             parameter.data = values
@@ -79,7 +79,7 @@ class TiedParameters:
 
     def encode_gradients(self, payloads: TiedPayloads, bits: BoundaryBits) -> TiedPayloads:
         """`payloads` is from the next stage. Call `add_gradients` first."""
-        self._check_unchanged()
+        self.check_unchanged()
         payloads = payloads | {
             name: memoryview(encode_gradients([parameter.grad.to_dense()], bits))
             for name, parameter in self.received.items()
@@ -95,7 +95,7 @@ class TiedParameters:
     def _record_descriptions(self) -> None:
         self._descriptions = {name: _describe_parameter(item) for name, item in self.received.items()}
 
-    def _check_unchanged(self) -> None:
+    def check_unchanged(self) -> None:
         for name, parameter in self.received.items():
             if _describe_parameter(parameter) != self._descriptions[name]:
                 raise InvalidInputError(
