@@ -247,7 +247,7 @@ def _is_later_write(name: str, arguments: Any) -> bool:
 @functools.cache
 def _is_random(operator_name: str) -> bool:
     packet = getattr(torch.ops.aten, operator_name, None)
-    overloads = packet.overloads() if isinstance(packet, torch._ops.OpOverloadPacket) else ()
+    overloads = getattr(packet, "overloads", tuple)()
     return any(torch.Tag.nondeterministic_seeded in getattr(packet, name).tags for name in overloads)
 
 
