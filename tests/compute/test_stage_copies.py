@@ -15,7 +15,7 @@ from livestage.protocol.schedule import plan_step
 from tests.compute.components import Dense
 from tests.compute.composed import assert_equals_unsplit, create_batch, start_pipeline
 from tests.compute.pipeline import LocalPipeline
-from tests.compute.test_validation import assert_loss_equals_unsplit, train_and_validate
+from tests.compute.test_validation import assert_loss_equals_unsplit, run_unsplit, train_and_validate
 from tests.known_bugs import split_models as models
 from tests.known_bugs.test_split_models import BATCHES, UNEVEN_BATCHES, create_job
 
@@ -71,6 +71,26 @@ def test_step_that_reads_a_stale_attribute_is_refused(layer, writer, attribute):
         pipeline.run_step(BATCHES[1])
 
 
+class Averaging(Dense):
+    average = torch.zeros(())
+
+    def forward(self, values):
+        self.average = self.average.lerp(values.detach().mean(), 0.1)
+        return super().forward(values - self.average)
+
+
+class RareLog(models.Pair):
+    def __init__(self):
+        super().__init__()
+        self.first = Averaging()
+
+    def forward(self, values):
+        output = super().forward(values)
+        if values.max() > 5:
+            print(f"{self.first.average.exp():.3f}")
+        return output
+
+
 class ScalingHook(models.Pair):
     def forward(self, values):
         scales = [2]
@@ -88,10 +108,11 @@ class FreezingOverride(models.Pair):
     "job",
     [
         create_job(Model, module_class="RareRead", layer="first", attribute="training"),
+        create_job(Model, module_class="RareLog"),
         create_job(Model, module_class="ScalingHook"),
         create_job(Model, module_class="FreezingOverride"),
     ],
-    ids=["constant_attribute", "hook_without_state", "freezing_override"],
+    ids=["constant_attribute", "logged_attribute", "hook_without_state", "freezing_override"],
 )
 def test_model_without_stale_copies_trains_as_unsplit(tmp_path, job):
     assert_equals_unsplit(start_pipeline(job), BATCHES, tmp_path)
@@ -123,12 +144,17 @@ class ConstantMetric(models.Sequence):
         self.scaling = ConstantScale()
         return nn.Sequential(self.scaling, Dense())
 
+    def compute_loss(self, output, batch):
+        return nn.functional.l1_loss(output, batch["target"], weight=batch["target"].abs())
+
     def compute_metrics(self, output, batch):
         return {"scale": self.scaling(torch.ones(100)).max()}
 
 
 def test_metric_calls_a_constant_layer_of_another_stage_in_evaluation_mode(tmp_path):
-    assert train_and_validate(create_job(ConstantMetric), BATCHES[:1], tmp_path)[0]["scale"] == 3
+    values, model, unsplit = train_and_validate(create_job(ConstantMetric), BATCHES[:1], tmp_path)
+    loss = model.compute_loss(*run_unsplit(model, unsplit, BATCHES[0])).item()
+    assert values == pytest.approx({"scale": 3, "loss": loss})
 
 
 class UnsavedScale(Dense):

@@ -8,14 +8,13 @@ from typing import Any
 import msgspec
 import torch
 from torch import nn
-from torch.overrides import TorchFunctionMode
+from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves
 
 from livestage.compute.executor import TorchStageExecutor
 from livestage.compute.guards.host_inputs import SubstitutedInputs
 from livestage.compute.guards.stale_attributes import create_stale_read_error
 from livestage.compute.model import Metrics, PipelineModel
-from livestage.compute.partition.absent import METADATA_FUNCTIONS
 from livestage.compute.partition.building import iterate_tensors
 from livestage.compute.partition.evaluation_mode import set_evaluation_mode
 from livestage.compute.partition.stage import ModuleStage
@@ -127,18 +126,28 @@ def _hash_tensor(tensor: torch.Tensor) -> bytes:
     return compute_digest(read_tensor_bytes(tensor))
 
 
-class _TensorUses(TorchFunctionMode):
-    """Records the paths of those `tensors` whose values an operator gets."""
+class _TensorUses(TorchDispatchMode):
+    """Records the paths of those `tensors` whose memory an operator gets.
+
+    A `TorchFunctionMode` would make `l1_loss` drop its `weight`.
+    """
 
     def __init__(self, tensors: Mapping[str, torch.Tensor]) -> None:
+        super().__init__()  # type: ignore[no-untyped-call]
         self.paths: set[str] = set()
-        self._paths_by_id = {id(tensor): path for path, tensor in tensors.items()}
+        self._paths_by_address = {_get_address(tensor): path for path, tensor in tensors.items()}
 
-    def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        for leaf in () if func in METADATA_FUNCTIONS else tree_leaves((args, kwargs)):
-            if id(leaf) in self._paths_by_id:
-                self.paths.add(self._paths_by_id[id(leaf)])
-        return func(*args, **kwargs or {})
+    def __torch_dispatch__(self, operator: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        for address in filter(None, map(_get_address, tree_leaves((args, kwargs)))):
+            if address in self._paths_by_address:
+                self.paths.add(self._paths_by_address[address])
+        return operator(*args, **kwargs or {})
+
+
+def _get_address(value: object) -> int:
+    if isinstance(value, torch.Tensor) and value.layout is torch.strided:
+        return value.untyped_storage().data_ptr()
+    return 0
 
 
 class _ForwardPasses(StepPasses):

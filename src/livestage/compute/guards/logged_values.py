@@ -114,6 +114,15 @@ class _FlowSearch:
         return True
 
 
+def _is_output_argument(index: SourceIndex, node: ast.AST) -> bool:
+    while not isinstance(node, ast.stmt):
+        node = index.parents[node]
+    match node:
+        case ast.Expr(value=ast.Call(func=function)):
+            return get_name(function) in _OUTPUT_FUNCTIONS
+    return False
+
+
 class LoggedValues:
     def __init__(self, get_index: Callable[[], SourceIndex]) -> None:
         self._get_index = get_index
@@ -125,6 +134,33 @@ class LoggedValues:
             index = self._get_index()
             self._results[name] = bool(index.mentions[name]) and _FlowSearch(index).follow_variable(name)
         return self._results[name]
+
+    def contains_attribute(self, name: str, is_of_layer: bool) -> bool:
+        """Return whether code that another stage runs only logs the attributes called `name`.
+
+        With `is_of_layer`, that excludes `self.NAME` in a `forward`, and in a method that assigns it.
+        """
+        index = self._get_index()
+        mentions = [(node, next(index.iterate_functions(node), None)) for node in index.mentions[name]]
+        writers = {owner for node, owner in mentions if isinstance(getattr(node, "ctx", None), ast.Store)}
+        reads = [
+            node
+            for node, owner in mentions
+            if isinstance(node, ast.Constant)
+            or (
+                isinstance(node, ast.Attribute)
+                and isinstance(node.ctx, ast.Load)
+                and not (
+                    is_of_layer
+                    and get_name(node.value) == "self"
+                    and owner is not None
+                    and (owner in writers or owner.name == "forward")
+                )
+            )
+        ]
+        return bool(reads) and all(
+            _is_output_argument(index, node) or _FlowSearch(index).follow_value(node) for node in reads
+        )
 
     def contains_call(self, site: CallSite) -> bool:
         """Return whether the result of the call is only logged."""

@@ -75,4 +75,7 @@ class StaleAttributes:
         if names := writers.keys() & reads:
             own_names = {self._find_name(item.node, item.name) for item in attributes.graph.find_changes()}
             for name in sorted(names - own_names):
-                raise create_stale_read_error(name, writers[name], self._stage)
+                owner, _, attribute = name.rpartition(".")
+                logged_values = self._state.global_variables.logged_values
+                if not logged_values.contains_attribute(attribute, is_of_layer="." in owner):
+                    raise create_stale_read_error(name, writers[name], self._stage)

@@ -14,7 +14,7 @@ import operator
 import random
 import sys
 import traceback
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextvars import ContextVar
 from types import CodeType, FrameType, ModuleType
 from typing import Any, NamedTuple
@@ -247,7 +247,7 @@ def _is_later_write(name: str, arguments: Any) -> bool:
 @functools.cache
 def _is_random(operator_name: str) -> bool:
     packet = getattr(torch.ops.aten, operator_name, None)
-    overloads = getattr(packet, "overloads", tuple)()
+    overloads: Iterable[str] = getattr(packet, "overloads", tuple)()
     return any(torch.Tag.nondeterministic_seeded in getattr(packet, name).tags for name in overloads)
 
 
