@@ -124,7 +124,6 @@ def test_etcd_member_is_unsafe_to_stop_after_peer_link_drop(tmp_path):
 
 
 @pytest.mark.cluster
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only client.toml is used")
 def test_history_lists_coordinators_that_client_file_lacks(tmp_path):
     with LocalCluster(tmp_path, create_job(), 2, coordinator_count=3) as cluster:
         commit_batches(cluster.client, 1)

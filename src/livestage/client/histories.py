@@ -16,7 +16,7 @@ def collect_summaries(client: ApiClient) -> list[HistorySummary]:
     with ThreadPoolExecutor() as executor:
         futures = [
             executor.submit(client.get_history_summary, endpoint.name, SUMMARY_TIMEOUT_S)
-            for endpoint in client.config.coordinators
+            for endpoint in client.session.discover_coordinators()
         ]
     answered = [future for future in futures if not isinstance(future.exception(), UnavailableError)]
     return [future.result() for future in answered or futures]

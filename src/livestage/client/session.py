@@ -4,7 +4,7 @@ import http
 import math
 import time
 from collections.abc import Callable, Mapping
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, suppress
 from typing import BinaryIO, TypeVar
 from urllib.parse import urlencode
 
@@ -13,7 +13,7 @@ from urllib3 import BaseHTTPResponse
 
 from livestage.client.connection import Attempt, ConnectionPool
 from livestage.client.errors import AccessDeniedError, BackpressureError, ConflictError, UnavailableError
-from livestage.client.leader import LeaderTracker
+from livestage.client.leader import WATCH_TIMEOUT_S, LeaderTracker
 from livestage.protocol.api import ErrorCode, ErrorResponse
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvalidInputError, LivestageError
@@ -48,6 +48,12 @@ class ApiSession:
 
     def list_coordinators(self) -> tuple[CoordinatorEndpoint, ...]:
         return tuple(pool.endpoint for pool in self._get_pools().values())
+
+    def discover_coordinators(self) -> tuple[CoordinatorEndpoint, ...]:
+        """Like `list_coordinators`, after a search for the leader, in which each names the others."""
+        with suppress(UnavailableError), self._tracker.start_attempt(compute_deadline(WATCH_TIMEOUT_S)):
+            pass
+        return self.list_coordinators()
 
     def close(self) -> None:
         self._tracker.close()
@@ -99,6 +105,8 @@ class ApiSession:
     def _start_attempt(self, coordinator: str | None, deadline: float) -> AbstractContextManager[Attempt]:
         if coordinator is None:
             return self._tracker.start_attempt(deadline)
+        if coordinator not in self._get_pools():
+            self.discover_coordinators()
         if coordinator not in (pools := self._get_pools()):
             raise InvalidInputError(f"coordinator = {coordinator!r}: expected one of {list(pools)}")
         return pools[coordinator].start_attempt()
