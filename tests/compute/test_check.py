@@ -1,5 +1,4 @@
 import json
-from unittest import mock
 
 import pytest
 
@@ -35,9 +34,11 @@ def test_command_reports_shapes_sizes_and_estimates(tmp_path, capsys):
         ("hidden_state", "the model is not deterministic.*activations"),
     ],
 )
-# The acceptance test would refuse the model first.
-@mock.patch("livestage.compute.check.job_trial.check_training", lambda *arguments: None)
-def test_nondeterministic_model_is_refused(fault, message):
+def test_nondeterministic_model_is_refused(fault, message, monkeypatch):
+    if fault == "hidden_state":  # The acceptance test also refuses it, and does so first.
+        with pytest.raises(InvalidInputError, match="differs from the unsplit module's"):
+            profile_job(create_job("Faulty", fault=fault))
+        monkeypatch.setattr("livestage.compute.check.job_trial.check_training", lambda *arguments: None)
     with pytest.raises(InvalidInputError, match=f"stage 1: {message}"):
         profile_job(create_job("Faulty", fault=fault))
 

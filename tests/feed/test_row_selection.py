@@ -8,6 +8,7 @@ from livestage.feed import sources
 from livestage.feed.csv_reader.options import CsvOptions
 from livestage.feed.csv_reader.records import RecordReader
 from livestage.feed.notices import Notices
+from livestage.protocol.errors import InvalidInputError
 from tests.feed.csv_files import format_time, write_table
 from tests.feed.receivers import HEADER, FakeCluster, ValueModel, feed_source, format_rows
 
@@ -50,6 +51,36 @@ def test_category_beside_an_empty_date_is_no_summary(tmp_path, header, label):
 def test_summary_row_is_skipped(time_name, footer):
     rows = "".join(f"LEEDS,a,{format_time(index)},3\n" for index in range(3))
     assert read_first_cells(f"site,cell,{time_name},value\n{rows}{footer}\n") == ["LEEDS"] * 3
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "outage,load\nPartial,1\nTotal,2\nPartial,3\nTotal,4\n",
+        "rating,end_date,load\nGood,2024-06-01,1\nAverage,,2\nGood,2024-06-01,3\nAverage,,4\n",
+        "row_id,end_time,outage\n0,2024-06-01,Partial\n1,,Partial\n2,,Partial\n3,,Total\n",
+    ],
+    ids=["no_time", "optional_date", "late_category"],
+)
+def test_category_in_a_table_without_a_required_time_is_no_summary(text):
+    assert len(read_first_cells(text)) == 4
+
+
+def test_late_total_without_other_evidence_is_refused_until_it_is_declared():
+    text = "outage,load\n" + "Partial,1\n" * 5 + "Total,5\n"
+    with pytest.raises(InvalidInputError, match=r"line 7.*summary or a category.*--text-column outage"):
+        read_first_cells(text)
+    reader = RecordReader("a.csv", CsvOptions(text_columns=("outage",)), Notices(), None, lambda: None)
+    assert len(reader.read_records(text.encode(), is_end=True)) == 6
+
+
+@pytest.mark.parametrize(
+    ("unit", "cell"), [("%", "35%"), ("bps", "5M"), ("mm:ss", "10:05"), ("flag", "true")]
+)
+def test_units_above_cells_that_are_no_plain_numbers_are_skipped(unit, cell):
+    rows = "".join(f"{index},{cell},100\n" for index in range(3))
+    assert read_first_cells(f"row_id,use,load\n-,{unit},-\n{rows}") == ["0", "1", "2"]
+    assert read_first_cells(f"row_id,use,load\n-,{cell},-\n{rows}") == ["-", "0", "1", "2"]
 
 
 @pytest.mark.parametrize(

@@ -28,6 +28,8 @@ MAX_PREAMBLE_LINES = 100
 MAX_RECORD_CHARACTERS = 1 << 20
 MAX_PREAMBLE_CHARACTERS = 1 << 21
 """The header and its sample records count too."""
+_QUANTITY = re.compile(r"[-+]?\d[\d.,:]* ?\D{1,8}|\d+:[\d:.]+|true|false", re.IGNORECASE)
+"""A cell that a unit can describe although it is no plain number, such as `35%` or `10:05`."""
 _COMMENT_PREFIXES = ("```", "# ")
 
 
@@ -126,11 +128,12 @@ class RecordReader:
             return []
         lines, first_line_number = list(self._lines), self._consumed_line_count + 1
         records = self._split_records(self.header.delimiter, is_end)
-        summaries = SummaryFinder(self.header.names, [record.cells for record in self.header.sample])
+        text_names = set(map(normalize_name, self._options.text_columns + self._options.id_columns))
+        summaries = SummaryFinder(self.header.names, [item.cells for item in self.header.sample], text_names)
         data_records: list[Record] = []
         for record in records:
             may_be_summary = len(data_records) >= self._legacy_row_count and self._block_titles is None
-            if may_be_summary and (label := summaries.find_label(record.cells)):
+            if may_be_summary and (label := self._find_summary_label(summaries, record)):
                 self._report_summary(label)
             elif self._is_data_record(record, self.header) or (
                 may_be_summary
@@ -139,6 +142,12 @@ class RecordReader:
                 data_records.append(record)
         self._legacy_row_count -= len(data_records)
         return data_records
+
+    def _find_summary_label(self, summaries: SummaryFinder, record: Record) -> str | None:
+        try:
+            return summaries.find_label(record.cells)
+        except InvalidInputError as error:
+            raise self._create_error(record.line_number, str(error)) from None
 
     def _report_summary(self, label: str) -> None:
         self._notices.report_once(f"{self._source_name}: the summary row {label!r} is skipped", label)
@@ -417,6 +426,7 @@ def _is_row_without_numbers(cells: Sequence[str], sample: Sequence[Record]) -> b
         len(cells) == len(sample[0].cells)
         and any(cells[i][0] not in "([" for i in indices)
         and not any(map(_is_data, others))
+        and (any(map(_QUANTITY.fullmatch, cells)) or not any(map(_QUANTITY.fullmatch, others)))
         and not all(map(is_missing, others))
     )
 

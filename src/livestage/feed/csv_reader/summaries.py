@@ -1,11 +1,12 @@
 """Recognizes the rows in which a report sums up or counts its other rows."""
 
 import re
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 from livestage.feed.csv_reader.cells import is_missing
 from livestage.feed.csv_reader.numbers import is_number
 from livestage.feed.csv_reader.times import TIME_NAME, is_date
+from livestage.protocol.errors import InvalidInputError
 
 SUMMARY_LABEL = re.compile(r"(grand |sub)?(totals?|sums?|averages?|mean)( \(.*\))?:?", re.IGNORECASE)
 
@@ -26,23 +27,36 @@ def is_row_count(cells: Sequence[str]) -> bool:
 class SummaryFinder:
     """A label may also be an id or a category, so a row with a time is never a summary.
 
-    Only a column that is named like the time must have one. Any other date may be optional.
+    Only a column that is named like the time must have one. Any other date may be optional, as may an end.
     """
 
-    def __init__(self, names: Sequence[str], sample: Sequence[Sequence[str]]) -> None:
+    def __init__(
+        self, names: Sequence[str], sample: Sequence[Sequence[str]], text_names: Collection[str]
+    ) -> None:
+        """`text_names` are the columns whose cells the user has declared to be data."""
+        self._names = names
         filled = {index: cell for index, cell in enumerate(sample[0][: len(names)]) if not is_missing(cell)}
         self._time_indices = [i for i in filled if is_date(filled[i]) or TIME_NAME.fullmatch(names[i])]
-        self._is_time_required = any(TIME_NAME.fullmatch(names[index]) for index in filled)
+        self._is_time_required = any(
+            TIME_NAME.fullmatch(names[i]) and not names[i].startswith("end") for i in filled
+        )
         self._text_indices = [i for i in filled if not is_number(filled[i])]
         self._category_indices = {
             index
             for cells in sample
             for index, cell in enumerate(cells)
-            if _is_label(cell) and (cells is sample[0] or any(map(is_date, cells)))
-        }
+            if _is_label(cell)
+            and (
+                cells is sample[0]
+                or any(map(is_date, cells))
+                or not (self._is_time_required or cells is sample[-1])
+            )
+        } | {index for index, name in enumerate(names) if name in text_names and not self._is_time_required}
+        self._has_evidence = self._is_time_required or len(self._text_indices) > 1
+        """Whether a summary differs from a row by more than its label, as it lacks a time or other text."""
 
     def find_label(self, cells: Sequence[str]) -> str | None:
-        """Return the cell that marks `cells` as a summary."""
+        """Return the cell that marks `cells` as a summary. Raise `InvalidInputError` if they may be a row."""
         if is_row_count(cells):
             return cells[0]
         times = [cells[index] for index in self._time_indices if index < len(cells)]
@@ -59,6 +73,11 @@ class SummaryFinder:
             else:
                 is_summary = is_total and text == first_cell and len(texts) == 1
             if is_summary and index not in self._category_indices:
+                if not self._has_evidence:
+                    raise InvalidInputError(
+                        f"{text!r} marks either a summary or a category. Delete the line if it is a summary, "
+                        f"and otherwise pass --text-column {self._names[index]}"
+                    )
                 return text
         return None
 
