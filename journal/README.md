@@ -231,6 +231,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A rollback to a state that the current revision cannot load halted the job](bugs/rollback-to-unloadable-state.md)
 - [A rollback within the current revision needed earlier code](bugs/rollback-needs-released-code.md)
 - [A rollback without a link to one stage stopped training for 300 s](bugs/rollback-without-route-stops-training.md)
+- [A row of units above percentages was fed](bugs/feed-units-above-percentages.md)
 - [A row that was cut in its last cell was trained on](bugs/feed-cut-last-cell.md)
 - [A running feed ignored an update of the model's options](bugs/feed-ignored-update-of-options.md)
 - [A scheduler could not see the native Adam's state](bugs/adam-hides-state-from-scheduler.md)
@@ -375,6 +376,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [The acceptance test refused a forecaster's snapshot with another scale](bugs/acceptance-refuses-other-log-scale.md)
 - [The automatic revision restarted a schedule with its own `step`](bugs/upgrade-restarts-wrapped-schedule.md)
 - [The automatic revision restarted a schedule](bugs/upgrade-restarts-warm-restart-schedule.md)
+- [The category `Total` was skipped as a summary](bugs/feed-total-category-dropped.md)
 - [The certificates of Prometheus and the feed could run programs](bugs/clients-had-all-rights.md)
 - [The client raised other libraries' exceptions](bugs/client-raises-other-exceptions.md)
 - [The copy in logrotate's olddir was fed as a new file](bugs/feed-olddir-copy.md)
@@ -402,6 +404,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [The rotated parts of an idle port were not fed](bugs/feed-idle-parts-lost.md)
 - [The scheduler ran before the native Adam's update](bugs/scheduler-runs-before-adam-update.md)
 - [The smoothed loss rose before the loss](bugs/smoothed-loss-rises-early.md)
+- [The trial's step refused a job with an unused parameter](bugs/update-trial-refuses-unused-parameter.md)
 - [Three resets stopped the feed](bugs/feed-repeated-counter-reset-is-fed.md)
 - [TorchScript's bits depended on the age of the process](bugs/torchscript-bits-depend-on-process-age.md)
 - [Two outages hid a dead feed](bugs/two-outages-hide-dead-feed.md)
@@ -439,6 +442,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`history carry-over` renumbered all batches after a skipped step](bugs/carry-over-after-skipped-step.md)
 - [`history carry-over` undid a rollback](bugs/carry-over-trains-on-rolled-back-batches.md)
 - [`history choose` succeeded, but no leader followed](bugs/no-leader-after-history-choice.md)
+- [`history show` and `start` missed coordinators that `client.toml` lacked](bugs/history-missed-new-coordinators.md)
 - [`init --update` ignored an edit in place](bugs/edited-fleet-file-ignored.md)
 - [`init` accepted unusable worker settings](bugs/unusable-worker-settings.md)
 - [`init` promised to revoke a key that it did not know](bugs/reissue-of-unrecorded-key.md)
@@ -459,6 +463,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`rollback --retrain` never returned in a paused job](bugs/retrain-hangs-in-paused-job.md)
 - [`rollback --retrain` reported batches that a later rollback had skipped](bugs/skipped-retraining-reported-as-submitted.md)
 - [`rollback` served any stage's state to a worker](bugs/rollback-serves-any-stage.md)
+- [`safe-to-stop` approved the holder through which the adjacent stage was reached](bugs/safe-to-stop-ignored-adjacent-links.md)
 - [`safe-to-stop` counted a holder that was cut off](bugs/safe-to-stop-counted-cut-off-holder.md)
 - [`safe-to-stop` counted a node whose disk hung](bugs/safe-to-stop-counted-hung-disk.md)
 - [`safe-to-stop` missed a cut between two etcd members](bugs/safe-to-stop-missed-cut-etcd-link.md)
