@@ -1,13 +1,21 @@
 """Workers of one server share its defects, so they count once in each comparison of results."""
 
 import random
+from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
+from livestage.client.offer import count_current_holders
 from livestage.coordinator import votes
+from livestage.coordinator.leader.fleet import StageWorkers
+from livestage.coordinator.leader.slow_steps import is_step_slow
 from livestage.coordinator.placement.shard_layout import create_assignment, repair_assignment
 from livestage.coordinator.shard_votes import StageTally, find_commit, find_disagreeing_stages
 from livestage.protocol.quorum import get_servers
+from livestage.protocol.shards import StageAssignment
+from livestage.protocol.status import StageStatus
 from tests.coordinator import test_votes
 from tests.coordinator.test_shard_votes import FIRST, PARENT, PLAN, SECOND, WRONG, change_shard
 
@@ -54,3 +62,43 @@ def test_separation_adds_no_work(servers):
     hosts = {f"w{index}": server for index, server in enumerate(servers)}
     assignment = create_assignment(list(hosts), [], 2, 2, 0, hosts)
     assert [len(assignment.list_shards(name)) for name in hosts] == [1] * 4
+
+
+def test_larger_group_on_one_server_does_not_hide_a_quorum():
+    hosts = {f"w{index}": server for index, server in enumerate("aaabc")}
+    wrong = test_votes.change_result(test_votes.FIRST, "state_digest")
+    unsharded = test_votes.name_votes(*[wrong] * 3, *[test_votes.FIRST] * 2)
+    assert [item.voters for item in votes.find_commit([unsharded], test_votes.PARENTS[:1], hosts)] == [
+        ("w3", "w4")
+    ]
+    right = replace(FIRST, shards=FIRST.shards + SECOND.shards, sums=FIRST.sums + SECOND.sums)
+    tally = create_tally([*[test_votes.change_result(right, "state_digest")] * 3, right, right], "aaabc")
+    assert [item.quorum.voters for item in find_commit([tally])] == [("w3", "w4")]
+
+
+def test_shard_of_one_server_needs_that_server_among_the_voters():
+    damaged = test_votes.change_result(FIRST, "state_digest")
+    hosts = {f"w{index}": server for index, server in enumerate("aabc")}
+    for vote, is_committed in ((damaged, False), (FIRST, True)):
+        tally = StageTally(test_votes.name_votes(vote, vote, SECOND, SECOND), PARENT, PLAN, 1, hosts)
+        assert (find_commit([tally]) is not None) == is_committed
+
+
+@pytest.mark.parametrize(("servers", "is_slow"), [("aab", False), ("aba", True)])
+def test_slow_calls_on_one_server_are_no_slow_batch(servers, is_slow):
+    holders = [
+        Mock(member=SimpleNamespace(name=f"w{index}"), host=server, version=5, report=Mock(slow_step=6))
+        for index, server in enumerate(servers)
+    ]
+    holders[2].report.slow_step = 0
+    assignment = StageAssignment((("w0", "w1", "w2"),), ((),), ((),))
+    assert is_step_slow(StageWorkers(holders), 5, assignment) == is_slow
+
+
+@pytest.mark.parametrize(("needs_two_hosts", "expected"), [(True, 1), (False, 2)])
+def test_recovery_counts_servers(needs_two_hosts, expected):
+    workers = [SimpleNamespace(name=f"w{port}", address=f"a:{port}", durable_version=5) for port in (1, 2)]
+    stage = StageStatus(
+        stage=0, holders=("w1", "w2"), learners=(), offline=(), needs_two_hosts=needs_two_hosts
+    )
+    assert count_current_holders(Mock(head=5, workers=workers, stages=[stage])) == [expected]

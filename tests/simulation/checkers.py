@@ -8,6 +8,7 @@ from livestage.protocol.coordinator_set import CoordinatorSet
 from livestage.protocol.digests import compute_secure_digest
 from livestage.protocol.errors import LivestageError
 from livestage.protocol.messages import Vote
+from livestage.protocol.quorum import get_host
 from livestage.protocol.records import (
     EMPTY_BATCH,
     ROLLBACK_PRODUCER,
@@ -191,14 +192,15 @@ class CopyChecker:
             raise Violation("P5", f"{name} became a holder of stage {stage} without a committed version")
 
     def _check_computations(self, record: CommitRecord, stage: int, votes: dict[str, list[Vote]]) -> None:
-        """`computations_per_shard` current holders computed each of the reference's pieces and sums."""
+        """Holders on `computations_per_shard` servers computed each of the reference's pieces and sums."""
         cluster, workers = self._cluster, defaultdict(set)
+        counts_hosts = cluster.settings.has_two_hosts_per_stage
         for name in cluster.history.get_holders(stage):
             for vote in votes.get(name, ()):
                 if (vote.incarnation, vote.epoch) == cluster.history.get_holder(name, stage):
                     pieces = [digest for item in vote.shards for digest in item.piece_digests]
                     for digest in pieces + [item.sum_digest for item in vote.sums]:
-                        workers[digest].add(name)
+                        workers[digest].add(get_host(cluster.get_address(name)) if counts_hosts else name)
         for digest in cluster.reference.steps[record.step].part_digests[stage]:
             if len(workers[digest]) < cluster.settings.computations_per_shard:
                 detail = f"step {record.step}, stage {stage}: only {workers[digest]} computed a piece or sum"

@@ -4,9 +4,10 @@ import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from livestage.protocol.api import RevisionRequest
+from livestage.protocol.api import RevisionProgress, RevisionRequest
 from livestage.protocol.job import COMPUTE_VERSION, LegacyRevision
 from livestage.protocol.revisions import apply_revision, describe_changes
+from tests.coordinator.calls import call_method, get_followers, wait_until
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import create_simulation
 from tests.simulation.supervision import SimulatedInstallations
@@ -80,3 +81,32 @@ def test_failed_trial_is_reported_and_training_continues(monkeypatch):
         simulation.require_progress("a_failed_trial")
         assert get_last_revision(simulation) is None
         assert ["no memory" in message for message in list_notices(simulation)] == [True]
+
+
+@pytest.mark.parametrize("is_legacy_job", [True, False])
+def test_coordinator_that_the_leader_never_heard_blocks_only_a_legacy_job(monkeypatch, is_legacy_job):
+    with create_simulation() as simulation:
+        cluster = simulation.cluster
+        if is_legacy_job:
+            remove_compute_version(simulation)
+            monkeypatch.setattr("livestage.coordinator.node.COMPUTE_VERSION", 0)
+        simulation.warm_up()
+        absent = get_followers(simulation)[0]
+        for node in cluster.coordinators:
+            cluster.kill_node(node)
+        monkeypatch.undo()
+        run_for(simulation, 1)
+        for node in cluster.coordinators:
+            if node is not absent:
+                cluster.start_node(node)
+        wait_until(simulation, cluster.get_leader)
+        simulation.require_progress("the_upgrade")
+        config = replace(cluster.manifest.config, compute_version=COMPUTE_VERSION, max_lag_steps=2)
+        request = RevisionRequest(replace(cluster.manifest, config=config, revision=1), 1, should_apply=False)
+        result = call_method(simulation, "propose_revision", request)
+        if is_legacy_job:
+            assert f"{absent.name} has not reported its release" in str(result)
+            cluster.start_node(absent)
+            simulation.wait_until(lambda: get_last_revision(simulation), 20, "upgrade", "the revision")
+        else:
+            assert isinstance(result, RevisionProgress)

@@ -13,6 +13,7 @@ from tests.simulation.executor import HashExecutor
 from tests.simulation.network import LinkFault
 from tests.simulation.operations import Operations
 from tests.simulation.scenarios import resume_feed, stop_feed, wait_for_setup
+from tests.simulation.scheduler import Violation
 from tests.simulation.settings import SLOW_COPIES, Settings
 from tests.simulation.simulation import Simulation, create_simulation
 from tests.simulation.supervision import SimulatedExecutor
@@ -106,3 +107,18 @@ def test_lower_holder_target_keeps_the_copy_that_a_stuck_step_waits_for() -> Non
         update_job(simulation, holders_per_stage=2)
         wait_for_setup(simulation, lambda: history.head > head, "a commit")
         assert not simulation.scheduler.coverage["learner_cancelled"]
+
+
+def test_stale_disk_is_no_trial_of_its_stage() -> None:
+    with create_simulation(settings=Settings(server_count=6, holders_per_stage=2)) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        cluster.kill_node(stale := cluster.get_holders(0)[0])
+        simulation.require_progress("a_crash")
+        simulation.scheduler.run_for(70)
+        for node in cluster.get_holders(0):
+            cluster.kill_node(node)
+        cluster.start_node(stale)
+        simulation.scheduler.run_for(5)
+        with pytest.raises(Violation, match="the update"):
+            update_job(simulation, max_lag_steps=2)

@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING
 from livestage.client.errors import UnavailableError
 from livestage.client.peer import Peer
 from livestage.protocol.errors import LivestageError
-from livestage.protocol.quorum import QUORUM_SIZE
+from livestage.protocol.quorum import QUORUM_SIZE, get_host
 from livestage.protocol.state import StateImage
 from livestage.protocol.status import ClusterStatus
 from livestage.transfer.offers import OFFER_INTERVAL_S, OfferServer
@@ -22,9 +22,9 @@ STATUS_TIMEOUT_S = 1.0
 
 
 def count_current_holders(status: ClusterStatus) -> list[int]:
-    """Return, for each stage, the number of live holders that have the head."""
-    current = {worker.name for worker in status.workers if worker.durable_version >= status.head}
-    return [len(current.intersection(stage.holders)) for stage in status.stages]
+    """Return, for each stage, the number of servers with a live holder that has the head."""
+    hosts = {w.name: get_host(w.address) for w in status.workers if w.durable_version >= status.head}
+    return [stage.count_copies(hosts.keys() & stage.holders, hosts) for stage in status.stages]
 
 
 def offer_states(
@@ -34,7 +34,7 @@ def offer_states(
     timeout_s: float = DEFAULT_PROGRESS_TIMEOUT_S,
     on_progress: Callable[[int, int], None] | None = None,
 ) -> None:
-    """Serve each stage's image of `version` until the stage has two holders, or a later step commits.
+    """Serve each stage's image of `version` until two servers hold the stage, or a later step commits.
 
     Learners check an offer against the commit record. `timeout_s` limits the time without a read.
     `on_progress` receives the number of stages finished and the total.
@@ -53,8 +53,8 @@ def offer_states(
             if time.monotonic() - peer.call(lambda: max(server.read_times.values())) > timeout_s:
                 raise LivestageError(
                     f"no learner read step {version} for timeout_s = {timeout_s}, and stages {stages} have "
-                    f"fewer than {QUORUM_SIZE} holders{peer.describe_connection_errors()}. "
-                    f"Status: {status.summary}"
+                    f"fewer than {QUORUM_SIZE} holders on separate servers"
+                    f"{peer.describe_connection_errors()}. Status: {status.summary}"
                 )
             peer.update_addresses(status)
             peer.call(partial(server.send_offers, status, stages))

@@ -163,14 +163,18 @@ class StageTally:
         sums_digest = combine_digests(item.sum_digest for item in sums)
         outputs = join_output_digests((item.forward_output, item.backward_output) for item in shard_results)
         # A shard that nobody confirms is wrong if its worker's state is damaged, which its vote shows.
-        workers = (self.shards[item.shard].workers[item] for item in shard_results)
-        required_voters = {name for names in workers if len(names) == 1 for name in names}
+        unconfirmed = [
+            self.shards[item.shard].workers[item]
+            for item in shard_results
+            if item.shard not in confirmed_results.shards
+        ]
         return [
             StageAgreement(
                 quorum._replace(result=replace(quorum.result, forward_output=outputs)), confirmed_results
             )
-            for quorum in votes.find_quorums(self.votes, self._parent_digest)
-            if quorum.result.forward_input == sums_digest and required_voters.issubset(quorum.voters)
+            for quorum in votes.find_quorums(self.votes, self._parent_digest, self.hosts)
+            if quorum.result.forward_input == sums_digest
+            and not any(names.isdisjoint(quorum.voters) for names in unconfirmed)
         ]
 
 

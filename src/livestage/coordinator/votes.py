@@ -35,8 +35,9 @@ def group_votes(votes: StageVotes, parent_digest: bytes) -> list[Quorum]:
     return sorted(quorums, key=lambda quorum: -len(quorum.voters))
 
 
-def find_quorums(votes: StageVotes, parent_digest: bytes) -> list[Quorum]:
-    return [group for group in group_votes(votes, parent_digest) if len(group.voters) >= QUORUM_SIZE]
+def find_quorums(votes: StageVotes, parent_digest: bytes, hosts: Hosts = SEPARATE_HOSTS) -> list[Quorum]:
+    groups = group_votes(votes, parent_digest)
+    return [group for group in groups if len(get_servers(group.voters, hosts)) >= QUORUM_SIZE]
 
 
 def is_boundary_consistent(upstream: Quorum, downstream: Quorum) -> bool:
@@ -63,9 +64,11 @@ def find_chain(candidates: Iterable[Iterable[T]], is_consistent: Callable[[T, T]
     return chains[0]
 
 
-def find_commit(votes: Sequence[StageVotes], parent_digests: Sequence[bytes]) -> list[Quorum] | None:
+def find_commit(
+    votes: Sequence[StageVotes], parent_digests: Sequence[bytes], hosts: Hosts = SEPARATE_HOSTS
+) -> list[Quorum] | None:
     """Return one quorum for each stage such that adjacent stages agree, if the votes contain that."""
-    quorums = itertools.starmap(find_quorums, zip(votes, parent_digests, strict=True))
+    quorums = (find_quorums(*item, hosts) for item in zip(votes, parent_digests, strict=True))
     return find_chain(quorums, is_boundary_consistent)
 
 

@@ -97,7 +97,7 @@ class Committer:
         self.disagreeing_stages: tuple[int, ...] = ()
         self.tied_stages: tuple[int, ...] = ()
         self.incomplete_stages: tuple[int, ...] = ()
-        """Those that lacked two votes at the last rerun."""
+        """Those that lacked the votes of two servers at the last rerun."""
         self.quorum_waits_s: dict[int, float] = {}
         """Those of the head."""
         self.undecided_counts: dict[int, Counter[int]] = {}
@@ -188,7 +188,9 @@ class Committer:
         if not (have_all_voted or has_waited) or now - self._rerun_time <= backoff_s:
             return []
         self.phase, self.disagreeing_stages = VotePhase.RERUN_DUE, tuple(stages)
-        self.incomplete_stages = tuple(s for s, items in enumerate(counted) if len(items) < QUORUM_SIZE)
+        self.incomplete_stages = tuple(
+            s for s, items in enumerate(counted) if not self._fleet.is_quorum(items)
+        )
         tied_groups = {stage: tallies[stage].find_tied_groups() for stage in stages if tallies}
         for stage, groups in tied_groups.items():
             self.undecided_counts.setdefault(stage, Counter()).update(
@@ -299,10 +301,9 @@ class Committer:
             agreements = shard_votes.find_commit(tallies) or []
             quorums = [item.quorum for item in agreements]
         else:
-            quorums = votes.find_commit(counted, parent_digests) or []
-        if not quorums or not all(self._fleet.is_quorum(quorum.voters) for quorum in quorums):
-            return None
-        return quorums, [item.confirmed_results for item in agreements]
+            hosts = {name: host for stage_hosts in self._list_hosts() for name, host in stage_hosts.items()}
+            quorums = votes.find_commit(counted, parent_digests, hosts) or []
+        return (quorums, [item.confirmed_results for item in agreements]) if quorums else None
 
     def _list_hosts(self) -> list[Hosts]:
         return [stage.get_hosts() for stage in self._fleet.stages]

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from livestage.coordinator.consensus.peers import Peers
 from livestage.coordinator.context import Context
 from livestage.coordinator.errors import ConflictError
-from livestage.coordinator.leader.fleet import Fleet
+from livestage.coordinator.leader.fleet import Fleet, count_hosts
 from livestage.coordinator.leader.revisions import Revisions
 from livestage.coordinator.schema import StoredState
 from livestage.protocol.errors import InvalidInputError
@@ -64,8 +64,7 @@ class ComputeUpgrade:
     def _has_current_holders(self) -> bool:
         """A trial needs a loaded state, and would delay a stage that is recovering."""
         return all(
-            sum(worker.is_live and worker.version >= self._state.head for worker in stage.holders)
-            >= QUORUM_SIZE
+            count_hosts(w for w in stage.get_live_holders() if w.version >= self._state.head) >= QUORUM_SIZE
             for stage in self._fleet.stages
         )
 

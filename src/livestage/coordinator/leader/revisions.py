@@ -16,7 +16,7 @@ from livestage.coordinator.transactions import Draft
 from livestage.protocol.api import RevisionProgress
 from livestage.protocol.batches import accepts_schema
 from livestage.protocol.job import JobManifest
-from livestage.protocol.messages import Heartbeat, Role
+from livestage.protocol.messages import Role
 from livestage.protocol.revisions import Proposal, create_revision, describe_changes, get_revision_number
 from livestage.protocol.text import format_names, format_stages
 from livestage.protocol.timeouts import TIMEOUTS
@@ -118,10 +118,9 @@ class Revisions:
             self._proposed_manifest.batch_schema, self._context.manifest.batch_schema
         )
 
-    def _must_replay(self, worker: WorkerState, heartbeat: Heartbeat) -> bool:
-        """Only a replay shows that a changed installation can repeat the steps after its checkpoint."""
-        has_head = self._state.head == 0 or worker.version >= self._state.head
-        return heartbeat.refusal is not None and heartbeat.disk_stage is not None and not has_head
+    def _has_head(self, worker: WorkerState) -> bool:
+        """A trial without the head shows neither that the state loads, nor that its steps replay."""
+        return self._state.head == 0 or worker.version >= self._state.head
 
     def _check_workers(self, proposal: Proposal) -> tuple[str, ...]:
         """Return the live workers that have not answered. One that refuses the job already may fail."""
@@ -136,10 +135,11 @@ class Revisions:
             result = None if heartbeat is None else heartbeat.proposal_result
             if heartbeat is None or result is None or result.proposal_id != proposal.proposal_id:
                 waiting_workers.append(name)
-            elif result.error is None and self._must_replay(worker, heartbeat):
-                replaying_stages[name] = heartbeat.disk_stage
-            elif result.error is None:
+            elif result.error is None and self._has_head(worker):
                 ready_stages.add(heartbeat.disk_stage)
+            elif result.error is None:
+                if heartbeat.disk_stage is not None and (worker.is_member or heartbeat.refusal is not None):
+                    replaying_stages[name] = heartbeat.disk_stage
             elif heartbeat.refusal is None:
                 raise ConflictError(f"{name} cannot run the revision: {result.error}")
             else:

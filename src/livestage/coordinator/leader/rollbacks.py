@@ -185,8 +185,8 @@ class Rollbacks:
         return [worker.member.name for worker in holders if not _is_ready(worker, stored)]
 
     def _is_stage_ready(self, stored: StoredRollback, stage: int) -> bool:
-        holder_count = len(self._fleet.stages[stage].get_live_holders())
-        return holder_count >= QUORUM_SIZE and not self._list_waiting_holders(stored, stage)
+        is_short = self._fleet.stages[stage].is_short_of_holders()
+        return not (is_short or self._list_waiting_holders(stored, stage))
 
     def _are_holders_ready(self, stored: StoredRollback) -> bool:
         return all(self._is_stage_ready(stored, stage) for stage in range(len(self._fleet.stages)))
@@ -234,7 +234,7 @@ class Rollbacks:
                     return f"{worker.member.name} cannot load the state: {failure.traceback[-800:]}"
             if self._get_stall_s(index) > TIMEOUTS.absence_s:
                 if not (names := self._list_waiting_holders(stored, index)):
-                    return f"stage {index} has fewer than {QUORUM_SIZE} live holders"
+                    return f"stage {index} has fewer than {QUORUM_SIZE} live holders on separate servers"
                 return (
                     f"{format_names(names)} made no progress with the state for {TIMEOUTS.absence_s:g} s; "
                     "check their links, disks and version, or drain them"

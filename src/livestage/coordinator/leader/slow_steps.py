@@ -1,22 +1,22 @@
 """Tells a step that is slow because of its batch from one that hangs on a server."""
 
 from livestage.coordinator.leader.fleet import StageWorkers
-from livestage.protocol.quorum import QUORUM_SIZE
+from livestage.protocol.quorum import QUORUM_SIZE, get_servers
 from livestage.protocol.shards import StageAssignment
 
 
 def is_step_slow(stage: StageWorkers, head: int, assignment: StageAssignment) -> bool:
-    """Return whether all live holders of a shard that have `head`, and at least two, are in a slow call.
+    """Return whether all live holders of a shard that have `head`, on two servers, are in a slow call.
 
     An overdue shard gets further holders, whose calls are not slow yet. They must compute, until one is slow.
     """
     reports = {w.member.name: w.report for w in stage.get_live_holders() if w.version >= head}
     slow = {name for name, report in reports.items() if report and report.slow_step == head + 1}
-    if len(slow) < QUORUM_SIZE:
+    if len(get_servers(slow, hosts := stage.get_hosts())) < QUORUM_SIZE:
         return False
     idle = {name for name, report in reports.items() if not (report and report.is_computing)}
     return len(slow) == len(reports) or any(
-        len(slow.intersection(names)) >= QUORUM_SIZE + (not idle.isdisjoint(names))
+        len(get_servers(slow.intersection(names), hosts)) >= QUORUM_SIZE + (not idle.isdisjoint(names))
         for names in assignment.list_shard_holders()
     )
 
