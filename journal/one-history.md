@@ -35,7 +35,7 @@ They were compared on paper.
 The delays of 2.5 s and 10 s remain, but start only once the evidence suffices. They let the only witness of the last transaction boot.
 
 An operator's choice is a list of abandoned terms in the lineage. It cannot be a position, since the chosen coordinator does
-not know where the other history ends. A worker that returns later, from a term that nobody had reported, needs a second choice.
+not know where the other history ends. One entry [covers all lower terms](bugs/spare-returns-after-history-choice.md). A worker that returns later, from a higher term than any that was reported, needs a second choice.
 
 ## What each rule gains
 

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from livestage.client.offer import count_current_holders
 from livestage.coordinator import votes
 from livestage.coordinator.leader.fleet import StageWorkers
+from livestage.coordinator.leader.health import Health
 from livestage.coordinator.leader.slow_steps import is_step_slow
 from livestage.coordinator.placement.shard_layout import create_assignment, repair_assignment
 from livestage.coordinator.shard_votes import StageTally, find_commit, find_disagreeing_stages
@@ -102,3 +103,16 @@ def test_recovery_counts_servers(needs_two_hosts, expected):
         stage=0, holders=("w1", "w2"), learners=(), offline=(), needs_two_hosts=needs_two_hosts
     )
     assert count_current_holders(Mock(head=5, workers=workers, stages=[stage])) == [expected]
+
+
+@pytest.mark.parametrize(("servers", "is_halted"), [("aaaabc", False), ("aaabcd", True)])
+def test_failures_on_one_server_do_not_blame_the_batch(monkeypatch, servers, is_halted):
+    holders = [Mock(host=server) for server in servers]
+    monkeypatch.setattr(
+        "livestage.coordinator.leader.health.get_current_failure",
+        lambda worker, state: SimpleNamespace(traceback="error") if worker in holders[:4] else None,
+    )
+    context = Mock(job=Mock(data_parallel_size=2), get_time=float)
+    fleet = Mock(stages=[StageWorkers(holders)])
+    health = Health(context, Mock(head=1, tail=1), Mock(), fleet, Mock(), Mock(rerun_count=0))
+    assert (health.find_halt() is not None) == is_halted

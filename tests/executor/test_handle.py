@@ -226,6 +226,7 @@ def test_template_that_hangs_or_dies_while_loading(manifest):
         os.kill(template.pid, signal.SIGKILL)
         with pytest.raises(LivestageError, match=r"FaultyModel.*SIGKILL"):
             template.wait_for_refusal()
+        assert template.wait_for_refusal() is None
 
 
 @pytest.mark.parametrize("phase", ["worker_start", "loading", "loaded"])

@@ -24,60 +24,7 @@ from tests.coordinator.test_base_snapshot import simulation as trimmed_simulatio
 from tests.coordinator.test_stores import BlockingStore
 from tests.operations.helpers import commit_batches, create_job
 from tests.simulation.scenarios import resume_feed, stop_feed, wait_for_setup
-from tests.simulation.settings import Settings
 from tests.simulation.simulation import RESUME_LIMIT_S, create_simulation
-from tests.simulation.test_histories import StoppedFleet
-
-
-@pytest.fixture
-def fleet():
-    with create_simulation(settings=Settings(server_count=5, holders_per_stage=2)) as simulation:
-        yield StoppedFleet(simulation)
-
-
-def choose_old_images(fleet, workers):
-    """Restore two coordinators and the store from old images, and choose that history. Return the third."""
-    absent, chosen, other = fleet.cluster.coordinators
-    fleet.stop_nodes(fleet.cluster.coordinators)
-    for node in workers:
-        fleet.cluster.start_node(node)
-    fleet.boot_nodes([chosen, other], "old", True, 10)
-    call_method(fleet.simulation, "choose_own_history", node=chosen)
-    fleet.simulation.scheduler.run_for(5)
-    fleet.override_start()
-    return absent
-
-
-def run_elections(fleet, election_count):
-    for node in fleet.cluster.coordinators:
-        fleet.cluster.start_node(node)
-    fleet.run_elections(election_count)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an abandoned coordinator takes the term")
-def test_abandoned_coordinator_returns_before_recover(fleet):
-    fleet.boot_nodes(fleet.cluster.workers, "current")
-    run_elections(fleet, 4)
-    fleet.commit_batch("abandoned")
-    fleet.simulation.scheduler.run_for(2)
-    abandoned = choose_old_images(fleet, fleet.cluster.workers)
-    fleet.cluster.start_node(abandoned)
-    fleet.simulation.scheduler.run_for(20)
-    assert fleet.simulation.scheduler.run_until(fleet.get_status, RESUME_LIMIT_S), "no coordinator leads"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a spare's abandoned witness blocks the leader")
-def test_spare_returns_after_history_choice(fleet):
-    (spare,), holders = fleet.spares, fleet.holders[0] + fleet.holders[1]
-    fleet.boot_nodes(holders, "current")
-    run_elections(fleet, 1)
-    fleet.commit_batch("abandoned")
-    fleet.simulation.scheduler.run_for(2)
-    choose_old_images(fleet, holders)
-    fleet.submit_batch("chosen")
-    fleet.cluster.start_node(spare)
-    fleet.simulation.scheduler.run_for(20)
-    assert fleet.simulation.scheduler.run_until(fleet.get_status, RESUME_LIMIT_S), "no coordinator leads"
 
 
 def test_coordinators_restart_before_first_worker():

@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from livestage.cli import validate
+from livestage.client import validation
 from livestage.compute.manifest import build_manifest
 from livestage.protocol.batches import decode_batch
 from livestage.protocol.errors import InvalidInputError
@@ -35,7 +36,7 @@ def test_periodic_validation_follows_the_options_and_stops_at_other_code(tmp_pat
     manifests, scales = iter([first, first, second, third]), []
 
     def validate_model(batches, name, **options):
-        scales.append(decode_batch(batches[0])["inputs"].max())
+        scales.append(decode_batch(batches(client.get_current_manifest())[0])["inputs"].max())
 
     client = SimpleNamespace(
         get_current_manifest=lambda: next(manifests),
@@ -49,6 +50,29 @@ def test_periodic_validation_follows_the_options_and_stops_at_other_code(tmp_pat
     assert scales == [1, 3]
 
 
+def test_each_attempt_has_the_batches_of_its_revision(tmp_path, monkeypatch):
+    (path := tmp_path / "rows.csv").write_text("a,b,c,d,e,f,g,h\n" + "1,1,1,1,1,1,1,1\n" * 16)
+    job = replace(create_job(), model=f"{__name__}:ScaledRegressor", stage_count=2, options={"scale": 1})
+    manifests, attempts = [build_manifest(job)], []
+
+    def run_attempt(client, manifest, batches, *arguments):
+        attempts.append((manifest.config.options["scale"], decode_batch(batches[0])["inputs"].max()))
+        if len(attempts) == 1:
+            manifests.append(replace(manifest, config=replace(job, options={"scale": 3}), revision=1))
+            raise validation._BusyError("it runs another validation")
+
+    client = SimpleNamespace(
+        get_current_manifest=lambda: manifests[-1],
+        get_predecessor_job_ids=tuple,
+        validate_model=lambda *arguments, **options: validation.validate_model(client, *arguments, **options),
+        store_validation=lambda result: result,
+    )
+    monkeypatch.setattr(validate, "create_client", lambda _: contextlib.nullcontext(client))
+    monkeypatch.setattr(validation, "_run_attempt", run_attempt)
+    validate.app([str(path), "--json"], standalone_mode=False)
+    assert attempts == [(1, 1), (3, 3)]
+
+
 def test_validation_after_an_update_accepts_files_with_other_columns(tmp_path, monkeypatch):
     (tmp_path / "1.csv").write_text("a,b,c,d,e,f,g,h\n" + "1,1,1,1,1,1,1,1\n" * 8)
     (tmp_path / "2.csv").write_text("a,b,c,d,e,f,g,h,added\n" + "1,1,1,1,1,1,1,1,1\n" * 8)
@@ -56,7 +80,7 @@ def test_validation_after_an_update_accepts_files_with_other_columns(tmp_path, m
     manifest, row_counts = replace(build_manifest(job), revision=1), []
 
     def validate_model(batches, name, **options):
-        row_counts.extend(len(decode_batch(batch)["inputs"]) for batch in batches)
+        row_counts.extend(len(decode_batch(batch)["inputs"]) for batch in batches(manifest))
 
     client = SimpleNamespace(get_current_manifest=lambda: manifest, validate_model=validate_model)
     monkeypatch.setattr(validate, "create_client", lambda _: contextlib.nullcontext(client))
@@ -75,6 +99,7 @@ def test_holder_loads_only_an_intact_image(flipped_bits, outcome):
             handle_error(error)
 
     image, responses = StateImage(describe_state(b"\0"), memoryview(bytes([flipped_bits]))), []
+    corruptions = []
     executor = SimpleNamespace(prepare=lambda: None, load=lambda image: None)
     server = ValidationServer(
         SimpleNamespace(
@@ -88,6 +113,7 @@ def test_holder_loads_only_an_intact_image(flipped_bits, outcome):
             session=SimpleNamespace(find_pinned_image=lambda _: image),
         ),
         SimpleNamespace(create_validation_executor=lambda *arguments: executor),
+        corruptions.append,
     )
     for call in (ValidationCall.OPEN, ValidationCall.LOAD):
         server.handle_request(
@@ -95,3 +121,4 @@ def test_holder_loads_only_an_intact_image(flipped_bits, outcome):
             ValidationRequest(request_id=0, call=call, stage=0, revision_number=0, payload=memoryview(b"")),
         )
     assert responses == [ValidationOutcome.SUCCESS, outcome]
+    assert len(corruptions) == flipped_bits

@@ -4,7 +4,7 @@ import pytest
 
 from tests.coordinator.calls import call_method, wait_until
 from tests.simulation.settings import Settings
-from tests.simulation.simulation import create_simulation
+from tests.simulation.simulation import RESUME_LIMIT_S, create_simulation
 from tests.simulation.test_histories import StoppedFleet
 
 
@@ -22,3 +22,73 @@ def test_follower_that_hears_the_new_term_before_it_reads_the_store_counts(seed:
         cluster.store.unreachable_from.clear()
         wait_until(simulation, fleet.get_status)
         assert fleet.get_status().head < fleet.head
+
+
+@pytest.fixture
+def fleet():
+    with create_simulation(settings=Settings(server_count=5, holders_per_stage=2)) as simulation:
+        yield StoppedFleet(simulation)
+
+
+def choose_old_images(fleet, workers):
+    """Restore two coordinators and the store from old images, and choose that history. Return the third."""
+    absent, chosen, other = fleet.cluster.coordinators
+    fleet.stop_nodes(fleet.cluster.coordinators)
+    for node in workers:
+        fleet.cluster.start_node(node)
+    fleet.boot_nodes([chosen, other], "old", True, 10)
+    call_method(fleet.simulation, "choose_own_history", node=chosen)
+    fleet.simulation.scheduler.run_for(5)
+    fleet.override_start()
+    return absent
+
+
+def run_elections(fleet, election_count):
+    for node in fleet.cluster.coordinators:
+        fleet.cluster.start_node(node)
+    fleet.run_elections(election_count)
+
+
+def test_abandoned_coordinator_returns_before_recover(fleet):
+    fleet.boot_nodes(fleet.cluster.workers, "current")
+    run_elections(fleet, 4)
+    fleet.commit_batch("abandoned")
+    fleet.simulation.scheduler.run_for(2)
+    abandoned = choose_old_images(fleet, fleet.cluster.workers)
+    fleet.cluster.start_node(abandoned)
+    fleet.simulation.scheduler.run_for(20)
+    assert fleet.simulation.scheduler.run_until(fleet.get_status, RESUME_LIMIT_S), "no coordinator leads"
+
+
+def test_spare_returns_after_history_choice(fleet):
+    (spare,), holders = fleet.spares, fleet.holders[0] + fleet.holders[1]
+    fleet.boot_nodes(holders, "current")
+    run_elections(fleet, 1)
+    fleet.commit_batch("abandoned")
+    fleet.simulation.scheduler.run_for(2)
+    choose_old_images(fleet, holders)
+    fleet.submit_batch("chosen")
+    fleet.cluster.start_node(spare)
+    fleet.simulation.scheduler.run_for(20)
+    assert fleet.simulation.scheduler.run_until(fleet.get_status, RESUME_LIMIT_S), "no coordinator leads"
+
+
+def test_choice_does_not_hide_a_later_rollback_of_the_chosen_history(fleet):
+    fleet.boot_nodes(fleet.cluster.workers, "current")
+    run_elections(fleet, 6)
+    fleet.commit_batch("abandoned")
+    fleet.simulation.scheduler.run_for(2)
+    _, *coordinators = fleet.cluster.coordinators
+    choose_old_images(fleet, fleet.cluster.workers)
+    fleet.submit_batch("chosen")
+    fleet.simulation.scheduler.run_for(2)
+    fleet.save_images("chosen")
+    fleet.submit_batch("acknowledged")
+    fleet.simulation.scheduler.run_for(2)
+    fleet.stop_nodes(coordinators)
+    fleet.boot_nodes(coordinators, "chosen", True, 10)
+    for machine in fleet.list_machines():
+        machine.node.override_start()
+    fleet.simulation.scheduler.run_for(20)
+    assert fleet.get_status() is None
+    assert "acknowledged data is missing" in fleet.list_machines()[0].node.find_refusal()

@@ -1,6 +1,7 @@
 """A worker reports its own wrong result before its quarantine ends its session."""
 
-from tests.simulation.scenarios import wait_for_setup
+from livestage.worker.actions import ImageCorrupted
+from tests.simulation.scenarios import stop_feed, wait_for_setup
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import create_simulation
 
@@ -22,3 +23,17 @@ def test_wrong_gradient_is_reported_as_corruption() -> None:
         simulation.scheduler.run_for(2)
         incidents = cluster.get_status().incidents
         assert any(incident.kind == "corruption" and name in incident.message for incident in incidents)
+
+
+def test_image_that_a_validation_found_corrupt_is_reported_and_replaced() -> None:
+    with create_simulation() as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        stop_feed(simulation)
+        simulation.scheduler.run_for(2)
+        worker = cluster.get_holders(0)[0].process.machine
+        stepper = worker.machine.session.stepper
+        worker.handle_event(ImageCorrupted(version := stepper.version, "a flipped bit"))
+        assert stepper.image is None
+        wait_for_setup(simulation, lambda: stepper.version == version and stepper.image, "a reload")
+        assert any("a flipped bit" in incident.message for incident in cluster.get_status().incidents)

@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from livestage.protocol.api import RevisionProgress, RevisionRequest
+from livestage.protocol.errors import LivestageError
 from livestage.protocol.messages import Role, Vote
 from livestage.protocol.records import StepSpec
 from tests.simulation.executor import HashExecutor
@@ -16,7 +17,7 @@ from tests.simulation.scenarios import resume_feed, stop_feed, wait_for_setup
 from tests.simulation.scheduler import Violation
 from tests.simulation.settings import SLOW_COPIES, Settings
 from tests.simulation.simulation import Simulation, create_simulation
-from tests.simulation.supervision import SimulatedExecutor
+from tests.simulation.supervision import SimulatedExecutor, SimulatedInstallations
 
 
 def update_job(simulation: Simulation, **changes: Any) -> None:
@@ -122,3 +123,26 @@ def test_stale_disk_is_no_trial_of_its_stage() -> None:
         simulation.scheduler.run_for(5)
         with pytest.raises(Violation, match="the update"):
             update_job(simulation, max_lag_steps=2)
+
+
+def test_import_that_was_killed_is_repeated(monkeypatch: pytest.MonkeyPatch) -> None:
+    errors = [LivestageError("the import was killed by SIGKILL") for _ in range(2)]
+
+    def find_refusal(installations: SimulatedInstallations, revision: object) -> None:
+        if errors:
+            raise errors.pop()
+
+    with create_simulation(settings=Settings(server_count=5, holders_per_stage=2)) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        (spare,) = set(cluster.workers).difference(*map(cluster.get_holders, (0, 1)))
+        cluster.kill_node(spare)
+        simulation.scheduler.run_for(5)
+        update_job(simulation, max_lag_steps=2)
+        simulation.require_progress("the_update")
+        monkeypatch.setattr(SimulatedInstallations, "find_refusal", find_refusal)
+        cluster.start_node(spare)
+        simulation.scheduler.run_for(5)
+        cluster.kill_node(cluster.get_holders(0)[0])
+        simulation.require_progress("a_crash")
+        assert not errors

@@ -11,7 +11,7 @@ from livestage.worker.validation_server import ValidationServer
 def test_step_is_loaded_only_with_the_current_revision(is_updated: bool) -> None:
     environment = Mock(get_time=lambda: 0.0, submit=lambda lane, call, on_result, on_error: on_result(None))
     machine = Mock(view=Mock(stage=0, revision=None))
-    server = ValidationServer(environment, machine, Mock())
+    server = ValidationServer(environment, machine, Mock(), Mock())
     server.handle_request("client", ValidationRequest(1, ValidationCall.OPEN, memoryview(b"")))
     if is_updated:
         machine.view.revision = Mock(Revision, number=1)

@@ -70,14 +70,16 @@ def validate_model(
     manifest: JobManifest
     batches: list[bytes]
 
-    def validate_once() -> None:
+    def refresh_batches(current: JobManifest) -> list[bytes]:
         nonlocal manifest, batches
-        current = client.get_current_manifest()
         check_model_code(current, manifest)
         if (current.config.model, current.config.options) != (manifest.config.model, manifest.config.options):
             manifest, batches = current, build_batches(current, open_source(source))
+        return batches
+
+    def validate_once() -> None:
         result = client.validate_model(
-            batches,
+            refresh_batches,
             get_default_name(source) if name is None else name,
             timeout_s=timeout_s,
             on_retry=lambda cause: print_notice(f"repeating the validation: {escape_text(cause)}"),

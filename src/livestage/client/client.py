@@ -4,13 +4,16 @@ Each transfer is imported by its method, so that a short command does not load t
 """
 
 import os
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from livestage.client.api_client import ApiClient
-from livestage.protocol.digests import Buffer
+from livestage.protocol.job import JobManifest
 from livestage.protocol.validation import ValidationResult
+
+if TYPE_CHECKING:
+    from livestage.client.validation import Batches
 
 
 class Client(ApiClient):
@@ -26,7 +29,7 @@ class Client(ApiClient):
         return export_snapshot(self, Path(output), **options)
 
     def validate_model(
-        self, batches: Iterable[Buffer | Mapping[str, Any]], name: str = "validation", **options: Any
+        self, batches: "Batches | Callable[[JobManifest], Batches]", name: str = "validation", **options: Any
     ) -> ValidationResult:
         """Run `batches` through one committed step in evaluation mode, and add the result to curve `name`.
 

@@ -45,6 +45,8 @@ from livestage.transport.environment import AsyncioEnvironment
 DEFAULT_TIMEOUT_S = 300.0
 MAX_RETRY_COUNT = 6
 
+Batches = Iterable[Buffer | Mapping[str, Any]]
+
 
 class _AttemptError(LivestageError):
     """Another attempt can succeed."""
@@ -71,7 +73,7 @@ _ERROR_TYPES = {
 
 def validate_model(
     client: ApiClient,
-    batches: Iterable[Buffer | Mapping[str, Any]],
+    batches: Batches | Callable[[JobManifest], Batches],
     name: str,
     *,
     timeout_s: float = DEFAULT_TIMEOUT_S,
@@ -79,20 +81,21 @@ def validate_model(
 ) -> ValidationResult:
     """Evaluate `batches` at one committed step, which is at least the current head, and store the result.
 
+    If `batches` is a function, each attempt calls it with the manifest of the revision that it evaluates.
     `timeout_s` limits each call on a holder, and the wait for other clients' validations.
     """
     if not re.fullmatch(PRODUCER_PATTERN, name):
         raise InvalidInputError(f"name = {name!r}: expected a match of {PRODUCER_PATTERN}")
-    if isinstance(batches, Mapping | Buffer):
-        raise InvalidInputError("batches is one batch; expected a list of batches")
-    payloads = [encode_batch(batch) if isinstance(batch, Mapping) else bytes(batch) for batch in batches]
-    if not payloads:
-        raise InvalidInputError("batches is empty; expected at least one batch")
+    payloads = [] if callable(batches) else _encode_batches(batches)
     retry_count, busy_deadline = 0, time.monotonic() + timeout_s
     failure_counts = Counter[str]()
     while True:
+        manifest = client.get_current_manifest()
+        if callable(batches):
+            payloads = _encode_batches(batches(manifest))
         try:
-            return client.store_validation(_run_attempt(client, payloads, name, timeout_s, failure_counts))
+            result = _run_attempt(client, manifest, payloads, name, timeout_s, failure_counts)
+            return client.store_validation(result)
         except _AttemptError as error:
             if isinstance(error, _UnreachableError):
                 failure_counts.update(error.holders)
@@ -103,6 +106,15 @@ def validate_model(
             if not is_busy:
                 retry_count += 1
                 on_retry(str(error))
+
+
+def _encode_batches(batches: Batches) -> list[bytes]:
+    if isinstance(batches, Mapping | Buffer):
+        raise InvalidInputError("batches is one batch; expected a list of batches")
+    payloads = [encode_batch(batch) if isinstance(batch, Mapping) else bytes(batch) for batch in batches]
+    if not payloads:
+        raise InvalidInputError("batches is empty; expected at least one batch")
+    return payloads
 
 
 def plan_batch(manifest: JobManifest, index: int, batch: bytes) -> StepSpec:
@@ -116,10 +128,14 @@ def plan_batch(manifest: JobManifest, index: int, batch: bytes) -> StepSpec:
 
 
 def _run_attempt(
-    client: ApiClient, batches: list[bytes], name: str, timeout_s: float, failure_counts: Counter[str]
+    client: ApiClient,
+    manifest: JobManifest,
+    batches: list[bytes],
+    name: str,
+    timeout_s: float,
+    failure_counts: Counter[str],
 ) -> ValidationResult:
     """`failure_counts` has the number of attempts that could not reach each holder."""
-    manifest = client.get_current_manifest()
     specs = [plan_batch(manifest, index, batch) for index, batch in enumerate(batches)]
     status = client.get_status()
     if lost_stages := [stage.stage for stage in status.stages if not stage.holders]:

@@ -165,7 +165,7 @@ class Node:
             copy_leadership=(copy.leadership.term, copy.leadership.incarnation),
             copy_position=copy.position,
             is_copy_counted=copy.is_durable and self.has_caught_up and not is_blocked,
-            is_copy_blocked=is_blocked,
+            is_copy_blocked=is_blocked or copy.is_abandoned,
             witnesses=copy.get_witnesses(),
             first_log_step=self.log.first_step,
             last_batch_step=self._local_log.last_batch_step,
@@ -259,6 +259,8 @@ class Node:
             self._context.report_incident("history_chosen", message)
         if witnesses := self.witnesses.list_conflicting_witnesses():
             self.start_gate.is_overridden = True
+        for witness in filter(self.copy.lineage.is_authentic, witnesses):
+            election.observe_term(witness.position.term)
         if self.copy.abandon_witnesses(witnesses):
             newest = describe_witness(max(witnesses, key=Witness.get_rank))
             message = f"an operator chose the history of {name}, and abandoned that of {newest}"
@@ -323,7 +325,7 @@ class Node:
 
     def _check_caught_up(self) -> bool:
         """Return whether the copy has all that took effect, as far as this process can know."""
-        if self._local_log.verifier.is_log_forked():
+        if self.has_other_history:
             self.has_caught_up = False
             self.election.step_down()
             return False

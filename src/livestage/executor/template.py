@@ -67,9 +67,11 @@ class ExecutorTemplate:
         """Wait for the fingerprint check. Return why this server must not compute the job, or `None`.
 
         A process that takes `timeout_s` is replaced by one with a longer timeout.
-        Raises `LivestageError` if the process exits first.
+        Raises `LivestageError` if the process exits first. The next call then starts another.
         """
         with self._lock:
+            if self._exit_code is not None:
+                self._replace_process()
             while not self._wait_for_result(timeout_s):
                 self._replace_process()
                 timeout_s *= OVERDUE_STEP_FACTOR

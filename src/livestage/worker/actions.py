@@ -85,11 +85,18 @@ class DrainRequested(NamedTuple):
     timeout_s: float
 
 
+class ImageCorrupted(NamedTuple):
+    """A reader outside the machine found that a pinned image does not match its digest."""
+
+    version: int
+    detail: str
+
+
 class Ticked:
     """Occurs every `TIMEOUTS.tick_s` while the process runs."""
 
 
-Event = MessageReceived | TaskFinished | TimerFired | DrainRequested | Ticked
+Event = MessageReceived | TaskFinished | TimerFired | DrainRequested | ImageCorrupted | Ticked
 
 # Actions. A `Task` is one too.
 

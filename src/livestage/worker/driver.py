@@ -56,7 +56,7 @@ class Worker:
         self._executor: SupervisedExecutor | None = None
         self._queue_task = queue_task
         self._trace = TraceRecorder()
-        self._validation = ValidationServer(environment, self.machine, installations)
+        self._validation = ValidationServer(environment, self.machine, installations, self.handle_event)
 
     @property
     def is_released(self) -> bool:

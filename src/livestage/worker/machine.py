@@ -153,6 +153,10 @@ class WorkerMachine:
                 callback()
             case actions.DrainRequested(timeout_s):
                 self._start_drain(timeout_s)
+            case actions.ImageCorrupted(version, detail):
+                self._report.record_corruption(detail)
+                if self.session is not None:
+                    self.session.discard_corrupt_state(version)
         if self.phase is WorkerPhase.CLAIMING:
             self._claim_files()
         self._readiness.observe_disk()

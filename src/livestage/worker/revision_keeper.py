@@ -4,6 +4,7 @@ A trial checks the fingerprint, builds the worker's stage in a standby executor,
 A learner that refuses the job has no settled state, so it replays its disk as it would after the update.
 """
 
+import math
 from dataclasses import dataclass
 
 from livestage.protocol.environment import Lane
@@ -12,6 +13,7 @@ from livestage.protocol.messages import MAX_TRACEBACK_LENGTH, Role, View
 from livestage.protocol.records import Revision
 from livestage.protocol.revisions import Proposal, ProposalResult
 from livestage.protocol.state import StateImage
+from livestage.protocol.timeouts import TIMEOUTS, compute_backoff
 from livestage.worker.actions import InstallationTask, Outbox, SelectRevisions, TaskFinished
 from livestage.worker.record_fetcher import MAX_ATTEMPT_COUNT
 from livestage.worker.report import Report
@@ -55,6 +57,9 @@ class RevisionKeeper:
         self._report = report
         self._checked_revision = self._current_revision = checked_revision
         self._selection = SelectRevisions(checked_revision, None, retains_earlier=False)
+        self._failed_check_count = 0
+        self._retry_time = math.inf
+        """When to repeat a check that ended without a result, such as an import that was killed."""
 
     def handle_tick(self, view: View, session: StageSession | None) -> None:
         """Also call it for each view, before the session gets that."""
@@ -78,6 +83,8 @@ class RevisionKeeper:
             self._outbox.start_task(_CheckRevision(view.revision))
         elif view.proposal is not None and self.proposal_result is None:
             self._outbox.start_task(_PrepareProposal(view.proposal, view.stage))
+        elif self._outbox.now >= self._retry_time:
+            self._outbox.start_task(_CheckRevision(view.revision))
 
     def handle_view(self, view: View, session: StageSession | None) -> None:
         if view.proposal != self._selection.proposal:
@@ -92,11 +99,17 @@ class RevisionKeeper:
             case _CheckRevision(revision) if revision == self._current_revision:
                 self._checked_revision = revision
                 self._report.record_refusal(error)
+                self._schedule_retry(has_failed=isinstance(event.result, Exception))
             case _PrepareProposal(proposal) if error is None and image is not None:
                 self._outbox.start_task(_LoadStandby(proposal, image))
             case _PrepareProposal(proposal) | _LoadStandby(proposal):
                 self.proposal_result = ProposalResult(proposal.proposal_id, error)
                 self._outbox.log_event("revision_tried", revision=proposal.revision.number, error=error)
+
+    def _schedule_retry(self, has_failed: bool) -> None:
+        delay_s = compute_backoff(TIMEOUTS.retry_s, self._failed_check_count, TIMEOUTS.absence_s)
+        self._retry_time = self._outbox.now + delay_s if has_failed else math.inf
+        self._failed_check_count = self._failed_check_count + 1 if has_failed else 0
 
     def _check_replay(self, proposal: Proposal, session: StageSession | None) -> None:
         result = self.proposal_result

@@ -185,6 +185,11 @@ class StageSession:
     def find_pinned_image(self, version: int) -> StateImage | None:
         return self._keeper.pins.find_pinned_image(version)
 
+    def discard_corrupt_state(self, version: int) -> None:
+        if version == self.stepper.version:
+            self.stepper.discard_state()
+            self._update_parts()
+
     def get_progress(self) -> CopyProgress | None:
         if self.view.is_holder:
             return None
@@ -251,9 +256,8 @@ class StageSession:
             self._context.outbox.start_task(ReadCheckpointRange(peer, request, path))
         elif self._rollback.is_target(request.digest):
             self._context.outbox.send(peer, self._rollback.read_range(request))
-        elif self._keeper.pins.handle_message(peer, request, self.view) == self.stepper.version:
-            self.stepper.discard_state()
-            self._update_parts()
+        elif (version := self._keeper.pins.handle_message(peer, request, self.view)) is not None:
+            self.discard_corrupt_state(version)
 
     def _is_computing(self) -> bool:
         return self.stepper.run is not None and self.stepper.run.phase is RunPhase.COMPUTING

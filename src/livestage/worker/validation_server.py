@@ -9,6 +9,7 @@ from functools import partial
 
 from livestage.protocol.digests import Buffer
 from livestage.protocol.environment import Environment, Lane
+from livestage.protocol.errors import CorruptDataError
 from livestage.protocol.executors import Installations, ModelError, SupervisedExecutor
 from livestage.protocol.messages import MAX_TRACEBACK_LENGTH
 from livestage.protocol.revisions import get_revision_number
@@ -20,6 +21,7 @@ from livestage.protocol.validation import (
     ValidationResponse,
 )
 from livestage.transfer.pins import PIN_LEASE_S
+from livestage.worker.actions import ImageCorrupted
 from livestage.worker.machine import WorkerMachine
 
 _NO_SESSION_ERROR = "it has restarted, changed its stage or revision, or needed the memory of the pin"
@@ -42,11 +44,16 @@ def _load_image(executor: SupervisedExecutor, image: StateImage) -> None:
 
 class ValidationServer:
     def __init__(
-        self, environment: Environment, machine: WorkerMachine, installations: Installations
+        self,
+        environment: Environment,
+        machine: WorkerMachine,
+        installations: Installations,
+        on_corruption: Callable[[ImageCorrupted], None],
     ) -> None:
         self._environment = environment
         self._machine = machine
         self._installations = installations
+        self._on_corruption = on_corruption
         self._session: _Session | None = None
 
     def handle_request(self, peer: str, request: ValidationRequest) -> None:
@@ -128,6 +135,8 @@ class ValidationServer:
 
         def handle_error(error: Exception) -> None:
             session.running_request = None
+            if request.call is ValidationCall.LOAD and isinstance(error, CorruptDataError):
+                self._on_corruption(ImageCorrupted(request.version, f"version {request.version}: {error}"))
             outcome = (
                 ValidationOutcome.MODEL_ERROR if type(error) is ModelError else ValidationOutcome.INTERRUPTED
             )

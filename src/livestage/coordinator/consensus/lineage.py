@@ -19,6 +19,7 @@ ARCHIVE_PREFIX = "data/terms/"
 """Pages of `_ArchivedTerm`, with the terms that have left `Lineage.ended_terms`."""
 _TERMS_PER_PAGE = 256
 _KEY_SIZE = 32
+_ALL_LOWER_TERMS = -1
 
 
 class AbandonedTerm(Struct, frozen=True, array_like=True):
@@ -28,6 +29,15 @@ class AbandonedTerm(Struct, frozen=True, array_like=True):
     incarnation: int
     has_same_key: bool
     """Keeps a false witness that names the current term from discrediting that term's true ones."""
+
+    def include_lower_terms(self) -> "AbandonedTerm":
+        """Return an entry for the terms below this one. The chosen history must write in none of them."""
+        return replace(self, incarnation=_ALL_LOWER_TERMS)
+
+    def covers(self, other: "AbandonedTerm") -> bool:
+        if self.incarnation == _ALL_LOWER_TERMS:
+            return other.has_same_key and other.term < self.term
+        return self == other
 
 
 class _ArchivedTerm(Struct, frozen=True, array_like=True):

@@ -124,11 +124,18 @@ class StoreCopy:
         return verdict
 
     def abandon_witnesses(self, witnesses: Iterable[Witness]) -> bool:
-        """Return whether any of `witnesses` is of a term that was not yet abandoned."""
+        """Return whether any of `witnesses` is of a term that was not yet abandoned.
+
+        The caller must write in no term below that of an authentic one.
+        """
         known_terms = self.lineage.abandoned_terms + self.pending_abandoned_terms
         terms = dict.fromkeys(map(self.lineage.identify_term, witnesses))
         new_terms = tuple(term for term in terms if term not in known_terms)
+        if authentic_terms := [term for term in new_terms if term.has_same_key]:
+            # A node that is down can have a witness of an earlier term of that history.
+            new_terms += (max(authentic_terms, key=lambda item: item.term).include_lower_terms(),)
         self.pending_abandoned_terms += new_terms
+        self.is_abandoned &= not new_terms
         self._review_missing_witness()
         return bool(new_terms)
 
@@ -175,13 +182,15 @@ class StoreCopy:
         term = lineage.identify_term(witness)
         if term.has_same_key and self.contains(witness.position):
             return Verdict.VALID
-        if term in lineage.abandoned_terms + self.pending_abandoned_terms:
+        abandoned_terms = lineage.abandoned_terms + self.pending_abandoned_terms
+        if term in abandoned_terms:
             return Verdict.ABANDONED
         if not term.has_same_key:
             return Verdict.ABANDONED if witness.acknowledged_position == Position() else Verdict.UNVERIFIABLE
         is_lower = witness.get_rank() < self.confirmed.get_rank()
-        is_superseded = is_lower and self.contains(witness.acknowledged_position)
-        return Verdict.SUPERSEDED if is_superseded else Verdict.VALID
+        if is_lower and self.contains(witness.acknowledged_position):
+            return Verdict.SUPERSEDED
+        return Verdict.ABANDONED if any(item.covers(term) for item in abandoned_terms) else Verdict.VALID
 
     def _review_missing_witness(self) -> None:
         missing, self.missing = self.missing, None
@@ -203,8 +212,9 @@ class StoreCopy:
         leadership, lineage = schema.decode_leadership(values), schema.decode_lineage(values)
         is_term_valid = leadership == self.leadership or leadership.term > self.leadership.term
         if not (is_term_valid and self._can_change_to(lineage, values)) or lineage.is_partial:
-            if not lineage.contains(self.confirmed.position, values):
-                self.is_abandoned |= lineage.identify_term(self.confirmed) in lineage.abandoned_terms
+            if not (lineage.contains(self.confirmed.position, values) or self.pending_abandoned_terms):
+                term = lineage.identify_term(self.confirmed)
+                self.is_abandoned |= any(item.covers(term) for item in lineage.abandoned_terms)
             return False
         if (leadership, lineage) != (self.leadership, self.lineage):
             has_same_key = lineage.witness_key == self.lineage.witness_key

@@ -57,7 +57,11 @@ class Health:
             holders = stage.get_live_holders()
             failures = [(w, failure) for w in holders if (failure := get_current_failure(w, self._state))]
             # A failing shard is passed from holder to holder, which would take long to reach all of them.
-            is_shard_failing = self._context.job.data_parallel_size > 1 and len(failures) >= 2 * QUORUM_SIZE
+            is_shard_failing = (
+                self._context.job.data_parallel_size > 1
+                and len(failures) >= 2 * QUORUM_SIZE
+                and count_hosts(w for w, _ in failures) >= QUORUM_SIZE
+            )
             working = (w for w in holders if not get_current_failure(w, self._state))
             if is_shard_failing or (failures and count_hosts(working) < QUORUM_SIZE):
                 traceback = failures[0][1].traceback[-MAX_TRACEBACK_LENGTH:]
