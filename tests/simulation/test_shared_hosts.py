@@ -199,3 +199,31 @@ def test_fleet_on_one_host_ignores_the_hosts_that_it_has_left(is_released: bool)
         leavers = cluster.get_holders(1)[:1]
         drain_nodes(simulation, leavers)
         simulation.wait_until(lambda: are_released(simulation, leavers), 30, "drain", "the release")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the head's voters count at their new hosts")
+def test_holder_that_moves_to_the_other_holders_host_commits_nothing(monkeypatch: pytest.MonkeyPatch) -> None:
+    settings = Settings(ModelShape(1, 3, False, 64, 0.05, 0), server_count=3, holders_per_stage=2)
+    with create_simulation(settings=settings) as simulation:
+        cluster, history = simulation.cluster, simulation.history
+        simulation.warm_up()
+        monkeypatch.setattr(Settings, "has_two_hosts_per_stage", False)
+        staying, moving = cluster.get_holders(0)
+        (spare,) = set(cluster.workers) - {staying, moving}
+        for node in (moving, spare):
+            cluster.kill_node(node)
+        simulation.scheduler.run_for(5)
+        head, get_address = history.head, cluster.get_address
+        monkeypatch.setattr(
+            cluster,
+            "get_address",
+            lambda name: f"{staying.name}:2" if name == moving.name else get_address(name),
+        )
+        cluster.start_node(moving)
+        simulation.scheduler.run_for(10)
+        cluster.kill_node(cluster.get_leader())
+        simulation.scheduler.run_for(15)
+        assert history.head == head
+        cluster.start_node(spare)
+        simulation.require_progress("a_second_host")
+        assert count_voter_hosts(simulation) == [2]
