@@ -71,9 +71,6 @@ def test_coordinator_freezes_in_a_sqlite_transaction(tmp_path: Path) -> None:
             process.kill()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the store is reopened only if the database's inode changes"
-)
 def test_sqlite_files_are_deleted_one_after_another(tmp_path: Path) -> None:
     path = tmp_path / "metadata.sqlite"
     with connect_sqlite(path) as client:

@@ -1,10 +1,12 @@
 """The HTTP API and the client, against one running cluster."""
 
 import json
+import socket
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
+import msgspec
 import numpy
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
@@ -44,6 +46,17 @@ def test_resubmission_returns_the_original_step_and_a_different_batch_conflicts(
     commit = client.wait_for_commit(step, 30)
     assert (commit.producer, commit.sequence, commit.is_update_applied) == ("repeat", 1, True)
     assert client.get_status().tail == step
+
+
+def test_follower_takes_over_for_a_client_that_cannot_reach_the_leader(cluster):
+    config, leader = cluster.client.config, get_endpoint(cluster)
+    with socket.socket() as closed_port:
+        closed_port.bind(("127.0.0.1", 0))
+        unreachable = msgspec.structs.replace(leader, api_address=f"127.0.0.1:{closed_port.getsockname()[1]}")
+        endpoints = tuple(unreachable if item == leader else item for item in config.coordinators)
+        with Client(msgspec.structs.replace(config, coordinators=endpoints)) as client:
+            assert client.get_status().leader != leader.name
+            client.wait_for_commit(client.submit_batch(create_batch(1), "cut-off", 1), 30)
 
 
 def test_threads_share_one_client(cluster):

@@ -8,6 +8,7 @@ import pytest
 
 from livestage.protocol.messages import CommitRequest, Message
 from livestage.protocol.replication import FetchBatch, StoreBatch
+from livestage.protocol.timeouts import Timeouts
 from livestage.transport import network
 from livestage.transport.environment import run_event_loop
 from tests.transport.nodes import Fleet, deliver_message, run_with_fleet, wait_until
@@ -59,7 +60,7 @@ def test_old_host_connects_first(
             for message in messages if sender is old else messages[:1]:
                 peer.received.clear()
                 await wait_until(
-                    lambda m=message: ("moved", m) in peer.received,
+                    lambda m=message: ("moved", m) in peer.received or peer.get_errors("connection_refused"),
                     lambda s=sender, m=message: s.send("peer", m),
                 )
         for message in messages:
@@ -77,3 +78,21 @@ async def test_peer_that_cannot_be_dialed_gets_replies(fleet: Fleet, _: pytest.M
     peer.set_address("dialer", dialer.address)
     await deliver_message(dialer, peer)
     await deliver_message(peer, dialer)
+
+
+@run_with_fleet
+async def test_messages_of_the_old_host_are_ignored(fleet: Fleet, monkeypatch: pytest.MonkeyPatch) -> None:
+    """Its subscriptions would replace those of the moved worker."""
+    peer, moved = fleet.add_node("peer"), fleet.add_node("moved")
+    old = fleet.add_node("moved", tls=moved.tls, host="127.0.0.2")
+    await deliver_message(peer, moved)
+    await deliver_message(moved, peer, step=1)
+    old.set_address("peer", peer.address)
+    message = CommitRequest(0, 2, 2)
+    await wait_until(
+        lambda: ("moved", message) in peer.received or peer.get_errors("connection_refused"),
+        lambda: old.send("peer", message),
+    )
+    assert ("moved", message) not in peer.received
+    monkeypatch.setattr(network, "TIMEOUTS", Timeouts(demotion_s=0.0))
+    await deliver_message(old, peer, step=3)  # The process at the address is frozen, so another may register.

@@ -3,7 +3,8 @@
 While requests are in flight, one thread per coordinator long-polls the term in which that coordinator
 leads. The highest term wins, and requests that wait on a lower term are aborted, so a frozen or cut-off
 leader with open sockets delays a client by the election and one round trip. The responses also name the
-job's coordinators, so a client needs only one that is current.
+job's coordinators, so a client needs only one that is current. A client that reaches only followers tells
+them so, and one of them takes over.
 """
 
 import contextlib
@@ -17,7 +18,7 @@ import msgspec
 
 from livestage.client.connection import Attempt, ConnectionPool
 from livestage.client.errors import AccessDeniedError, UnavailableError
-from livestage.protocol.api import ErrorCode, ErrorResponse, LeaderResponse
+from livestage.protocol.api import ErrorCode, ErrorResponse, LeaderResponse, UnreachableLeaderRequest
 from livestage.protocol.coordinator_set import CoordinatorSet
 from livestage.protocol.nodes import CoordinatorEndpoint
 
@@ -26,6 +27,10 @@ WATCH_TIMEOUT_S = 2.5
 WATCH_RETRY_S = 0.1
 WATCH_IDLE_S = 10.0
 """Watcher threads exit after this long without a request."""
+
+
+class _UnavailableResponseError(ConnectionError):
+    """The coordinator was reached, and answered with an error."""
 
 
 class LeaderTracker:
@@ -38,6 +43,7 @@ class LeaderTracker:
         self._leading_terms: dict[ConnectionPool, int] = {}
         self._problems: dict[ConnectionPool, str] = {}
         self._denying_pools: set[ConnectionPool] = set()
+        self._unreachable_pools: set[ConnectionPool] = set()
         self._watchers: dict[ConnectionPool, threading.Thread] = {}
         self._request_terms: dict[Attempt, float] = {}
         """Infinite for a watcher's attempt, which only `close` aborts."""
@@ -118,10 +124,10 @@ class LeaderTracker:
             except (AccessDeniedError, msgspec.DecodeError, OSError) as error:
                 known_term = None
                 is_denied = isinstance(error, AccessDeniedError | ssl.SSLCertVerificationError)
+                is_unreachable = not (is_denied or isinstance(error, _UnavailableResponseError))
                 pool.close_idle_connections()
-                self._record_result(
-                    pool, 0, getattr(error, "strerror", None) or str(error) or repr(error), is_denied
-                )
+                problem = getattr(error, "strerror", None) or str(error) or repr(error)
+                self._record_result(pool, 0, problem, is_denied, is_unreachable)
                 with self._condition:
                     self._condition.wait_for(lambda: self.is_closed, WATCH_RETRY_S)
             else:
@@ -130,8 +136,21 @@ class LeaderTracker:
                     "" if response.leader else "running, but no leader is elected yet"
                 )
                 self._update_pools(response.coordinators, is_from_leader=known_term > 0)
-                self._record_result(pool, known_term, problem, is_denied=False)
+                self._record_result(pool, known_term, problem, is_denied=False, is_unreachable=False)
+                if response.leader is not None:
+                    self._report_unreachable_leader(pool, response.leader)
         pool.close_idle_connections()
+
+    def _report_unreachable_leader(self, pool: ConnectionPool, leader: str) -> None:
+        """Tell the follower of `pool` if a request waits because `leader` does not answer."""
+        with self._condition:
+            is_unreachable = any(item.endpoint.name == leader for item in self._unreachable_pools)
+            if not (is_unreachable and self._active_count) or self._leading_terms:
+                return
+        body = msgspec.json.encode(UnreachableLeaderRequest(leader))
+        # A monitor's certificate and an earlier release get a refusal. The next poll repeats the report.
+        with contextlib.suppress(OSError), self._start_watcher_attempt(pool) as attempt:
+            attempt.send_request("POST", "/v1/leader/unreachable", body, WATCH_TIMEOUT_S).read()
 
     def _update_pools(self, coordinator_set: CoordinatorSet, is_from_leader: bool) -> None:
         """Only a leader's set removes pools, since a follower's can be older than the configuration."""
@@ -163,14 +182,18 @@ class LeaderTracker:
                 return True
             del self._watchers[pool]
             self._denying_pools.discard(pool)
+            self._unreachable_pools.discard(pool)
             self._leading_terms.pop(pool, None)
             self._problems.pop(pool, None)
             return False
 
-    def _record_result(self, pool: ConnectionPool, term: int, problem: str, is_denied: bool) -> None:
+    def _record_result(
+        self, pool: ConnectionPool, term: int, problem: str, is_denied: bool, is_unreachable: bool
+    ) -> None:
         with self._condition:
             self._problems[pool] = problem
             (self._denying_pools.add if is_denied else self._denying_pools.discard)(pool)
+            (self._unreachable_pools.add if is_unreachable else self._unreachable_pools.discard)(pool)
             if term == 0:
                 self._leading_terms.pop(pool, None)
             else:
@@ -188,4 +211,6 @@ def _poll_leadership(attempt: Attempt, known_term: int | None) -> LeaderResponse
     if response.status == 200:
         return msgspec.json.decode(body, type=LeaderResponse)
     error = msgspec.json.decode(body, type=ErrorResponse)
-    raise (AccessDeniedError if error.code is ErrorCode.FORBIDDEN else ConnectionError)(error.message)
+    raise (AccessDeniedError if error.code is ErrorCode.FORBIDDEN else _UnavailableResponseError)(
+        error.message
+    )

@@ -12,8 +12,9 @@ from livestage.protocol.errors import CorruptDataError, InvalidInputError
 from livestage.protocol.records import BatchRecord, CommitRecord
 from livestage.protocol.witness import describe_witness
 from livestage.storage.files import LocalFileSystem
-from livestage.storage.log import LOG_DIRECTORY, LogDamageError, LogReader
+from livestage.storage.log import LOG_DIRECTORY, LogDamageError, LogEntry, LogReader
 from livestage.storage.log_pending import list_pending_batches
+from livestage.storage.log_spool import list_spool_files, read_spool_file
 from livestage.storage.store_copy_file import CopyContents, read_store_copy
 
 
@@ -77,6 +78,12 @@ class StoppedJob:
         for directory in directories:
             for step, batch_digest, path in list_pending_batches(LocalFileSystem(directory)):
                 self._pending[step][batch_digest].append(directory / path)
+        self._spool_files = [
+            (file_system, steps)
+            for file_system in map(LocalFileSystem, directories)
+            for steps in list_spool_files(file_system)
+        ]
+        self._spooled_entries: dict[int, LogEntry] = {}
         self._copies = [read_store_copy(LocalFileSystem(directory)) for directory in directories]
         self._newest = max(
             (copy for copy, _ in self._copies), key=lambda c: decode_lineage(c.values).position
@@ -136,7 +143,9 @@ class StoppedJob:
         if self.state is not None and step in self.state.commits:
             return self.state.commits[step]
         records = (_find_logged_record(reader, step) for reader in self._readers)
-        return next((record for record in records if record is not None), None)
+        if (record := next(filter(None, records), None)) is not None:
+            return record
+        return None if (entry := self._find_spooled_entry(step)) is None else entry.record
 
     def read_record(self, step: int) -> CommitRecord:
         if (record := self.find_record(step)) is None:
@@ -148,6 +157,8 @@ class StoppedJob:
             with contextlib.suppress(LogDamageError):
                 if (entry := reader.read_entry(record.step)).record.batch.batch_digest == record.batch_digest:
                     return entry.batch
+        if (spooled := self._find_spooled_entry(record.step)) and spooled.record.batch == record:
+            return spooled.batch
         paths = self._pending.get(record.step, {}).get(record.batch_digest, [])
         for path in paths:
             if compute_secure_digest(payload := path.read_bytes()) == record.batch_digest:
@@ -179,6 +190,15 @@ class StoppedJob:
             ):
                 last_batches[record.producer] = record
         return last_batches
+
+    def _find_spooled_entry(self, step: int) -> LogEntry | None:
+        """The entries of the last file that was read stay in memory."""
+        for file_system, steps in self._spool_files:
+            if step in steps and step not in self._spooled_entries:
+                with contextlib.suppress(CorruptDataError):
+                    entries = read_spool_file(file_system, steps)
+                    self._spooled_entries = {entry.record.step: entry for entry in entries}
+        return self._spooled_entries.get(step)
 
     def _count_usable_copies(self) -> int:
         """A power loss can tear every copy's last record. A batch that damage hides still has its file."""

@@ -193,7 +193,13 @@ class Coordinator:
 
             leader.sequencer.submit_batch(producer, sequence, memoryview(payload), row_count, respond)
 
+        self.record_submission(producer, sequence)
         self._run_request(submit, callback)
+
+    def record_submission(self, producer: str, sequence: int) -> None:
+        """A follower takes over if a batch keeps returning, and the leader gets none from `producer`."""
+        if self.node is not None:
+            self.node.handover.record_submission(producer, sequence)
 
     def get_producer_sequence(self, producer: str, callback: ResultCallback[int]) -> None:
         """Pass the last accepted sequence number of `producer`, or 0."""

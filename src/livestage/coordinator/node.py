@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from livestage.coordinator import schema
 from livestage.coordinator.consensus.election import Election
+from livestage.coordinator.consensus.handover import YIELD_INTERVAL_S, Handover
 from livestage.coordinator.consensus.peers import Peers
 from livestage.coordinator.consensus.replicated_store import ReplicatedStore
 from livestage.coordinator.consensus.set_announcer import SetAnnouncer
@@ -32,10 +33,7 @@ from livestage.protocol.records import CommitRecord
 from livestage.protocol.status import CoordinatorStatus
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.protocol.witness import NO_WITNESS, HistorySummary, Witness, describe_witness
-from livestage.storage.store_copy_file import CopyContents, read_store_copy
-
-YIELD_INTERVAL_S = 30.0
-"""Limits how often a leader that hears most workers gives up its term for the sake of a few."""
+from livestage.storage.store_copy_file import CopyContents, read_store_copy, rename_unreadable_copies
 
 
 class DiskContents(NamedTuple):
@@ -46,6 +44,7 @@ class DiskContents(NamedTuple):
 
 def open_disk(file_system: FileSystem, manifest: JobManifest) -> DiskContents:
     log, problems = open_log(file_system, manifest)
+    problems += rename_unreadable_copies(file_system)
     store_copy, copy_problems = read_store_copy(file_system)
     return DiskContents(log, store_copy, problems + copy_problems)
 
@@ -92,6 +91,7 @@ class Node:
             self._start_term,
             self._end_term,
         )
+        self.handover = Handover(context, self.peers, self.witnesses, self.election)
         self.has_caught_up = False
         """Whether this process has once had everything that took effect. Until then it does not count."""
         self.leader: Leader | None = None
@@ -121,6 +121,7 @@ class Node:
                 self.leader.writer.force_write()
             self.leader.handle_tick()
             self._yield_if_isolated(self.leader)
+        self.handover.handle_tick()
         if self.leader is not None and self.leader.coordinator_changes.should_release_term():
             self.election.release_term()
         if self._context.is_listed:
@@ -165,10 +166,12 @@ class Node:
             copy_leadership=(copy.leadership.term, copy.leadership.incarnation),
             copy_position=copy.position,
             is_copy_counted=copy.is_durable and self.has_caught_up and not is_blocked,
+            is_copy_durable=copy.is_durable and not (is_blocked or self.has_other_history),
             is_copy_blocked=is_blocked or copy.is_abandoned,
             witnesses=copy.get_witnesses(),
             first_log_step=self.log.first_step,
             last_batch_step=self._local_log.last_batch_step,
+            spooled_steps=self._local_log.get_spooled_steps(),
             status=self._local_log.get_status(),
             compute_version=COMPUTE_VERSION,
             requested_probe=context.readiness.coordinator_probe,
@@ -176,6 +179,7 @@ class Node:
             revocation_tag=self.revocations.enforced.tag,
             heard_coordinators=tuple(self.peers.get_live_peers()),
             worker_count=self.peers.count_workers(),
+            redirected_producers=self.handover.list_redirected_producers(),
             disk_problem_count=context.disk_problem_count,
             last_disk_problem=context.last_disk_problem,
         )
@@ -383,7 +387,9 @@ class Node:
         if verdict in (Verdict.ABANDONED, Verdict.UNVERIFIABLE):
             self._foreign_peers.add(sender)
             status = replace(heartbeat.status, last_log_step=0, is_refilling=True)
-            heartbeat = replace(heartbeat, first_log_step=1, status=status, worker_count=0)
+            heartbeat = replace(
+                heartbeat, first_log_step=1, spooled_steps=(0, 0), status=status, worker_count=0
+            )
         self.peers.handle_heartbeat(sender, heartbeat)
         self.election.handle_heartbeat(sender, heartbeat)
         self._handle_witnesses()
@@ -407,6 +413,7 @@ class Node:
 
     def _handle_worker_heartbeat(self, sender: str, heartbeat: messages.Heartbeat) -> None:
         self.revocations.handle_worker_tag(sender, heartbeat.revocation_tag)
+        self._announcer.record_worker_address(sender, heartbeat.address)
         witness = heartbeat.witness
         verdict = self.witnesses.handle_report(sender, witness)
         if verdict is Verdict.VALID:

@@ -61,6 +61,10 @@ class LeaderResponse(Struct, frozen=True):
     coordinators: CoordinatorSet = CoordinatorSet()
 
 
+class UnreachableLeaderRequest(Struct, frozen=True, forbid_unknown_fields=True):
+    leader: str
+
+
 class SubmitResponse(Struct, frozen=True):
     step: int
 

@@ -43,6 +43,12 @@ class CoordinatorHeartbeat(Message, frozen=True, kw_only=True):
     """`None` from earlier releases, which run no probes."""
     revocation_tag: bytes | None = None
     """That of the revocation list that the sender enforces. `None` from earlier releases."""
+    is_copy_durable: bool = False
+    """The copy of the store is on disk, also if the sender still waits for the workers' reports."""
+    spooled_steps: tuple[int, int] = (0, 0)
+    """A half-open range of committed steps that the sender has on disk, although its log ends before them."""
+    redirected_producers: tuple[str, ...] = ()
+    """They keep returning to the sender, which could lead. See `handover.py`."""
 
 
 class TrimRequest(Message, frozen=True):

@@ -4,8 +4,8 @@ A connection is *open* after the TCP handshake, *authenticated* after the TLS ha
 once the peer's `Hello` is accepted. The dialer sends messages as soon as it has authenticated the peer.
 It also adds stripes to a connection once either side sends a `Segment` on it.
 
-After a node has moved, a process on its old host can connect with the same name. Messages go to the process
-at the node's address. If the `Hello` frames do not show which one that is, dialing the address does.
+After a node has moved, a process on its old host can connect with the same name. Only the process at the
+node's address counts. If the `Hello` frames do not show which one that is, dialing the address does.
 """
 
 import asyncio
@@ -20,6 +20,7 @@ from typing import Any
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.messages import PROTOCOL_VERSION, BulkMessage, Message
 from livestage.protocol.nodes import TlsConfig
+from livestage.protocol.timeouts import TIMEOUTS
 from livestage.transport import sockets, stripes
 from livestage.transport.bulk_gate import BulkGate
 from livestage.transport.connection import SYSTEM_CALL_BYTES, Connection
@@ -227,7 +228,10 @@ class Network:
 
     def _deliver_message(self, state: ConnectionState, message: Message) -> None:
         assert state.link is not None and state.permitted_types is not None
-        if type(message) in state.permitted_types:
+        if state.is_displaced and self._has_dialed_process(state.link.peer):
+            problem = f"ignored its messages, since another process is at {self._addresses[state.link.peer]}"
+            self._log_problem("connection_refused", state.label, problem)
+        elif type(message) in state.permitted_types:
             self._deliver(state.link.peer, message)
         else:
             problem = f"type = {type(message).__name__!r}: the certificate's role may not send it"
@@ -324,6 +328,13 @@ class Network:
             link.connections[:] = preferred + displaced
             for replaced in preferred[MAX_CONNECTIONS_PER_LINK:] + displaced[MAX_CONNECTIONS_PER_LINK:]:
                 replaced.close()
+
+    def _has_dialed_process(self, peer: str) -> bool:
+        """Return whether the process that last answered at the address of `peer` is still sending."""
+        limit_time = time.monotonic() - TIMEOUTS.demotion_s
+        connections = (item for link in self._list_links(peer) for item in link.connections)
+        hellos = (self._states[item].hello for item in connections if item.receive_time > limit_time)
+        return any(hello and hello.session == self._dialed_sessions.get(peer) for hello in hellos)
 
     def _list_links(self, peer: str) -> list[Link]:
         return [links[peer] for links in (self._live_links, self._bulk_links) if peer in links]

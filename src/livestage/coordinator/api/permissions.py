@@ -21,6 +21,7 @@ _MONITOR_PATHS = frozenset(
     }
 )
 """They reveal no batch and no state."""
+_PRODUCER_PATHS = ("/v1/batches", "/v1/leader/unreachable")
 
 
 def is_request_permitted(role: CertificateRole, method: str, path: str) -> bool:
@@ -28,4 +29,4 @@ def is_request_permitted(role: CertificateRole, method: str, path: str) -> bool:
         return role is CertificateRole.OPERATOR
     if method in ("GET", "HEAD"):
         return path in _MONITOR_PATHS
-    return role is CertificateRole.PRODUCER and (method, path) == ("POST", "/v1/batches")
+    return role is CertificateRole.PRODUCER and method == "POST" and path in _PRODUCER_PATHS

@@ -100,6 +100,7 @@ class ClusterRoutes:
     def list_routes(self) -> list[web.RouteDef]:
         return [
             web.get("/v1/leader", self._get_leader),
+            web.post("/v1/leader/unreachable", self._report_unreachable_leader),
             web.get("/v1/manifest", self._get_manifest),
             web.get("/v1/revision", self._get_current_manifest),
             web.post("/v1/revision", self._propose_revision),
@@ -138,6 +139,11 @@ class ClusterRoutes:
         return create_json_response(
             api.LeaderResponse(self._config.name, term, leader, problem, coordinators)
         )
+
+    async def _report_unreachable_leader(self, request: web.Request) -> web.Response:
+        body = await parse_json_body(request, api.UnreachableLeaderRequest)
+        self._coordinator.get_node().handover.record_unreachable_leader(request["operator"], body.leader)
+        return create_json_response({})
 
     async def _change_coordinators(self, request: web.Request) -> web.Response:
         body = await parse_json_body(request, CoordinatorChangeRequest)
@@ -257,6 +263,7 @@ class ClusterRoutes:
     async def _submit_batch(self, request: web.Request) -> web.Response:
         query = parse_query(request, _BatchQuery)
         check_body_size(request, MAX_BATCH_BYTES)
+        self._coordinator.record_submission(query.producer, query.sequence)
         self._check_leadership()
         size = MAX_BATCH_BYTES if request.content_length is None else request.content_length
         if self._upload_bytes + size > MAX_UPLOAD_BYTES:

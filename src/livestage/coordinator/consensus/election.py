@@ -87,6 +87,12 @@ class Election:
             return self.get_unconfirmed_time() < STORE_TIMEOUT_S
         return self._context.get_time() - self._heartbeat_time < STORE_TIMEOUT_S
 
+    def is_eligible_successor(self) -> bool:
+        """Return whether this coordinator would take over at once, if the leader released its term."""
+        return (
+            self.is_candidate and self._peers.has_majority() and not self._is_deferred() and self._can_lead()
+        )
+
     def find_peer_ahead(self) -> str | None:
         """Return another coordinator that leads, or whose copy continues this one's."""
         if self.leader is not None:
@@ -261,14 +267,21 @@ class Election:
         """Let a coordinator go first that hears more workers, has more of the log or did not just resign.
 
         A non-voter is a candidate too, since only its copy may have the write that made it one.
+        One to which producers keep returning also goes first, since they may reach no other.
         """
-        is_deferred = (
+        names = [
+            name for name, item in self._peers.get_live_coordinators().items() if item.redirected_producers
+        ]
+        is_deferred = self._is_deferred() or (names and self._context.name not in names)
+        return TIMEOUTS.demotion_s if is_deferred and self.term > 0 else 0.0
+
+    def _is_deferred(self) -> bool:
+        return (
             2 * self._peers.count_workers() < self._peers.get_highest_worker_count()
             or self._get_log_step() < self._copy.get_state().archived_step - MAX_CANDIDATE_LOG_LAG
             or self.released_term == self.term
             or self._context.name not in self._context.coordinator_set.voters
         )
-        return TIMEOUTS.demotion_s if is_deferred and self.term > 0 else 0.0
 
     def _take_over(self, values: dict[str, bytes]) -> None:
         context = self._context

@@ -46,6 +46,7 @@ class Witnesses:
         self._reported_positions: dict[str, Position] = {}
         """Of each node's last witness."""
         self._waiter: tuple[Witness, Callable[[], None]] | None = None
+        self._wait_start_time = 0.0
         self._witness_deadline = 0.0
         """Until then, the copies of all coordinators do not release the waiter."""
 
@@ -110,6 +111,7 @@ class Witnesses:
     def wait_for_witness(self, witness: Witness, callback: Callable[[], None]) -> None:
         """Call `callback` when the transaction of `witness`, which a majority has, takes effect."""
         waiter = self._waiter = (witness, callback)
+        self._wait_start_time = self._context.get_time()
         is_worker_awaited = witness.acknowledged_position == witness.position and self._peers.count_workers()
         self._witness_deadline = self._context.get_time() + (WITNESS_TIMEOUT_S if is_worker_awaited else 0.0)
 
@@ -125,6 +127,10 @@ class Witnesses:
                 self._send_witness(witness, 1)  # Each recipient answers with a heartbeat.
             self._context.environment.call_later(delay_s, repeat_witness)
 
+    def get_wait_duration(self) -> float:
+        """Return the seconds for which a transaction has waited for its witness, or 0."""
+        return 0.0 if self._waiter is None else self._context.get_time() - self._wait_start_time
+
     def _send_witness(self, witness: Witness, worker_count: int) -> None:
         environment, workers = self._context.environment, self._peers.list_workers()
         for worker in environment.random.sample(workers, min(worker_count, len(workers))):
@@ -136,8 +142,9 @@ class Witnesses:
         if self._waiter is None:
             return
         witness, callback = self._waiter
+        # A copy that waits for the workers' reports is no part of a majority, but exposes a rollback too.
         copy_count = self._copy.is_durable + sum(
-            peer.is_copy_counted and peer.copy_position == witness.position
+            (peer.is_copy_counted or peer.is_copy_durable) and peer.copy_position == witness.position
             for peer in self._peers.heartbeats.values()
         )
         if (

@@ -212,12 +212,16 @@ class Sequencer:
             draft.on_applied.append(self._create_acknowledgement(batch))
 
     def add_archived_records(self, draft: Draft) -> None:
-        """Delete the commit records that a majority has in its logs, except the newest of them."""
-        last_steps = {name: peer.status.last_log_step for name, peer in self._peers.get_live_peers().items()}
+        """Delete the commit records that a majority has in its logs or spools, except the newest of them."""
+        heartbeats, previous_step = self._peers.get_live_coordinators(), self._state.archived_step
+        last_steps = {name: heartbeat.status.last_log_step for name, heartbeat in heartbeats.items()}
         last_steps[self._context.name] = self._log.last_step
+        longest_log_step = max(last_steps.values())
+        for name, heartbeat in heartbeats.items():
+            if previous_step + 1 in (steps := range(*heartbeat.spooled_steps)):
+                last_steps[name] = max(last_steps[name], min(steps[-1], longest_log_step))
         voters = self._context.coordinator_set.voters
         majority_step = statistics.median_low(last_steps.get(name, 0) for name in voters)
-        previous_step = self._state.archived_step
         step = min(majority_step, self._state.head, previous_step + MAX_ARCHIVED_PER_TRANSACTION)
         if step <= previous_step:
             return

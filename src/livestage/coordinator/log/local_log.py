@@ -14,6 +14,7 @@ from livestage.coordinator.log.mirror_keeper import MirrorKeeper
 from livestage.coordinator.log.object_server import ObjectServer
 from livestage.coordinator.log.pending_batches import PendingBatches
 from livestage.coordinator.log.replica import LogReplica
+from livestage.coordinator.log.spool import LogSpool
 from livestage.coordinator.log.verifier import LogVerifier
 from livestage.protocol.environment import FileSystem
 from livestage.protocol.job import JobManifest
@@ -23,6 +24,7 @@ from livestage.protocol.replication import FetchBatch, StoreBatch
 from livestage.protocol.status import CoordinatorStatus
 from livestage.storage.log import LogWriter
 from livestage.storage.log_pending import load_pending_batches
+from livestage.storage.log_spool import list_spool_files
 from livestage.transfer.reader import RangeReader
 
 MAX_NORMAL_LAG_S = 5.0
@@ -34,6 +36,7 @@ class LogContents(NamedTuple):
     recent_records: list[CommitRecord]
     pending_batches: list[tuple[int, bytes, memoryview]]
     damaged_batch_keys: set[tuple[int, bytes]]
+    spool_files: list[range]
 
 
 class _Target(NamedTuple):
@@ -49,7 +52,8 @@ def open_log(file_system: FileSystem, manifest: JobManifest) -> tuple[LogContent
     writer = LogWriter(file_system, manifest)
     batches, damaged_paths = load_pending_batches(file_system)
     problems = writer.problems + [f"{path} is torn or damaged" for path in damaged_paths.values()]
-    return LogContents(writer, read_recent_records(writer), batches, set(damaged_paths)), problems
+    records, spool_files = read_recent_records(writer), list_spool_files(file_system)
+    return LogContents(writer, records, batches, set(damaged_paths), spool_files), problems
 
 
 class LocalLog:
@@ -74,6 +78,7 @@ class LocalLog:
         self.base_snapshot = BaseSnapshot(context, file_system, self.access, self._reader, verify_snapshot)
         self.verifier = LogVerifier(context, peers, copy, self.access, self.pending)
         self._mirror_keeper = MirrorKeeper(context, file_system, self.access)
+        self._spool = LogSpool(context, file_system, self.access, self.pending, contents.spool_files)
         self.replica = LogReplica(
             context,
             self.verifier,
@@ -82,6 +87,7 @@ class LocalLog:
             self._reader,
             self.base_snapshot,
             self._mirror_keeper,
+            self._spool,
         )
         self._batches = BatchReplica(context, self.pending, self.replica.append_ready_entries)
         self.server = ObjectServer(context, file_system, copy, self.access, self.pending)
@@ -109,6 +115,10 @@ class LocalLog:
             unreachable_holders=self._unreachable_holders,
             unreachable_store_members=self._context.unreachable_store_members,
         )
+
+    def get_spooled_steps(self) -> tuple[int, int]:
+        steps = range(0) if self.verifier.is_log_forked() else self._spool.newest_steps
+        return steps.start, steps.stop
 
     def get_longest_log_step(self) -> int:
         """Return the last step that a live coordinator has in its log."""
@@ -138,7 +148,7 @@ class LocalLog:
         log, state, head = self.access, self._copy.get_state(), self._copy.confirmed.head
         holders = {member.name for member in state.members if member.role is Role.HOLDER}
         self._unreachable_holders = tuple(sorted(holders.difference(self._peers.list_workers())))
-        self.pending.retry_failed_write()
+        self.pending.handle_tick(state.tail)
         self.server.handle_tick()
         if self.verifier.is_log_forked():
             self.last_batch_step = 0

@@ -13,11 +13,21 @@ class _Batch:
     payload: memoryview
     is_durable: bool = False
     is_writing: bool = False
+    has_file: bool = False
     on_durable: Callable[[], None] | None = None
+
+    def report_durable(self) -> None:
+        callback, self.on_durable = self.on_durable, None
+        if callback is not None:
+            callback()
 
 
 class PendingBatches:
-    """A step can have several batches, because a deposed leader's were never accepted."""
+    """A step can have several batches, because a deposed leader's were never accepted.
+
+    One batch is written at a time. So the copy of the store waits for at most one write on the same lane,
+    and a slow disk skips the batches that are discarded before their turn.
+    """
 
     def __init__(self, context: Context, file_system: FileSystem) -> None:
         self._context = context
@@ -30,13 +40,17 @@ class PendingBatches:
         self.write_problem: str | None = None
         """Set if the last write failed."""
         self._failed_key: tuple[int, bytes] | None = None
+        self._unwritten: dict[tuple[int, bytes], _Batch] = {}
+        self._accepted_step = 0
+        self._is_writing = self._was_accepted_last = False
 
     def add_loaded(
         self, batches: Iterable[tuple[int, bytes, memoryview]], damaged_keys: Iterable[tuple[int, bytes]]
     ) -> None:
         self.damaged_keys.update(damaged_keys)
         for step, batch_digest, payload in batches:
-            self._add_batch(step, batch_digest, payload).is_durable = True
+            batch = self._add_batch(step, batch_digest, payload)
+            batch.is_durable = batch.has_file = True
 
     def get_payload(self, step: int, batch_digest: bytes) -> memoryview | None:
         batch = self._batches.get(step, {}).get(batch_digest)
@@ -59,34 +73,15 @@ class PendingBatches:
         batch = self._add_batch(step, batch_digest, payload)
         batch.on_durable = on_durable or batch.on_durable
 
-        def handle_success(_: None) -> None:
-            batch.is_durable, batch.is_writing = True, False
-            callback, batch.on_durable = batch.on_durable, None
-            if callback is not None:
-                callback()
-
-        def handle_write(_: None) -> None:
-            self.write_problem = None
-            handle_success(None)
-
-        def handle_error(error: Exception) -> None:
-            batch.is_writing = False
-            self.write_problem, self._failed_key = f"cannot store a batch: {error}", (step, batch_digest)
-            self._context.report_disk_problem(self.write_problem)
-
         if batch.is_durable:
-            handle_success(None)
-        if batch.is_durable or batch.is_writing:
-            return
-        batch.is_writing = True
-        self._context.disk_lane.submit_function(
-            lambda: write_pending_batch(self._file_system, step, batch_digest, batch.payload),
-            handle_write,
-            handle_error,
-        )
+            batch.report_durable()
+        elif not batch.is_writing:
+            self._unwritten[step, batch_digest] = batch
+            self._start_write()
 
-    def retry_failed_write(self) -> None:
+    def handle_tick(self, accepted_step: int) -> None:
         """Keep `write_problem` current, also after the batch's producer has disconnected."""
+        self._accepted_step = accepted_step
         key, self._failed_key = self._failed_key, None
         if key is not None and (payload := self.get_payload(*key)) is not None:
             self.store_batch(*key, payload)
@@ -101,7 +96,9 @@ class PendingBatches:
         for step in [step for step in self._batches if step <= last_step]:
             for batch_digest, batch in self._batches.pop(step).items():
                 self.byte_count -= len(batch.payload)
-                keys.add((step, batch_digest))
+                self._unwritten.pop((step, batch_digest), None)
+                if batch.has_file:
+                    keys.add((step, batch_digest))
 
         def delete_files() -> None:
             for key in sorted(keys):
@@ -111,6 +108,32 @@ class PendingBatches:
             self._context.disk_lane.submit_function(
                 delete_files, lambda _: None, self._context.report_disk_problem
             )
+
+    def _start_write(self) -> None:
+        """Batches that wait for acceptance take turns with accepted ones, of which there can be many."""
+        if self._is_writing or not self._unwritten:
+            return
+        key = min(
+            self._unwritten, key=lambda k: ((k[0] <= self._accepted_step) == self._was_accepted_last, k)
+        )
+        batch, self._was_accepted_last = self._unwritten.pop(key), key[0] <= self._accepted_step
+
+        def handle_success(_: None) -> None:
+            self._is_writing = batch.is_writing = False
+            batch.is_durable, self.write_problem = True, None
+            self._start_write()
+            batch.report_durable()
+
+        def handle_error(error: Exception) -> None:
+            self._is_writing = batch.is_writing = False
+            self.write_problem, self._failed_key = f"cannot store a batch: {error}", key
+            self._context.report_disk_problem(self.write_problem)
+            self._start_write()
+
+        self._is_writing = batch.is_writing = batch.has_file = True
+        self._context.disk_lane.submit_function(
+            lambda: write_pending_batch(self._file_system, *key, batch.payload), handle_success, handle_error
+        )
 
     def _add_batch(self, step: int, batch_digest: bytes, payload: memoryview) -> _Batch:
         batches = self._batches.setdefault(step, {})

@@ -8,6 +8,7 @@ from livestage.coordinator.log.access import LogAccess, read_entry_range
 from livestage.coordinator.log.base_snapshot import BaseSnapshot
 from livestage.coordinator.log.mirror_keeper import MirrorKeeper
 from livestage.coordinator.log.pending_batches import PendingBatches
+from livestage.coordinator.log.spool import LogSpool
 from livestage.coordinator.log.verifier import LogVerifier
 from livestage.protocol.errors import CorruptDataError, LivestageError
 from livestage.protocol.messages import ObjectKind
@@ -38,11 +39,13 @@ class LogReplica:
         reader: RangeReader,
         base_snapshot: BaseSnapshot,
         mirror_keeper: MirrorKeeper,
+        spool: LogSpool,
     ) -> None:
         self._context = context
         self._environment = context.environment
         self._verifier = verifier
         self._mirror_keeper = mirror_keeper
+        self._spool = spool
         self._log = log
         self._pending = pending
         self._reader = reader
@@ -63,6 +66,7 @@ class LogReplica:
         self._pending.discard_batches(max(log.last_step, archived_step - ARCHIVED_BATCH_SLACK))
         log.damaged_steps = {step for step in log.damaged_steps if step >= log.first_step}
         self.append_ready_entries()
+        self._spool.handle_tick(archived_step)
         if self._context.peer_names:
             self._start_download()
         else:
@@ -112,6 +116,9 @@ class LogReplica:
                 steps.append(next_step)
             elif trimmed_peers := [name for name, peer in peers.items() if peer.first_log_step > next_step]:
                 self._base_snapshot.continue_copy(trimmed_peers)
+            elif (spooled_steps := self._spool.find_file(next_step)) is not None:
+                self._is_writing = True
+                self._log.run_operation(partial(self._spool.append_file, spooled_steps), self._finish_write)
         if steps and (sources := self._find_sources(step := choose(steps))):
             source = choose(sources)
             is_source_complete = self._verifier.is_source_complete(self._verifier.get_sources()[source])

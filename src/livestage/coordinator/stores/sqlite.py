@@ -33,6 +33,7 @@ class SqliteStore(AsyncioStore):
         self._wal_path = Path(f"{self._path}-wal")
         self._connection: sqlite3.Connection | None = None
         self._inode: int | None = None
+        self._wal_inode: int | None = None
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="sqlite")
         try:
             self._executor.submit(self._open_connection).result()
@@ -74,6 +75,7 @@ class SqliteStore(AsyncioStore):
             )
             if version == 0:
                 connection.execute(f"PRAGMA user_version={FORMAT_VERSION}")
+            self._wal_inode = _read_inode(self._wal_path)
             _sync_path(self._path.parent)
             cleanup.pop_all()
         self._connection = connection
@@ -85,7 +87,7 @@ class SqliteStore(AsyncioStore):
             self._connection = None
 
     def _run_transaction(self, transaction: Transaction) -> TransactionResult:
-        if _read_inode(self._path) != self._inode:
+        if (_read_inode(self._path), _read_inode(self._wal_path)) != (self._inode, self._wal_inode):
             self._close_connection()  # A coordinator that starts now would use another file.
         connection = self._connection or self._open_connection()
         is_write = bool(transaction.puts or transaction.deletes)

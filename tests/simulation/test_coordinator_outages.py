@@ -5,14 +5,21 @@ import gc
 import weakref
 from collections.abc import Callable, Sequence
 from dataclasses import replace
+from pathlib import Path
 from typing import Any
 
+import msgspec
 import pytest
 
+from livestage.client.stopped_job import StoppedJob
+from livestage.coordinator.errors import UnavailableError
 from livestage.coordinator.leader import sequencer
-from livestage.protocol.digests import Buffer
+from livestage.protocol.digests import Buffer, compute_secure_digest
+from livestage.protocol.messages import Heartbeat
 from livestage.protocol.records import ControlKind
 from livestage.protocol.status import HaltReason
+from livestage.storage.log_pending import load_pending_batches, write_pending_batch
+from livestage.storage.log_spool import list_spool_files
 from tests.known_bugs.stalls import assert_commits_resume
 from tests.simulation import clients
 from tests.simulation.disk import VirtualDisk
@@ -33,12 +40,6 @@ FAST_STEPS = Settings(
     link_bytes_per_s=(1e8,),
     checkpoint_interval_steps=1000,
     steps_per_segment=256,
-)
-KEEPS_OBSOLETE_WRITES = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a slow follower's disk queue keeps every obsolete batch"
-)
-REPEATS_FAILED_READ = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a coordinator's start repeats a read that fails with EIO"
 )
 
 
@@ -83,9 +84,6 @@ def add_bad_sector(disk: VirtualDisk, path: str, offset: int) -> None:
     disk.read, disk.write = read_or_fail, write_and_repair
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a leader that waits for a witness keeps its lease forever"
-)
 def test_new_leader_without_worker_links() -> None:
     with create_simulation() as simulation:
         cluster = simulation.cluster
@@ -102,7 +100,7 @@ def test_new_leader_without_worker_links() -> None:
         assert_commits_resume(simulation, fault_time)
 
 
-@pytest.mark.parametrize("device", [pytest.param("disk", marks=KEEPS_OBSOLETE_WRITES), "link"])
+@pytest.mark.parametrize("device", ["disk", "link"])
 def test_slow_follower_becomes_necessary(monkeypatch: pytest.MonkeyPatch, device: str) -> None:
     """The follower needs under 1 s for a batch."""
     batch_bytes = 50_000
@@ -159,9 +157,6 @@ def test_memory_of_repeated_submissions() -> None:
         assert sum(reference() is not None for reference in references) <= 4
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the leader stays, and followers forward no batch"
-)
 def test_leader_that_producers_cannot_reach(monkeypatch: pytest.MonkeyPatch) -> None:
     with create_simulation() as simulation:
         simulation.warm_up()
@@ -177,9 +172,6 @@ def test_leader_that_producers_cannot_reach(monkeypatch: pytest.MonkeyPatch) -> 
         assert_commits_resume(simulation)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="after a leader's crash, no coordinator leads without a worker"
-)
 def test_halt_is_reported_after_all_workers_and_the_leader_crash() -> None:
     with create_simulation() as simulation:
         cluster, scheduler = simulation.cluster, simulation.scheduler
@@ -194,9 +186,6 @@ def test_halt_is_reported_after_all_workers_and_the_leader_crash() -> None:
         assert get_halt_reason(simulation) is HaltReason.STAGE_LOST
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="commits stop after 256 steps that no majority has in its logs"
-)
 def test_long_log_copy_while_a_coordinator_is_down() -> None:
     with create_simulation(settings=replace(FAST_STEPS, max_pending_batches=4)) as simulation:
         cluster, history = simulation.cluster, simulation.history
@@ -219,7 +208,7 @@ def test_long_log_copy_while_a_coordinator_is_down() -> None:
     [
         pytest.param("log/0", id="log"),
         pytest.param("pending/", id="batch"),
-        pytest.param("store-0", id="store_copy", marks=REPEATS_FAILED_READ),
+        pytest.param("store-0", id="store_copy"),
     ],
 )
 def test_coordinator_starts_with_an_unreadable_file(prefix: str) -> None:
@@ -241,3 +230,123 @@ def test_coordinator_starts_with_an_unreadable_file(prefix: str) -> None:
         add_bad_sector(follower.disk, path, offset=10)
         cluster.start_node(follower)
         assert simulation.scheduler.run_until(has_complete_log, RESUME_LIMIT_S), f"{path} is not repaired"
+
+
+def test_unreadable_batch_survives_a_transient_error() -> None:
+    disk, digest = VirtualDisk(), compute_secure_digest(b"batch")
+    load_pending_batches(disk)
+    write_pending_batch(disk, 1, digest, b"batch")
+    read = disk.read
+    add_bad_sector(disk, next(path for path, _ in disk.iterate_files()), offset=0)
+    assert list(load_pending_batches(disk)[1]) == [(1, digest)]
+    disk.read = read
+    assert load_pending_batches(disk) == ([(1, digest, b"batch")], {})
+
+
+def test_repeated_submissions_do_not_accumulate_as_waiting_requests() -> None:
+    with create_simulation() as simulation:
+        simulation.warm_up()
+        stop_feed(simulation)
+        leader, results = simulation.cluster.get_leader(), []
+        for node in list_followers(simulation):
+            simulation.cluster.kill_node(node)
+        for _ in range(16):
+            leader.process.run(
+                leader.process.machine.submit_batch, ("other", 1, NORMAL_BATCH, 1, results.append)
+            )
+        assert [type(result) for result in results] == [UnavailableError] * 12
+
+
+def test_slow_disk_stores_a_new_batch_before_a_long_accepted_queue() -> None:
+    with create_simulation(settings=replace(FAST_STEPS, max_pending_batches=400)) as simulation:
+        history, scheduler = simulation.history, simulation.scheduler
+        simulation.warm_up()
+        simulation.apply_control(ControlKind.PAUSE)
+        slow_follower, other = list_followers(simulation)
+        slow_follower.sync_s = 0.25
+        wait_for_setup(simulation, lambda: len(history.batches) >= history.head + 200, "queued batches")
+        simulation.cluster.kill_node(other)
+        tail = len(history.batches)
+        assert scheduler.run_until(lambda: len(history.batches) >= tail + 3, RESUME_LIMIT_S)
+
+
+def test_leader_yields_if_its_write_of_a_registration_gets_no_witness() -> None:
+    with create_simulation() as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        leader, workers = cluster.get_leader(), frozenset(node.name for node in cluster.workers)
+        cluster.kill_node(list_followers(simulation)[0])
+        cluster.network.add_fault(LinkFault(frozenset([leader.name]), workers, loss_probability=1.0))
+        cluster.start_node(cluster.add_worker())
+        simulation.scheduler.run_for(0.01)
+        cluster.network.add_fault(
+            LinkFault(frozenset([leader.name]), frozenset([cluster.workers[-1].name]), None, 1.0)
+        )
+        assert_commits_resume(simulation)
+
+
+def test_leader_stays_if_a_redirected_producer_reaches_it() -> None:
+    """A load balancer spreads the retries of one batch over all coordinators."""
+    with create_simulation() as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        term = cluster.get_status().term
+        for _ in range(30):
+            for node in cluster.coordinators:
+                submit_once(simulation, node, "other", NORMAL_BATCH)
+            simulation.scheduler.run_for(1)
+        assert cluster.get_status().term == term
+
+
+def test_spooled_steps_survive_the_loss_of_the_only_log(tmp_path: Path) -> None:
+    with create_simulation(settings=replace(FAST_STEPS, max_pending_batches=4)) as simulation:
+        cluster, history = simulation.cluster, simulation.history
+        simulation.warm_up()
+        commit_steps(simulation, 20)
+        leader, (emptied, stopped) = cluster.get_leader(), list_followers(simulation)
+        stop_feed(simulation)
+        simulation.scheduler.run_for(1)
+        cluster.kill_node(stopped)
+        cluster.replace_disk(emptied)
+        fault = cluster.network.add_fault(LinkFault(frozenset([emptied.name]), None, is_log_read, 1.0))
+        cluster.start_node(emptied)
+        resume_feed(simulation)
+        commit_steps(simulation, 150)
+        stop_feed(simulation)
+        cluster.kill_node(emptied, is_power_loss=True)
+        cluster.replace_disk(leader)
+        assert len(list_spool_files(emptied.disk)) == 2
+
+        for node in (emptied, stopped):
+            for path, inode in node.disk.iterate_files():
+                (tmp_path / node.name / path).parent.mkdir(parents=True, exist_ok=True)
+                (tmp_path / node.name / path).write_bytes(inode.data)
+            (tmp_path / node.name / "pending").mkdir(exist_ok=True)
+        job = StoppedJob([tmp_path / emptied.name, tmp_path / stopped.name], 3)
+        for step in range(1, history.head + 1):
+            record = job.read_record(step).batch
+            assert compute_secure_digest(job.read_batch(record)) == record.batch_digest
+
+        cluster.network.remove_fault(fault)
+        cluster.start_stopped_nodes()
+        resume_feed(simulation)
+        assert_commits_resume(simulation)
+        simulation.finish()
+        assert not list_spool_files(emptied.disk)
+
+
+def test_follower_sends_to_the_registered_process_of_a_worker(monkeypatch: pytest.MonkeyPatch) -> None:
+    with create_simulation() as simulation:
+        cluster, addresses, heartbeats = simulation.cluster, {}, {}
+        cluster.network.observers[Heartbeat] = lambda node, _, message: heartbeats.update(
+            {node.name: message}
+        )
+        simulation.warm_up()
+        process, worker = list_followers(simulation)[0].process, cluster.workers[0].name
+        monkeypatch.setattr(
+            type(process), "set_address", lambda _, name, item: addresses.update({name: item})
+        )
+        heartbeat = msgspec.structs.replace(heartbeats[worker], address="old-host:7500", incarnation=1)
+        process.run(process.machine.handle_message, (worker, heartbeat))
+        simulation.scheduler.run_for(0.2)
+        assert addresses[worker] == heartbeats[worker].address
