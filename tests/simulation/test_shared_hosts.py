@@ -201,7 +201,6 @@ def test_fleet_on_one_host_ignores_the_hosts_that_it_has_left(is_released: bool)
         simulation.wait_until(lambda: are_released(simulation, leavers), 30, "drain", "the release")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the head's voters count at their new hosts")
 def test_holder_that_moves_to_the_other_holders_host_commits_nothing(monkeypatch: pytest.MonkeyPatch) -> None:
     settings = Settings(ModelShape(1, 3, False, 64, 0.05, 0), server_count=3, holders_per_stage=2)
     with create_simulation(settings=settings) as simulation:

@@ -6,6 +6,7 @@ from msgspec import Struct
 from msgspec.structs import force_setattr
 
 from livestage.protocol.messages import MAX_MEASUREMENT, MIN_LINK_MBPS, NO_VERSION, Role
+from livestage.protocol.quorum import get_host
 
 
 class DrainKind(enum.Enum):
@@ -45,6 +46,9 @@ class Member(Struct, frozen=True, kw_only=True, array_like=True):
     """The head when the worker stopped being a holder, until another member has confirmed that it has it."""
     is_link_measured: bool = False
     """Whether `link_mbps` is of a copy. Earlier releases also stored the rate of small step records."""
+    previous_host: str = ""
+    move_head: int = NO_VERSION
+    """The head when the worker left `previous_host`."""
 
     def __post_init__(self) -> None:
         """Discard a value that an earlier release stored as a worker reported it, outside the bounds."""
@@ -54,6 +58,10 @@ class Member(Struct, frozen=True, kw_only=True, array_like=True):
             force_setattr(self, "drain_deadline", None)
         if self.link_mbps is not None and not MIN_LINK_MBPS <= self.link_mbps <= MAX_MEASUREMENT:
             force_setattr(self, "link_mbps", None)
+
+    def get_voting_host(self, head: int) -> str:
+        """Return the host that the worker had when `head` committed."""
+        return self.previous_host if self.move_head == head else get_host(self.address)
 
     @property
     def is_retiring(self) -> bool:

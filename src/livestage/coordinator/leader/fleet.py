@@ -313,11 +313,11 @@ class Fleet:
         hosts = {name: get_host(worker.member.address) for name, worker in self.workers.items()}
         one_host_stages = set()
         for index, stage in enumerate(self.stages if state.head else ()):
-            names = [
-                *(worker.member.name for worker in stage.holders),
-                *state.commits[state.head].voters[index],
-            ]
-            if len({hosts.get(name, name) for name in names}) < QUORUM_SIZE:
+            voter_hosts = {
+                self.workers[name].member.get_voting_host(state.head) if name in self.workers else name
+                for name in state.commits[state.head].voters[index]
+            }
+            if len(voter_hosts.union(hosts[worker.member.name] for worker in stage.holders)) < QUORUM_SIZE:
                 one_host_stages.add(index)
         self._has_one_host_stage = bool(one_host_stages)
         addresses = (

@@ -10,6 +10,7 @@ from livestage.coordinator.members import DrainKind, Member
 from livestage.coordinator.placement.roster import Roster, Server
 from livestage.protocol.job import JobManifest
 from livestage.protocol.messages import NO_VERSION, Heartbeat, Role
+from livestage.protocol.quorum import get_host
 
 LINK_SAMPLE_BYTES = 256 << 20
 """A copy of this size reaches the rate of its link."""
@@ -76,6 +77,8 @@ def register_worker(roster: Roster, name: str, heartbeat: Heartbeat) -> None:
             roster.update_member(previous, None, drain=None, drain_deadline=None)
         roster.remove_server(previous)
         member = previous.member
+        if (host := member.get_voting_host(roster.head)) != get_host(heartbeat.address):
+            member = replace(member, previous_host=host, move_head=roster.head)
     server = Server(
         replace(
             member,
