@@ -36,6 +36,10 @@ def test_revoked_operator_chooses_no_history(tmp_path, disk):
         cluster.kill_node(coordinator)
         for path in tmp_path.glob("metadata.sqlite*"):
             path.unlink()
+        if disk == "empty":  # The workers then have the list only on their disks.
+            cluster.kill_nodes(cluster.worker_names)
+            for name in cluster.worker_names:
+                cluster.start_node(name)
         cluster.start_node(coordinator, disk)
         wait_for_problem(cluster, "acknowledged data is missing", 1)
         summary = None

@@ -10,10 +10,10 @@ from livestage.protocol.job import JobManifest
 from livestage.protocol.messages import Message, PinRequest, ReadRequest, RecordOffer, StreamPayload
 from livestage.protocol.nodes import WorkerConfig
 from livestage.protocol.records import Revision
-from livestage.protocol.revocations import RevocationList
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.protocol.trace import TraceEvent, TraceRequest, TraceResponse
 from livestage.protocol.validation import ValidationRequest
+from livestage.storage.revocation_file import read_revocations
 from livestage.storage.witness_file import read_witness
 from livestage.storage.worker_disk import open_worker_disk
 from livestage.worker import actions
@@ -75,7 +75,7 @@ class Worker:
         """
         start_time = self._environment.get_time() - uptime_s
         disk_stage, damage = open_worker_disk(self._file_system, self._job_id)
-        witness, revocations = read_witness(self._file_system), RevocationList()
+        witness, revocations = read_witness(self._file_system), read_revocations(self._file_system)
         self._perform_actions(self.machine.start(disk_stage, damage, witness, revocations, start_time))
         self._handle_tick()
 

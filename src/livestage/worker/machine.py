@@ -42,7 +42,7 @@ from livestage.worker.coordinator_list import CoordinatorList
 from livestage.worker.readiness import ReadinessProber, SyncProbeFile
 from livestage.worker.report import FileKind, Report
 from livestage.worker.revision_keeper import RevisionKeeper
-from livestage.worker.revocation_keeper import RevocationKeeper
+from livestage.worker.revocation_keeper import RevocationKeeper, WriteRevocations
 from livestage.worker.session import StageSession
 from livestage.worker.witness_keeper import WitnessKeeper, WriteWitness
 
@@ -247,6 +247,8 @@ class WorkerMachine:
             self._witnesses.finish_write(event.task, event.result)
             if event.task.waiting_coordinator is not None:
                 self._outbox.send(event.task.waiting_coordinator, self._create_heartbeat())
+        elif isinstance(event.task, WriteRevocations):
+            self._revocations.finish_write(event.task, event.result)
         elif isinstance(event.task, SyncProbeFile):
             self._readiness.finish_sync(event.result)
         elif isinstance(event.task, actions.InstallationTask):
@@ -273,6 +275,7 @@ class WorkerMachine:
 
     def _handle_tick(self) -> None:
         self._witnesses.continue_discard()
+        self._revocations.continue_write()
         if self.view is not None:
             self._revisions.handle_tick(self.view, self.session)
         if self.session is not None:
