@@ -1,8 +1,10 @@
 """A revocation holds on nodes that are cut off, and on coordinators whose disks are old or empty."""
 
 import contextlib
+import math
 
 import pytest
+from msgspec.structs import replace
 
 from livestage.client import Client
 from livestage.client.errors import AccessDeniedError
@@ -143,3 +145,16 @@ def test_log_copy_from_leader_without_majority_or_holders(tmp_path):
             pytest.warns(match="no other node confirms"),
         ):
             assert copy_log(client, tmp_path / "copy", None) == head
+
+
+def test_repeated_view_with_a_nan_renews_the_lease():
+    with create_simulation() as simulation:
+        simulation.warm_up()
+        stop_feed(simulation)
+        simulation.scheduler.run_for(2)
+        machine = simulation.cluster.get_holders(0)[0].process.machine.machine
+        machine.view = machine.session.view = replace(
+            machine.view, step_time_s=math.nan
+        )  # Equals no other view.
+        simulation.scheduler.run_for(2 * REVOCATION_LEASE_S)
+        assert machine.may_serve_data(machine._outbox.now)

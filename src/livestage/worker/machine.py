@@ -196,7 +196,11 @@ class WorkerMachine:
     def _handle_view(self, sender: str, view: View) -> None:
         old, outbox = self.view, self._outbox
         is_outdated = old is not None and (view.term, view.sequence) <= (old.term, old.sequence)
-        if is_outdated and view == old:
+        if (
+            old is not None
+            and (view.term, view.sequence) == (old.term, old.sequence)
+            and sender == self._leader
+        ):
             self._revocations.handle_view(view, old)
         if is_outdated or self._witnesses.is_discarding:
             return
