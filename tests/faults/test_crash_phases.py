@@ -230,11 +230,18 @@ def test_crash_in_each_phase_of_an_export(tmp_path, phase):
     run_fault_test(tmp_path, run_body, hidden_width=2048)
 
 
+def has_temporary_data(directory):
+    """An export replaces its empty temporary file once it has chosen a step."""
+    with contextlib.suppress(FileNotFoundError):
+        return any(path.stat().st_size for path in directory.glob(".*.tmp"))
+    return False
+
+
 def kill_exporting_client(run, path):
     """The checker then finds the older export in `path`."""
     run.wait_for_steady_state()
     command = run.create_command("export", path)
     with run.limit_links(run.get_holders(STAGE), 1.0), subprocess.Popen(**command) as process:
-        run.wait_until(lambda: any(p.stat().st_size for p in path.parent.glob(".*.tmp")), "the first write")
+        run.wait_until(lambda: has_temporary_data(path.parent), "the first write")
         assert process.poll() is None
         process.kill()
