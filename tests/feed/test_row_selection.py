@@ -101,8 +101,9 @@ def test_first_row_without_numbers_is_no_row_of_units(second_line, legacy_row_co
         ([".3", ".2", ".1", ""], [1, 1, 1, 1]),
         (["-20240130", "-20240131", "-20240201", ""], [3, 1, 2, 4]),
         ([".1", ".2", ".3", ""], [1, 2, 3, 4]),
+        (["_1", "_2", "_3", ""], [1, 2, 2, 4]),
     ],
-    ids=["unordered_copy", "ordered_copy", "equal_times", "dates", "upward_rotation"],
+    ids=["unordered_copy", "ordered_copy", "equal_times", "dates", "upward_rotation", "upward_with_a_tie"],
 )
 def test_rotated_parts_are_read_oldest_first(tmp_path, suffixes, times, has_headers):
     for index, (suffix, time_s) in enumerate(zip(suffixes, times, strict=True)):

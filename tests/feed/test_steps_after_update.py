@@ -4,9 +4,10 @@ from types import SimpleNamespace
 
 import pytest
 
-from livestage.cli.feed import has_batch_in_revision, update_steps_marker
+from livestage.cli.feed import get_batch_revision, has_batch_in_revision, update_steps_marker
 from livestage.feed.sources import FileSource, SourceChangedError
 from livestage.feed.submission import FeedProgress, Submitter, feed_steps
+from livestage.protocol.job import LegacyRevision
 from tests.feed.receivers import HEADER, FakeCluster, create_test_batcher, format_rows
 
 
@@ -14,11 +15,38 @@ from tests.feed.receivers import HEADER, FakeCluster, create_test_batcher, forma
 def test_only_batches_from_the_first_step_of_the_revision_count(revision_step, expected):
     commits = [SimpleNamespace(step=step, producer="steps" if step == 5 else "other") for step in range(1, 9)]
     client = SimpleNamespace(
-        get_status=lambda: SimpleNamespace(revision_step=revision_step),
+        get_status=lambda: SimpleNamespace(revision=1, revision_step=revision_step),
         get_log_info=lambda: SimpleNamespace(first_step=1),
         get_commits=lambda step: commits[step - 1 : step + 1],
     )
-    assert has_batch_in_revision(client, "steps") is expected
+    assert has_batch_in_revision(client, "steps", 1) is expected
+
+
+@pytest.mark.parametrize(
+    ("legacy", "batch_step", "is_compared"),
+    [
+        (LegacyRevision(0, {}), 2, True),
+        (LegacyRevision(1, {}), 4, True),
+        (LegacyRevision(1, {}), 3, False),
+        (LegacyRevision(1, {"scale": 2}), 4, False),
+    ],
+    ids=["upgrade", "update_before_batch", "update_after_batch", "other_options"],
+)
+def test_last_batch_is_compared_after_the_revision_of_an_upgrade(tmp_path, legacy, batch_step, is_compared):
+    """Revision 1 starts at step 4, and revision 2 at step 7."""
+    commits = [SimpleNamespace(step=i, producer="steps" if i == batch_step else "other") for i in range(1, 9)]
+    client = SimpleNamespace(
+        get_status=lambda: SimpleNamespace(revision=2, revision_step=7),
+        get_log_info=lambda: SimpleNamespace(first_step=1),
+        get_commits=lambda step: commits[step - 1 :],
+        get_commit_record=lambda step: SimpleNamespace(
+            spec=SimpleNamespace(revision=SimpleNamespace(number=(step - 1) // 3))
+        ),
+    )
+    revision = get_batch_revision(SimpleNamespace(revision=2, legacy_revision=legacy))
+    assert (
+        update_steps_marker(client, tmp_path / "a.steps", revision, FeedProgress("steps", 1)) is is_compared
+    )
 
 
 def test_steps_continue_after_batches_that_cannot_be_rebuilt(tmp_path):
@@ -39,7 +67,7 @@ def test_steps_continue_after_batches_that_cannot_be_rebuilt(tmp_path):
 
 def test_last_batch_of_a_run_that_outlasted_an_update_is_not_compared(tmp_path):
     client = SimpleNamespace(
-        get_status=lambda: SimpleNamespace(revision_step=5),
+        get_status=lambda: SimpleNamespace(revision=1, revision_step=5),
         get_log_info=lambda: SimpleNamespace(first_step=1),
         get_commits=lambda step: [SimpleNamespace(step=step, producer="steps")],
     )

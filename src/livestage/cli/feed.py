@@ -1,5 +1,6 @@
 """`livestage feed`: submits batches from a CSV file, a directory or standard input."""
 
+import bisect
 import contextlib
 import dataclasses
 import gc
@@ -20,6 +21,7 @@ from livestage.feed.file_names import COMPRESSION_SUFFIX
 from livestage.feed.notices import Notices, print_notice
 from livestage.protocol.api import PRODUCER_PATTERN
 from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.revisions import get_revision_number
 
 if TYPE_CHECKING:
     from livestage.client.client import Client
@@ -130,6 +132,12 @@ def list_read_logs(
     return {state_directory / job_id / name: None, **predecessor_logs}
 
 
+def get_batch_revision(manifest: "JobManifest") -> int:
+    """Return a revision that builds the batches of `manifest`. The revision of an upgrade changes none."""
+    legacy = manifest.legacy_revision
+    return (manifest.revision or 0) if legacy is msgspec.UNSET or legacy.options_patch else legacy.number
+
+
 def update_steps_marker(client: "Client", path: Path, revision: int, progress: "FeedProgress") -> bool:
     """Return whether the model of `revision` built the producer's last batch.
 
@@ -141,7 +149,9 @@ def update_steps_marker(client: "Client", path: Path, revision: int, progress: "
     try:
         marked_revision, marked_sequence = msgspec.json.decode(path.read_bytes(), type=tuple[int, int])
     except (OSError, msgspec.DecodeError):
-        can_rebuild = not (revision and sequence) or has_batch_in_revision(client, progress.producer)
+        can_rebuild = not (revision and sequence) or has_batch_in_revision(
+            client, progress.producer, revision
+        )
     else:
         if marked_revision == revision:
             return sequence > marked_sequence
@@ -157,9 +167,17 @@ def is_last_batch_inherited(client: "Client", progress: "FeedProgress") -> bool:
     return progress.resumed_sequence in client.get_predecessor_sequences(progress.producer)[:1]
 
 
-def has_batch_in_revision(client: "Client", producer: str) -> bool:
-    """Whether the log has a batch of `producer` after the job's last update."""
-    step = max(client.get_status().revision_step, client.get_log_info().first_step)
+def has_batch_in_revision(client: "Client", producer: str, revision: int) -> bool:
+    """Whether the log has a batch of `producer` in `revision` or a later one."""
+
+    def get_revision(step: int) -> int:
+        record = client.get_commit_record(step)
+        return revision if record is None else get_revision_number(record.spec.revision)
+
+    status, first_step = client.get_status(), client.get_log_info().first_step
+    step = max(status.revision_step, first_step)
+    if revision < status.revision:
+        step = bisect.bisect_left(range(step), revision, first_step, key=get_revision)
     while commits := client.get_commits(step):
         if any(commit.producer == producer for commit in commits):
             return True
@@ -298,7 +316,7 @@ def feed_batches(
 
         if steps:
             can_rebuild = client is None or (
-                update_steps_marker(client, marker_path, revision, progress)
+                update_steps_marker(client, marker_path, get_batch_revision(manifest), progress)
                 and not is_last_batch_inherited(client, progress)
             )
             track_updates(batcher := batcher_factory())

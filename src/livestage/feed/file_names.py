@@ -3,7 +3,6 @@
 import bz2
 import functools
 import gzip
-import itertools
 import lzma
 import math
 import posixpath
@@ -119,7 +118,7 @@ def remove_rotation_suffix(name: str) -> str:
 def correct_part_times(times_ns: Mapping[str, int]) -> dict[str, int]:
     """Return the modification times by name, with those of rotated parts in the order of their suffixes.
 
-    A copy has the time of copying. Parts keep their times if those show a rotation that counts upward.
+    A copy has the time of copying. Parts keep their order if their times show a rotation that counts upward.
     """
     corrected, groups = dict(times_ns), dict[str, dict[str, str]]()
     for name in times_ns:
@@ -129,10 +128,9 @@ def correct_part_times(times_ns: Mapping[str, int]) -> dict[str, int]:
         names = sorted(suffixes, key=lambda name: (len(suffixes[name]), name))
         times = [times_ns[name] for name in names]
         if all(map(_INDEX_SUFFIX.fullmatch, suffixes.values())):
-            is_increasing = all(itertools.starmap(int.__lt__, itertools.pairwise(times)))
-            if is_increasing and times_ns.get(current_name, math.inf) >= times[-1]:
-                continue
-            names.reverse()
+            is_increasing = times == sorted(times) and (len(times) == 1 or times[0] < times[-1])
+            if not is_increasing or times_ns.get(current_name, math.inf) < times[-1]:
+                names.reverse()
         elif all(map(_DATE_SUFFIX.match, suffixes.values())):
             names.sort(key=lambda name: _pad_numbers(suffixes[name]))
         else:
