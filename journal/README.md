@@ -140,6 +140,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A `--steps` run that outlasted an update could not be resumed](bugs/feed-steps-across-update.md)
 - [A `learning-rate` during a cancelled rollback overrode a later one](bugs/earlier-learning-rate-overrides-later.md)
 - [A `rollback` of 5548648 did not end after an upgrade of the coordinators](bugs/old-rollback-command-hangs-after-upgrade.md)
+- [A bad sector in a pending batch or a store copy kept a coordinator down](bugs/unreadable-file-stops-coordinator.md)
 - [A bad sector in the last log segment kept a coordinator from starting](bugs/unreadable-last-segment-at-start.md)
 - [A bad sector in the witness file ended the worker](bugs/unreadable-witness-file.md)
 - [A buffer that was `None` was neither checked nor exported](bugs/assigned-buffer-unchecked-and-unexported.md)
@@ -149,6 +150,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A changed option fed rotated files again](bugs/feed-changed-option-after-rotation.md)
 - [A checkpoint's output head was replaced by its embedding](bugs/checkpoint-head-replaced-by-embedding.md)
 - [A command of another history could undo a later one](bugs/tickets-of-two-histories.md)
+- [A coordinator of the abandoned history took the term](bugs/abandoned-coordinator-takes-term.md)
+- [A coordinator that was down passed the release check](bugs/absent-coordinator-passed-release-check.md)
 - [A copy of a `cluster up` directory changed the original](bugs/copied-cluster-shares-store.md)
 - [A corrected reading would refuse released read logs](bugs/feed-reading-changes-across-releases.md)
 - [A counter in local time peaked at the clock change](bugs/feed-counter-has-no-peak-at-the-clock-change.md)
@@ -180,6 +183,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A fleet with too few hosts put both copies on its small host](bugs/small-host-holds-both-copies.md)
 - [A flipped bit changed a stored validation result, event or curve point](bugs/validation-result-bit-flip.md)
 - [A flipped bit in the SQLite file trained a batch twice](bugs/store-bit-flip.md)
+- [A flipped bit that a validation found stayed in the holder](bugs/validation-leaves-corrupt-state.md)
 - [A former coordinator kept its keys as a worker](bugs/former-coordinator-kept-keys.md)
 - [A fully masked batch with a finite loss was skipped](bugs/masked-batch-skips-finite-update.md)
 - [A gap in a time table shifted forecast times](bugs/feed-time-table-with-a-gap-gives-its-times.md)
@@ -193,6 +197,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A killed `tensorboard` command repeated points](bugs/killed-tensorboard-repeats-points.md)
 - [A lagging survivor on a read-only disk was never copied](bugs/restarted-lagging-survivor-with-read-only-disk.md)
 - [A layer that only masked rows used lost its momentum and decay](bugs/masked-microbatch-skips-parameter-update.md)
+- [A leader that no worker heard kept its lease](bugs/leader-without-witness-keeps-lease.md)
+- [A leader that producers could not reach stayed](bugs/leader-unreachable-for-producers.md)
 - [A learner waited 1 s for each step that the survivor lacked](bugs/learner-waits-for-each-missing-record.md)
 - [A link to the current file was fed as a second file](bugs/feed-symbolic-link.md)
 - [A load reordered a scheduler's dict](bugs/scheduler-dict-reordered.md)
@@ -249,11 +255,13 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A slowly written file was fed again after compression](bugs/feed-slow-writer-compressed.md)
 - [A spare on the survivor's host needed two copies in series](bugs/spare-on-survivor-host.md)
 - [A spare replayed for a minute while commits waited](bugs/stale-spare-replays.md)
+- [A spare that was down during `history choose` stopped the job](bugs/spare-returns-after-history-choice.md)
 - [A spike just after an update hid later spikes](bugs/early-spike-hides-later-spikes.md)
 - [A split that trains differently was accepted](bugs/split-differs-from-unsplit-model.md)
 - [A stage that started frozen never trained](bugs/frozen-stage-never-trains.md)
 - [A stage with two saturated holders did not regain its further holders](bugs/saturated-holders-starve-learners.md)
 - [A stage without holders was degraded](bugs/stage-without-holders-degraded.md)
+- [A stale disk passed an update's trial for its stage](bugs/stale-disk-passed-update-trial.md)
 - [A stall across a coordinator restart was too short](bugs/stall-across-restart-too-short.md)
 - [A state with an added parameter group could not be loaded](bugs/added-parameter-group-unloadable.md)
 - [A stray quote joined rows](bugs/feed-stray-quote.md)
@@ -273,14 +281,17 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A validation chose an unreachable holder again](bugs/validation-retries-unreachable-holder.md)
 - [A validation differed from PyTorch on the export, or failed](bugs/validation-differs-from-export.md)
 - [A validation evaluated a new revision's step with the old code](bugs/validation-uses-old-revision.md)
+- [A validation evaluated old batches with the new model](bugs/validation-uses-old-batches.md)
 - [A validation trusted a holder's memory](bugs/validation-uses-corrupt-memory.md)
 - [A value was lost between stages in a branch that the example batch missed](bugs/stale-copy-in-later-branch.md)
 - [A waiting rollback was blamed on links](bugs/rollback-blamed-on-links.md)
+- [A worker whose import was killed refused the job permanently](bugs/killed-import-refuses-job.md)
 - [A worker without a leader served a revoked worker](bugs/cut-off-worker-served-revoked-worker.md)
 - [A wrapper such as Lookahead could not be built with `compute_version`](bugs/optimizer-wrapper-without-base-constructor.md)
 - [A write through a view that crossed a boundary had no gradient](bugs/write-through-view-loses-gradient.md)
 - [AdamW with prior state never started](bugs/adam-with-initial-state-never-starts.md)
 - [Adding a second coordinator stopped etcd](bugs/second-coordinator-stopped-etcd.md)
+- [After a step with a NaN loss, an idle job's workers served no state](bugs/nan-step-ended-worker-lease.md)
 - [Ambiguous dates on a pipe blocked silently](bugs/feed-ambiguous-dates-on-a-pipe-are-reported.md)
 - [An InfluxDB string field split a series](bugs/feed-influx-string-field-divides-no-series.md)
 - [An abandoned coordinator served its records as committed](bugs/abandoned-log-served.md)
@@ -326,6 +337,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Batches that were never accepted filled the queue](bugs/unaccepted-batches-fill-queue.md)
 - [Both copies of a stage were on one server](bugs/two-workers-on-one-server.md)
 - [Business hours with a daily label were refused](bugs/feed-business-hours-refused.md)
+- [Commits stopped while a needed coordinator copied the log](bugs/log-copy-stops-commits.md)
 - [Commits waited for a slow spare beside a fast one](bugs/slow-spare-blocks-commits.md)
 - [Coordinators with empty disks led with a current store](bugs/empty-coordinators-lead.md)
 - [Copied rotated parts were read newest first](bugs/feed-copied-parts-out-of-order.md)
@@ -339,6 +351,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Every update reset a rate that the optimizer decays](bugs/update-resets-rate-that-optimizer-decays.md)
 - [Exports kept `is_log_scale` after an update](bugs/forecaster-keeps-old-log-scale.md)
 - [Files without timestamps stopped the feed](bugs/feed-similar-parts-refused.md)
+- [Further rules counted workers instead of servers](bugs/further-rules-counted-workers.md)
 - [Holders deleted the step records that a copy needed](bugs/disk-limit-deletes-records-of-copy.md)
 - [Holders renewed a cut-off coordinator's lease](bugs/holders-renewed-revocation-lease.md)
 - [Holders with slow disks could never roll back](bugs/slow-disk-prevents-rollback.md)
@@ -347,6 +360,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Midnight rows took the time of another column](bugs/feed-midnight-took-other-clock.md)
 - [Monthly forecasts had wrong times](bugs/feed-monthly-series-continues-with-the-next-month.md)
 - [Mostly missed polls doubled the interval](bugs/feed-mostly-missed-polls.md)
+- [No coordinator led after SQLite's `-wal` file was deleted](bugs/sqlite-wal-deleted-later.md)
+- [No coordinator led after all workers and the leader crashed](bugs/no-leader-after-power-outage.md)
+- [Obsolete batch writes queued on a slow follower's disk](bugs/slow-disk-write-backlog.md)
 - [Obsolete batches queued on the link to a slow follower](bugs/slow-link-push-backlog.md)
 - [One NaN from a worker broke status, export and log copy](bugs/non-finite-worker-counter.md)
 - [One flipped bit in a base snapshot deleted two logs](bugs/flipped-base-step-deletes-logs.md)
@@ -358,6 +374,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Over 1,024 compressed files were fed twice](bugs/feed-many-compressed-files.md)
 - [Overlapping exports were refused as a fixed data set](bugs/feed-overlapping-exports-refused.md)
 - [Overlapping exports with different rounding were refused](bugs/feed-rounded-exports-refused.md)
+- [Parts that count upward were fed in reverse](bugs/feed-upward-parts-reversed.md)
 - [Reissued and removed keys stayed valid](bugs/obsolete-keys-stayed-valid.md)
 - [Repeated or late polls gave a wrong interval](bugs/feed-irregular-polls-keep-the-interval.md)
 - [Replay kept the global variables of an earlier revision](bugs/replay-keeps-globals-of-earlier-revision.md)
@@ -371,6 +388,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Short gaps in all heartbeats caused failovers on saturated links](bugs/short-heartbeat-gaps-cause-failovers.md)
 - [Snapshots were deleted for one that could not be taken](bugs/snapshots-deleted-without-replacement.md)
 - [Spares with full disks delayed a healthy one](bugs/full-spares-delay-recovery.md)
+- [Steps committed on one server after a holder moved](bugs/moved-holder-disables-two-servers.md)
 - [The API port had no handshake limits](bugs/api-port-handshake-limits.md)
 - [The acceptance test omitted large models, and only warned if its reference failed](bugs/acceptance-test-omitted.md)
 - [The acceptance test refused a forecaster's snapshot with another scale](bugs/acceptance-refuses-other-log-scale.md)
@@ -419,6 +437,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`--new-file '*'` fed the rest of a cut row](bugs/feed-wildcard-cut-row.md)
 - [`--reissue` left a key valid whose certificate was gone](bugs/reissue-kept-unrecorded-key.md)
 - [`--replace-etcd` could not replace a learner](bugs/replace-etcd-ignores-learner.md)
+- [`--steps` repeated or skipped rows after an upgrade](bugs/feed-steps-shift-after-upgrade.md)
 - [`--steps` skipped or repeated rows after a change of the batch size](bugs/feed-steps-batch-size.md)
 - [`--steps` was refused in a successor with other batches](bugs/feed-steps-in-successor.md)
 - [`False` was read as true](bugs/false-cells-read-as-true.md)
