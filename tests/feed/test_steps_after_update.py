@@ -8,6 +8,7 @@ from livestage.cli.feed import get_batch_revision, has_batch_in_revision, update
 from livestage.feed.sources import FileSource, SourceChangedError
 from livestage.feed.submission import FeedProgress, Submitter, feed_steps
 from livestage.protocol.job import LegacyRevision
+from livestage.protocol.records import LossMode, Revision, StepPlan, StepSpec
 from tests.feed.receivers import HEADER, FakeCluster, create_test_batcher, format_rows
 
 
@@ -40,7 +41,9 @@ def test_last_batch_is_compared_after_the_revision_of_an_upgrade(tmp_path, legac
         get_log_info=lambda: SimpleNamespace(first_step=1),
         get_commits=lambda step: commits[step - 1 :],
         get_commit_record=lambda step: SimpleNamespace(
-            spec=SimpleNamespace(revision=SimpleNamespace(number=(step - 1) // 3))
+            spec=StepSpec(
+                step, b"", 1, StepPlan(1, LossMode.WHOLE_BATCH, revision=Revision((step - 1) // 3, {}))
+            )
         ),
     )
     revision = get_batch_revision(SimpleNamespace(revision=2, legacy_revision=legacy))

@@ -172,7 +172,7 @@ def has_batch_in_revision(client: "Client", producer: str, revision: int) -> boo
 
     def get_revision(step: int) -> int:
         record = client.get_commit_record(step)
-        return revision if record is None else get_revision_number(record.spec.revision)
+        return revision if record is None else get_revision_number(record.spec.full_plan.revision)
 
     status, first_step = client.get_status(), client.get_log_info().first_step
     step = max(status.revision_step, first_step)
