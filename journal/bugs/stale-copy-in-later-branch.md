@@ -3,8 +3,8 @@
 - **Found by** the independent test of models.
 - **Showed as** weights with an error of 1.25 updates, and wrong validation losses and metrics.
 - **Cause:** only the example batch was tested, and only in training mode. Each stage has its own copy of every Python object.
-- **Fix:** the last payload of a step or validation batch names the changed attributes, and a stage that has read one refuses. A validation also names the trained tensors that the model object reaches. A hook that `forward` registers must not change its closure.
-- **Regression:** the independent test of the fix halted a model that printed such an attribute in every seventh call. A read that the source only logs is now allowed.
+- **Fix:** the last payload of a step or validation batch names the changed attributes, and a stage that has read one refuses. A validation also names the trained tensors that the model object reaches. A hook that `forward` registers must store no tensor in its closure.
+- **Regression:** the independent test of the fix halted a model that printed such an attribute in every seventh call. Another logged through a temporary hook. A value that the source only logs is now allowed, as is a number that a hook stores.
 - **Rejected:** sending the values, because a stored attention map would cross every later boundary. Naming every changed number, because a clock can decide whether one is assigned, and holders would disagree.
 - **Not covered:** a gradient hook in such a branch, a number in the first step that assigns it, and a list outside the layers that every stage changes.
 - **Test:** `tests/compute/test_stage_copies.py`, `test_model_trains_as_unsplit_or_is_refused[later_branch]`.

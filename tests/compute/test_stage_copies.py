@@ -98,6 +98,27 @@ class ScalingHook(models.Pair):
             return super().forward(values)
 
 
+class LoggingHooks(models.Pair):
+    def forward(self, values):
+        norms, outputs = [], []
+        with (
+            self.first.register_forward_hook(lambda *call: norms.append(call[-1].norm().item())),
+            self.first.register_forward_hook(lambda *call: outputs.append(call[-1])),
+        ):
+            hidden = self.first(values)
+        print(norms, len(outputs))
+        return self.second(hidden)
+
+
+class OwnLoop(models.Pair):
+    def train(self, loader):
+        raise NotImplementedError
+
+
+def test_training_loop_with_the_name_train_is_not_called():
+    assert start_pipeline(create_job(Model, module_class="OwnLoop")).run_step(BATCHES[0]).is_finite
+
+
 class FreezingOverride(models.Pair):
     def train(self, mode=True):
         self.second.linear.bias.requires_grad = False
@@ -109,10 +130,17 @@ class FreezingOverride(models.Pair):
     [
         create_job(Model, module_class="RareRead", layer="first", attribute="training"),
         create_job(Model, module_class="RareLog"),
+        create_job(Model, module_class="LoggingHooks"),
         create_job(Model, module_class="ScalingHook"),
         create_job(Model, module_class="FreezingOverride"),
     ],
-    ids=["constant_attribute", "logged_attribute", "hook_without_state", "freezing_override"],
+    ids=[
+        "constant_attribute",
+        "logged_attribute",
+        "logging_hooks",
+        "hook_without_state",
+        "freezing_override",
+    ],
 )
 def test_model_without_stale_copies_trains_as_unsplit(tmp_path, job):
     assert_equals_unsplit(start_pipeline(job), BATCHES, tmp_path)

@@ -6,7 +6,7 @@ matches variables by name, and answers false for any construct that it does not 
 
 import ast
 import itertools
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from types import CodeType
 from typing import NamedTuple
 
@@ -123,6 +123,13 @@ def _is_output_argument(index: SourceIndex, node: ast.AST) -> bool:
     return False
 
 
+def _are_logged(index: SourceIndex, reads: Sequence[ast.AST]) -> bool:
+    """Without any read in the source, the value is read under another name."""
+    return bool(reads) and all(
+        _is_output_argument(index, node) or _FlowSearch(index).follow_value(node) for node in reads
+    )
+
+
 class LoggedValues:
     def __init__(self, get_index: Callable[[], SourceIndex]) -> None:
         self._get_index = get_index
@@ -158,9 +165,21 @@ class LoggedValues:
                 )
             )
         ]
-        return bool(reads) and all(
-            _is_output_argument(index, node) or _FlowSearch(index).follow_value(node) for node in reads
-        )
+        return _are_logged(index, reads)
+
+    def contains_closure_variable(self, code: CodeType, name: str) -> bool:
+        """Return whether the function around `code` logs its variable `name`, and has no other use for it."""
+        index, reads = self._get_index(), []
+        for node in index.mentions[name]:
+            if isinstance(node, ast.Name) and isinstance(node.ctx, ast.Load):
+                parent = index.parents[node]
+                is_stored = isinstance(getattr(parent, "ctx", None), ast.Store)
+                if not (is_stored or get_name(parent) in _INSERTING_METHODS) and any(
+                    function.lineno <= code.co_firstlineno <= (function.end_lineno or 0)
+                    for function in index.iterate_functions(node)
+                ):
+                    reads.append(node)
+        return _are_logged(index, reads)
 
     def contains_call(self, site: CallSite) -> bool:
         """Return whether the result of the call is only logged."""

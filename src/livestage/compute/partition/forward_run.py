@@ -16,6 +16,7 @@ import sys
 import traceback
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextvars import ContextVar
+from inspect import isfunction
 from types import CodeType, FrameType, ModuleType
 from typing import Any, NamedTuple
 
@@ -64,6 +65,8 @@ class RunRules(NamedTuple):
     is_validation: bool = False
     cache_code: Mapping[CodeType, list[range]] = {}
     """`GlobalVariables.cache_code`."""
+    is_logged: Callable[[CodeType, str], bool] = lambda code, name: False
+    """`LoggedValues.contains_closure_variable`."""
 
 
 run_rules: ContextVar[RunRules] = ContextVar("run_rules", default=RunRules())  # noqa: B039
@@ -205,12 +208,11 @@ class ForwardRun(TorchFunctionMode):
 
     def _record_layer(self, name: str, function: Callable[..., Any], arguments: Any, options: Any) -> Any:
         references = list(_iterate_references((arguments, options), set()))
-        hooks = self._list_new_hooks(function)
-        hook_references = _list_hook_references(hooks)
+        hooks = [(hook, _list_hook_references([hook])) for hook in self._list_new_hooks(function)]
         result = function(*arguments, **options)
-        if not _are_identical(_list_hook_references(hooks), hook_references):
+        if any(self._has_stored_tensor(*item) for item in hooks):
             raise InvalidInputError(
-                f"a hook that forward registers in layer {name} stores a value, which a later stage would "
+                f"a hook that forward registers in layer {name} stores a tensor, which a later stage would "
                 "not see; return the value from the layer"
             )
         if not _are_identical(list(_iterate_references((arguments, options), set())), references):
@@ -220,6 +222,19 @@ class ForwardRun(TorchFunctionMode):
             )
         self._header.calls.append(_CallRecord(name, self._table.encode_value(result)))
         return result
+
+    def _has_stored_tensor(self, hook: Any, previous: list[object]) -> bool:
+        """A tensor that `forward` only logs does not count."""
+        cells = (
+            zip(hook.__code__.co_freevars, hook.__closure__ or (), strict=True) if isfunction(hook) else ()
+        )
+        new_ids = {id(item) for item in _list_hook_references([hook]) if torch.is_tensor(item)}
+        new_ids -= set(map(id, previous))
+        for name, cell in cells if new_ids else ():
+            if self._rules.is_logged(hook.__code__, name):
+                with contextlib.suppress(ValueError):  # The variable is unbound.
+                    new_ids -= set(map(id, _iterate_references([cell.cell_contents], set())))
+        return bool(new_ids)
 
     def _record_operator(self, name: str, function: Callable[..., Any], arguments: Any, options: Any) -> Any:
         record, first = _CallRecord(name, None), arguments[0] if arguments else None

@@ -153,7 +153,9 @@ class StepPasses:
         )
         self._has_fixes = stage.config.has_compute_fixes
         self._is_built_in = is_built_in_forecaster(stage.model)
-        self._rules = RunRules(self._has_fixes, False, stage.state.global_variables.cache_code)
+        variables = stage.state.global_variables
+        is_logged = variables.logged_values.contains_closure_variable
+        self._rules = RunRules(self._has_fixes, False, variables.cache_code, is_logged)
         self._writers: dict[str, int] = {}
         """The other stages' `PayloadLayout.changed`."""
         self._pass_count = 0
