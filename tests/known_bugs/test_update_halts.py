@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from livestage.client.errors import ConflictError
 from livestage.compute.manifest import build_manifest
+from livestage.coordinator.errors import BackpressureError
 from livestage.executor.installations import RevisedExecutor, TemplateInstallations
 from livestage.protocol.api import RevisionProgress, RevisionRequest
 from livestage.protocol.config_files import save_config
@@ -22,7 +23,6 @@ from livestage.protocol.replication import BatchStored
 from livestage.protocol.revisions import create_revision
 from livestage.testbed.cluster import LocalCluster
 from tests.commands import ROOT, run_command
-from tests.known_bugs.triggers import parametrize_trigger
 from tests.operations.helpers import commit_batches, create_batch, create_job
 from tests.simulation.network import LinkFault
 from tests.simulation.scenarios import resume_feed, stop_feed, wait_for_setup
@@ -38,7 +38,7 @@ if os.getpid() != {test_pid}:
 """
 
 
-@parametrize_trigger("an update does not count the batches that are being replicated")
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_batch_of_the_old_schema_never_runs_with_the_new_one(has_trigger):
     with create_simulation() as simulation:
         cluster, history, results = simulation.cluster, simulation.history, []
@@ -61,6 +61,29 @@ def test_batch_of_the_old_schema_never_runs_with_the_new_one(has_trigger):
         wait_for_setup(simulation, is_decided, "the result of the update")
         simulation.scheduler.run_for(5)
         assert history.head < batch_step or history.commits[batch_step].spec.full_plan.revision is None
+
+
+def test_batch_waits_while_a_new_schema_is_being_stored():
+    with create_simulation() as simulation:
+        cluster, results = simulation.cluster, []
+        simulation.warm_up()
+        stop_feed(simulation)
+        manifest = replace(cluster.manifest, batch_schema={"label": TensorSchema("F32", ())}, revision=1)
+        request = RevisionRequest(manifest, 1, should_apply=True)
+
+        def submit_when_due(machine, done):
+            machine.propose_revision(request, progress.append)
+            if progress[-1:] == [RevisionProgress()] and not results:
+                machine.submit_batch("late", 1, b"batch", 1, results.append)
+            done(None)
+
+        def has_result():
+            simulation.api.call(submit_when_due, lambda _: None)
+            return bool(results)
+
+        progress = []
+        wait_for_setup(simulation, has_result, "the result of the submission")
+        assert isinstance(results[0], BackpressureError)
 
 
 @pytest.mark.parametrize("has_trigger", [False, True])

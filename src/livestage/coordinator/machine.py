@@ -191,6 +191,7 @@ class Coordinator:
                 else:
                     done(result)
 
+            leader.revisions.check_schema_settled()
             leader.sequencer.submit_batch(producer, sequence, memoryview(payload), row_count, respond)
 
         self.record_submission(producer, sequence)

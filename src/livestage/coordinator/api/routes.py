@@ -278,6 +278,8 @@ class ClusterRoutes:
                 row_count = validate_batch(payload, schema)
             else:
                 row_count = await asyncio.to_thread(validate_batch, payload, schema)
+                if schema != self._coordinator.manifest.batch_schema:
+                    raise BackpressureError("an update has changed the batch schema during the validation")
             step: int = await await_callback(
                 lambda done: self._coordinator.submit_batch(
                     query.producer, query.sequence, payload, row_count, done

@@ -8,9 +8,10 @@ transaction stores the revision and increments the generation, so no step mixes 
 
 from livestage.coordinator.consensus.peers import Peers
 from livestage.coordinator.context import Context
-from livestage.coordinator.errors import ConflictError
+from livestage.coordinator.errors import BackpressureError, ConflictError
 from livestage.coordinator.leader.commands import add_settings
 from livestage.coordinator.leader.fleet import Fleet, WorkerState
+from livestage.coordinator.leader.sequencer import Sequencer
 from livestage.coordinator.schema import StoredState
 from livestage.coordinator.transactions import Draft
 from livestage.protocol.api import RevisionProgress
@@ -34,13 +35,16 @@ _OPERATIONAL_CHANGES = tuple(
 
 
 class Revisions:
-    def __init__(self, context: Context, state: StoredState, peers: Peers, fleet: Fleet) -> None:
+    def __init__(
+        self, context: Context, state: StoredState, peers: Peers, fleet: Fleet, sequencer: Sequencer
+    ) -> None:
         self.proposal: Proposal | None = None
         self.is_due = False
         self._context = context
         self._state = state
         self._peers = peers
         self._fleet = fleet
+        self._sequencer = sequencer
         self._proposed_manifest = context.manifest
         self._request_time = 0.0
         self._is_automatic = False
@@ -92,6 +96,11 @@ class Revisions:
         draft.on_applied.append(self._handle_applied)
         return True
 
+    def check_schema_settled(self) -> None:
+        """A batch that is valid now would run with the revision that is being stored."""
+        if self.is_due and self._may_reject_batches():
+            raise BackpressureError("an update is changing the batch schema")
+
     def can_change_results(self) -> bool:
         """Return whether the proposal can give a step another loss or gradient."""
         changes = describe_changes(self._context.manifest, self._proposed_manifest)
@@ -111,12 +120,14 @@ class Revisions:
 
     def _count_queued_batches(self) -> int:
         state = self._state
-        return state.tail - state.head + sum(map(len, state.list_retrained_ranges()))
+        accepted_count = state.tail - state.head + sum(map(len, state.list_retrained_ranges()))
+        return accepted_count + self._sequencer.count_waiting_batches()
 
     def _rejects_queued_batches(self) -> bool:
-        return self._count_queued_batches() > 0 and not accepts_schema(
-            self._proposed_manifest.batch_schema, self._context.manifest.batch_schema
-        )
+        return self._count_queued_batches() > 0 and self._may_reject_batches()
+
+    def _may_reject_batches(self) -> bool:
+        return not accepts_schema(self._proposed_manifest.batch_schema, self._context.manifest.batch_schema)
 
     def _has_head(self, worker: WorkerState) -> bool:
         """A trial without the head shows neither that the state loads, nor that its steps replay."""

@@ -130,6 +130,10 @@ class Sequencer:
         """Unlike the stored number, it includes the batches that wait."""
         return self._last_batches[producer].sequence if producer in self._last_batches else 0
 
+    def count_waiting_batches(self) -> int:
+        """Count the batches after the tail, which are being replicated."""
+        return self._last_step - self._state.tail - self._is_step_reserved
+
     def count_queued_batches(self, producer: str) -> int:
         return sum(batch.record.producer == producer for batch in self._batches.values())
 

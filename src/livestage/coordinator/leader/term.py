@@ -80,7 +80,7 @@ class Leader:
         self.committer = Committer(context, state, self.fleet, log)
         self.tickets = TicketIssuer(context, state)
         self.controls = Controls(context, state, self.fleet, self.committer.discard_votes)
-        self.revisions = Revisions(context, state, peers, self.fleet)
+        self.revisions = Revisions(context, state, peers, self.fleet, self.sequencer)
         self._retrainer = Retrainer(context, state, self.sequencer, log)
         self._compute_upgrade = ComputeUpgrade(context, state, peers, self.fleet, self.revisions)
         self.rollbacks = Rollbacks(context, state, self.fleet, self._retrainer)
