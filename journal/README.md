@@ -465,7 +465,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`init --update` ignored an edit in place](bugs/edited-fleet-file-ignored.md)
 - [`init` accepted unusable worker settings](bugs/unusable-worker-settings.md)
 - [`init` promised to revoke a key that it did not know](bugs/reissue-of-unrecorded-key.md)
-- [`log copy` failed on a leader that had lost all other nodes](bugs/log-copy-needed-confirmed-status.md)
+- [`log copy` fails on an isolated leader (open)](bugs/log-copy-needed-confirmed-status.md)
 - [`log resubmit` failed after a rollback of an idle job](bugs/resubmit-fails-after-idle-rollback.md)
 - [`log resubmit` lost a producer of a trimmed log of version 0.1](bugs/resubmit-loses-producer-of-trimmed-old-log.md)
 - [`log resubmit` stopped at numbers that the old job had inherited](bugs/resubmit-stops-at-inherited-gap.md)

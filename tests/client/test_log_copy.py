@@ -62,7 +62,7 @@ def create_client(tmp_path, monkeypatch):
         path.write_bytes(client.base_snapshot.read_bytes())
 
     monkeypatch.setattr(log_format, "STEPS_PER_SEGMENT", STEPS_PER_SEGMENT)
-    monkeypatch.setattr(log_transfer, "_compare_manifests", lambda client, manifest, sources: None)
+    monkeypatch.setattr(log_transfer, "_compare_manifests", lambda client, manifest: None)
     monkeypatch.setattr(log_transfer, "_download_file", download_file)
     return lambda trim_count: TrimmingClient(tmp_path, trim_count)
 

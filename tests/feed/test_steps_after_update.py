@@ -42,7 +42,7 @@ def test_last_batch_is_compared_after_the_revision_of_an_upgrade(tmp_path, legac
         get_commits=lambda step: commits[step - 1 :],
         get_commit_record=lambda step: SimpleNamespace(
             spec=StepSpec(
-                step, b"", 1, StepPlan(1, LossMode.WHOLE_BATCH, revision=Revision((step - 1) // 3, {}))
+                step, b"", 1, StepPlan(1, LossMode.WHOLE_BATCH, revision=Revision((step - 1) // 3, ""))
             )
         ),
     )

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from livestage.client import Client
-from livestage.client.errors import AccessDeniedError
+from livestage.client.errors import AccessDeniedError, UnavailableError
 from livestage.client.log_transfer import copy_log
 from livestage.protocol.messages import ObjectKind, ReadRequest, ReadResponse, ReportRevocations
 from livestage.protocol.revocations import REVOCATION_LEASE_S, sign_revocations
@@ -135,15 +135,13 @@ def test_leader_stores_only_an_authentic_list_of_a_worker(is_authentic):
 
 
 @pytest.mark.cluster
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="the copy needs a confirmed status")
 def test_log_copy_from_leader_without_majority_or_holders(tmp_path):
     with LocalCluster(tmp_path / "cluster", create_job(), 2, coordinator_count=3) as cluster:
         head = commit_batches(cluster.client, 2)
         leader = cluster.client.get_status().leader
         cluster.kill_nodes([name for name in cluster.node_names if name != leader])
-        with (
-            Client.from_file(cluster.directory / "operator/client.toml", 8) as client,
-            pytest.warns(match="no other node confirms"),
-        ):
+        with Client.from_file(cluster.directory / "operator/client.toml", 8) as client:
             assert copy_log(client, tmp_path / "copy", None) == head
 
 

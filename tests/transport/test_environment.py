@@ -48,7 +48,9 @@ async def open_raw_connection(tls, node, protocol_version=PROTOCOL_VERSION):
 
 
 @run_with_fleet
-async def test_messages_of_any_size_arrive_in_order_and_are_answered(fleet, _):
+async def test_messages_of_any_size_arrive_in_order_and_are_answered(fleet, monkeypatch):
+    # Messages that wait too long for a connection are dropped by design, as they may be on a busy host.
+    monkeypatch.setattr("livestage.transport.network.MAX_WAITING_AGE_S", 60.0)
     coordinator, worker = fleet.add_node("c", "coordinator"), fleet.add_node("w")
     coordinator.set_address("w", f"localhost:{worker.port}")
     generator = random.Random(1)

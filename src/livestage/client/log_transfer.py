@@ -4,8 +4,7 @@ import contextlib
 import secrets
 import shutil
 import time
-import warnings
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
@@ -20,7 +19,6 @@ from livestage.protocol.api import LogInfo
 from livestage.protocol.errors import CorruptDataError, InvalidInputError, LivestageError
 from livestage.protocol.job import JobManifest
 from livestage.protocol.manifest_file import CopyRecord, encode_manifest
-from livestage.protocol.status import ClusterStatus
 from livestage.protocol.text import format_names
 from livestage.storage.files import LocalFileSystem, open_private_file, write_file_atomically
 from livestage.storage.initial_snapshot import check_initial_snapshot, has_initial_snapshot_digest
@@ -38,34 +36,6 @@ MIN_VERIFICATION_BYTES_PER_S = 20e6
 """Sets how long the client waits while a coordinator checks or copies a snapshot."""
 
 
-class _LogSources:
-    """A leader that reaches neither a majority nor a stage has no status, but its log may be the last one."""
-
-    def __init__(self, client: ApiClient) -> None:
-        self._client = client
-        self._has_status = True
-
-    def list_coordinators(self) -> Sequence[str | None]:
-        """Return the live ones, with the leader first. `None` is the leader."""
-        if (status := self._find_status()) is None:
-            return [None]
-        names = [item.name for item in status.coordinators if item.is_live]
-        return sorted(names, key=lambda name: name != status.leader)
-
-    def get_confirmed_head(self) -> int:
-        status = self._find_status()
-        return 0 if status is None else status.head
-
-    def _find_status(self) -> ClusterStatus | None:
-        try:
-            return self._client.get_status() if self._has_status else None
-        except UnavailableError as error:
-            self._client.get_log_info()  # It raises if no leader answers at all.
-            self._has_status = False
-            warnings.warn(f"no other node confirms that the leader has every step: {error}", stacklevel=2)
-            return None
-
-
 def copy_log(
     client: ApiClient, output_directory: Path, on_progress: Callable[[int, int], None] | None
 ) -> int:
@@ -76,12 +46,11 @@ def copy_log(
     if output_directory.exists() and (not output_directory.is_dir() or any(output_directory.iterdir())):
         raise InvalidInputError(f"output_directory = {str(output_directory)!r}: it exists and is not empty")
     manifest = client.get_manifest()
-    sources = _LogSources(client)
-    _compare_manifests(client, manifest, sources)
+    _compare_manifests(client, manifest)
     for _ in range(MAX_COPY_ATTEMPT_COUNT):
         info = client.get_log_info()
         try:
-            return _write_copy(client, sources, manifest, info, output_directory, on_progress)
+            return _write_copy(client, manifest, info, output_directory, on_progress)
         except InvalidInputError:
             if client.get_log_info().first_step <= info.first_step:
                 raise
@@ -93,14 +62,13 @@ def copy_log(
 
 def _write_copy(
     client: ApiClient,
-    sources: _LogSources,
     manifest: JobManifest,
     info: LogInfo,
     output_directory: Path,
     on_progress: Callable[[int, int], None] | None,
 ) -> int:
     """Raise `InvalidInputError` if a trim deletes a step from `info.first_step` on before it is read."""
-    head = max(info.head, sources.get_confirmed_head())
+    head = max(info.head, client.get_status().head)
     with _create_directory_atomically(output_directory.resolve()) as directory:
         file_system = LocalFileSystem(directory)
         writer = LogWriter(file_system, manifest, "")
@@ -109,7 +77,7 @@ def _write_copy(
         append_entries(client, writer, head, on_progress)  # First, since a trim deletes the oldest steps.
         if info.first_step > 1:
 
-            def download_base(coordinator: str | None) -> None:
+            def download_base(coordinator: str) -> None:
                 base_step = download_base_snapshot(client, directory / BASE_SNAPSHOT_FILE, coordinator)
                 if client.get_commit_record(base_step) is not None:
                     append_entries(client, writer, base_step, on_progress)
@@ -117,17 +85,14 @@ def _write_copy(
                     directory / BASE_SNAPSHOT_FILE, LogReader(file_system, "").read_record(base_step)
                 )
 
-            _try_coordinators(sources.list_coordinators(), download_base)
+            _try_coordinators(client, download_base)
             file_system.sync_file(BASE_SNAPSHOT_FILE)
         elif manifest.config.initial_snapshot is not None:
-            download = partial(
-                download_coordinator_initial_snapshot, client, manifest, directory / INITIAL_SNAPSHOT_FILE
-            )
-            checksum = _try_coordinators(sources.list_coordinators(), download)
+            checksum = download_initial_snapshot(client, directory / INITIAL_SNAPSHOT_FILE)
             file_system.sync_file(INITIAL_SNAPSHOT_FILE)
             if not has_initial_snapshot_digest(manifest):
                 _compare_initial_snapshots(
-                    client, sources, manifest, checksum, directory / f"{INITIAL_SNAPSHOT_FILE}.peer"
+                    client, manifest, checksum, directory / f"{INITIAL_SNAPSHOT_FILE}.peer"
                 )
         write_file_atomically(
             file_system, MANIFEST_FILE, [encode_manifest(manifest, CopyRecord(writer.last_step, checksum))]
@@ -135,22 +100,29 @@ def _write_copy(
     return writer.last_step
 
 
-def _try_coordinators(names: Sequence[str | None], download: Callable[[str | None], T]) -> T:
+def _list_live_coordinators(client: ApiClient) -> list[str]:
+    """The leader is first."""
+    status = client.get_status()
+    names = [item.name for item in status.coordinators if item.is_live]
+    return sorted(names, key=lambda name: name != status.leader)
+
+
+def _try_coordinators(client: ApiClient, download: Callable[[str], T]) -> T:
     """Return the first result of `download`, which checks the file of the coordinator that it receives."""
     problems = []
-    for name in names:
+    for name in _list_live_coordinators(client):
         try:
             return download(name)
         except AccessDeniedError:
             raise
         except LivestageError as error:
-            problems.append(f"{name or 'the leader'}: {error}")
+            problems.append(f"{name}: {error}")
     raise LivestageError(f"no live coordinator sent an intact snapshot. {'. '.join(problems)}")
 
 
-def _compare_manifests(client: ApiClient, manifest: JobManifest, sources: _LogSources) -> None:
+def _compare_manifests(client: ApiClient, manifest: JobManifest) -> None:
     """The manifest of a job that an earlier release started has no checksum."""
-    for name in sources.list_coordinators():
+    for name in _list_live_coordinators(client):
         with contextlib.suppress(UnavailableError):
             other = client.session.send_request(
                 "GET",
@@ -163,10 +135,8 @@ def _compare_manifests(client: ApiClient, manifest: JobManifest, sources: _LogSo
                 raise CorruptDataError(f"the {MANIFEST_FILE} of {name} differs from the leader's")
 
 
-def _compare_initial_snapshots(
-    client: ApiClient, sources: _LogSources, manifest: JobManifest, checksum: bytes, path: Path
-) -> None:
-    for name in sources.list_coordinators():
+def _compare_initial_snapshots(client: ApiClient, manifest: JobManifest, checksum: bytes, path: Path) -> None:
+    for name in _list_live_coordinators(client):
         if download_coordinator_initial_snapshot(client, manifest, path, name) != checksum:
             raise CorruptDataError(f"the {INITIAL_SNAPSHOT_FILE} of {name} differs from the leader's")
         path.unlink()
@@ -243,10 +213,7 @@ def download_automatic_snapshot(client: ApiClient, path: Path, coordinator: str,
 def download_initial_snapshot(client: ApiClient, path: Path) -> bytes:
     """Write an intact copy of the job's `initial_snapshot` to `path`, and return its checksum."""
     manifest = client.get_manifest()
-    return _try_coordinators(
-        _LogSources(client).list_coordinators(),
-        partial(download_coordinator_initial_snapshot, client, manifest, path),
-    )
+    return _try_coordinators(client, partial(download_coordinator_initial_snapshot, client, manifest, path))
 
 
 def download_coordinator_initial_snapshot(
