@@ -22,3 +22,12 @@ Only the initial weights and each step's real gradients, which are compared in f
 |---|---|
 | First version | 81 s, of which 28 s were page faults |
 | Huge pages, `memcmp`, and no paging of the parent image | 39 s |
+
+One run each of `check` on a Llama of 3 billion parameters in 24 stages of 1.5 GB, on one core of a shared host:
+
+| | Time | Peak memory | Temporary file |
+|---|---|---|---|
+| Release 5548648, without the test | 873 s | 4.38 GB | None |
+| With the test, which took 1,106 s | 2,341 s | 4.71 GB | 12.5 GB |
+
+The other 360 s were not attributed. The profile after the test ran beside other load.
