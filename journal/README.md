@@ -143,6 +143,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A bad sector in a pending batch or a store copy kept a coordinator down](bugs/unreadable-file-stops-coordinator.md)
 - [A bad sector in the last log segment kept a coordinator from starting](bugs/unreadable-last-segment-at-start.md)
 - [A bad sector in the witness file ended the worker](bugs/unreadable-witness-file.md)
+- [A batch of the old schema ran with the new one](bugs/old-schema-batch-accepted.md)
 - [A buffer that was `None` was neither checked nor exported](bugs/assigned-buffer-unchecked-and-unexported.md)
 - [A cancelled rollback of an idle job left an empty step](bugs/cancelled-rollback-leaves-empty-step.md)
 - [A cancelled rollback turned off `spike_factor`](bugs/cancelled-rollback-disables-spike-limit.md)
