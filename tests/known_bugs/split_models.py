@@ -92,6 +92,19 @@ class HookedFeatures(Pair):
         return torch.stack(features).mean(0) if values.max() > self.threshold else output
 
 
+class WeightedDistance(Pair):
+    """PyTorch drops the `weight` of `l1_loss` inside any `TorchFunctionMode`."""
+
+    def __init__(self, has_weight=True):
+        super().__init__()
+        self.has_weight = has_weight
+
+    def forward(self, values):
+        output = super().forward(values)
+        weight = torch.full_like(output, 3.0) if self.has_weight else None
+        return nn.functional.l1_loss(output, torch.ones_like(output), reduction="none", weight=weight)
+
+
 class DrawnScale(Pair):
     """Its output is independent of the draw."""
 

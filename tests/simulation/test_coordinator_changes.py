@@ -200,6 +200,15 @@ def test_each_rule_is_needed(scenario, violation, substitution, has_rule) -> Non
         heal_and_require_progress(simulation, "coordinator_changes")
 
 
+@pytest.mark.parametrize("scenario", [run_removal_while_a_voter_lags, run_delayed_request])
+def test_scenario_passes_with_the_readiness_probe(scenario) -> None:
+    with create_simulation() as simulation:
+        simulation.warm_up()
+        scenario.__wrapped__(simulation, CoordinatorOperator(simulation))  # Without its `mock.patch`.
+        simulation.cluster.network.remove_all_faults()
+        heal_and_require_progress(simulation, "coordinator_changes")
+
+
 def test_removed_majority_that_returns_at_once_does_not_lead() -> None:
     with create_simulation() as simulation:
         simulation.warm_up()

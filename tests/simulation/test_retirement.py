@@ -14,6 +14,7 @@ from tests.simulation.recovery import offer_recovered_state
 from tests.simulation.scenarios import (
     resume_feed,
     run_checkpoint_of_another_history,
+    run_drain_after_undetected_crashes,
     stop_feed,
     wait_for_setup,
 )
@@ -52,6 +53,29 @@ def test_leaver_that_returns_has_kept_its_state_in_memory() -> None:
         assert any("retirement_cancelled" in line for line in trace)
         assert simulation.history.members[leaver.name].role is Role.HOLDER
         assert cluster.executors[leaver.name] is executor
+
+
+def test_leaver_stays_if_the_other_holders_crash_before_the_readiness_probe() -> None:
+    trace: list[str] = []
+    with create_simulation(settings=Settings(server_count=6), trace=trace.append) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        stop_feed(simulation)
+        leaver, *crashed = cluster.get_holders(0)
+        executor = cluster.executors[leaver.name]
+        for node in crashed:
+            cluster.kill_node(node)
+        Operations(simulation).drain_worker(leaver, 600, is_signal=False)
+        simulation.scheduler.run_for(5)
+        assert not any("retirement_cancelled" in line for line in trace)
+        assert simulation.history.members[leaver.name].role is Role.HOLDER
+        assert cluster.executors[leaver.name] is executor
+
+
+def test_drain_after_undetected_crashes_keeps_the_stage_with_the_readiness_probe() -> None:
+    with create_simulation() as simulation:
+        run_drain_after_undetected_crashes.__wrapped__(simulation)  # Without its `mock.patch`.
+        assert simulation.history.head >= 3
 
 
 def test_release_is_deferred_by_at_most_10_s_although_the_step_does_not_commit() -> None:
