@@ -20,6 +20,7 @@ from livestage.protocol.records import ControlKind
 from livestage.protocol.status import HaltReason
 from livestage.storage.log_pending import load_pending_batches, write_pending_batch
 from livestage.storage.log_spool import list_spool_files
+from tests.coordinator.calls import get_followers
 from tests.known_bugs.stalls import assert_commits_resume
 from tests.simulation import clients
 from tests.simulation.disk import VirtualDisk
@@ -31,6 +32,7 @@ from tests.simulation.settings import Settings
 from tests.simulation.simulation import RESUME_LIMIT_S, Simulation, create_simulation
 from tests.simulation.test_backfilling_leader import is_log_read
 from tests.simulation.test_last_copies import get_halt_reason
+from tests.simulation.test_worker_outages import cut_links
 
 FAST_STEPS = Settings(
     shape=ModelShape(1, 2, False, 32, 0.001, 0),
@@ -170,6 +172,33 @@ def test_leader_that_producers_cannot_reach(monkeypatch: pytest.MonkeyPatch) -> 
         monkeypatch.setattr(api, "call", call_reachable_coordinator)
         resume_feed(simulation)
         assert_commits_resume(simulation)
+
+
+def test_leader_stays_for_a_follower_that_hears_fewer_workers() -> None:
+    with create_simulation() as simulation:
+        simulation.warm_up()
+        leader, follower = simulation.cluster.get_leader(), get_followers(simulation)[0]
+        term = leader.process.machine.node.election.term
+        cut_links(simulation, [follower], simulation.cluster.get_holders(0)[:1])
+        simulation.scheduler.run_for(5)
+        for _ in range(20):
+            follower.process.machine.node.handover.record_unreachable_leader("operator", leader.name)
+            simulation.scheduler.run_for(0.5)
+        assert leader.process.machine.node.election.term == term
+
+
+def test_leader_stays_for_a_retry_that_follows_its_redirect() -> None:
+    with create_simulation() as simulation:
+        simulation.warm_up()
+        machines = [
+            n.process.machine for n in (get_followers(simulation)[0], simulation.cluster.get_leader())
+        ]
+        term = machines[1].node.election.term
+        for _ in range(3):
+            for machine, delay_s in zip(machines, (0.5, 12), strict=True):
+                machine.record_submission("retrying", 1)
+                simulation.scheduler.run_for(delay_s)
+        assert machines[1].node.election.term == term
 
 
 def test_halt_is_reported_after_all_workers_and_the_leader_crash() -> None:

@@ -226,3 +226,24 @@ def test_holder_that_moves_to_the_other_holders_host_commits_nothing(monkeypatch
         cluster.start_node(spare)
         simulation.require_progress("a_second_host")
         assert count_voter_hosts(simulation) == [2]
+
+
+def test_fleet_on_one_host_continues_at_another_address(monkeypatch: pytest.MonkeyPatch) -> None:
+    shape = ModelShape(1, 3, False, 64, 0.05, 0)
+    settings = Settings(shape, server_count=3, holders_per_stage=2, host_worker_count=3)
+    with create_simulation(settings=settings) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        ports, get_address = {n.name: i for i, n in enumerate(cluster.get_holders(0))}, cluster.get_address
+        holders = cluster.get_holders(0)
+        for node in cluster.workers:
+            cluster.kill_node(node)
+        simulation.scheduler.run_for(5)
+        monkeypatch.setattr(
+            cluster,
+            "get_address",
+            lambda name: f"moved:{ports[name]}" if name in ports else get_address(name),
+        )
+        for node in holders:
+            cluster.start_node(node)
+        simulation.require_progress("the_move")

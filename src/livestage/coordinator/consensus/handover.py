@@ -35,7 +35,7 @@ class Handover:
         """By producer, when it last came back with such a request."""
         self._submission_times: dict[str, float] = {}
         """By producer, when it last reached this leader."""
-        self._unblocked_time = 0.0
+        self._unblocked_time = self._reachable_time = 0.0
         self._yield_time = -YIELD_INTERVAL_S
 
     def record_submission(self, producer: str, sequence: int) -> None:
@@ -62,15 +62,20 @@ class Handover:
         # A write that needs a witness blocks all others, also the first of a term and a registration.
         if not (self._witnesses.get_wait_duration() > TIMEOUTS.retry_s and peers.get_highest_worker_count()):
             self._unblocked_time = now_time
-        if self._election.leader != self._context.name:
+        is_leader = self._election.leader == self._context.name
+        if (problem := self._describe_unreachable_api() if is_leader else None) is None:
+            self._reachable_time = now_time
+        if not is_leader:
             return
+        # A follower's report can precede the request that it has redirected.
+        is_confirmed = now_time - self._reachable_time > TIMEOUTS.silence_s
         # Unless a peer hears more workers, their disks may be slow, and then a longer wait succeeds.
         is_outnumbered = peers.count_workers() < peers.get_highest_worker_count()
         if now_time - self._unblocked_time > (TIMEOUTS.demotion_s if is_outnumbered else TIMEOUTS.trend_s):
             self._release_term(
                 f"no worker stores the witness of {self._context.name}, and a peer hears workers"
             )
-        elif now_time - self._yield_time > YIELD_INTERVAL_S and (problem := self._describe_unreachable_api()):
+        elif problem and is_confirmed and now_time - self._yield_time > YIELD_INTERVAL_S:
             self._yield_time = now_time
             self._release_term(problem)
 
@@ -81,7 +86,11 @@ class Handover:
     def _describe_unreachable_api(self) -> str | None:
         limit_time = self._context.get_time() - TIMEOUTS.trend_s
         for name, peer in self._peers.get_live_peers().items():
-            for producer in peer.redirected_producers if peer.term == self._election.term else ():
+            # One that hears fewer workers may be unable to commit, which would stop every producer.
+            can_succeed = (
+                peer.term == self._election.term and peer.worker_count >= self._peers.count_workers()
+            )
+            for producer in peer.redirected_producers if can_succeed else ():
                 if producer == ANY_CLIENT or self._submission_times.get(producer, -math.inf) < limit_time:
                     client = f"producer {producer!r}" if producer else "a client"
                     return f"{client} reaches {name}, and not the leader {self._context.name}"

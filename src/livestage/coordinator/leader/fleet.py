@@ -317,7 +317,8 @@ class Fleet:
                 self.workers[name].member.get_voting_host(state.head) if name in self.workers else name
                 for name in state.commits[state.head].voters[index]
             }
-            if len(voter_hosts.union(hosts[worker.member.name] for worker in stage.holders)) < QUORUM_SIZE:
+            holder_hosts = {hosts[worker.member.name] for worker in stage.holders}
+            if max(len(voter_hosts), len(holder_hosts)) < QUORUM_SIZE:
                 one_host_stages.add(index)
         self._has_one_host_stage = bool(one_host_stages)
         addresses = (
