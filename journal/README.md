@@ -150,6 +150,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A cell and a site with equal ids were one series](bugs/feed-cell-and-site-with-equal-ids-are-two-series.md)
 - [A changed option fed rotated files again](bugs/feed-changed-option-after-rotation.md)
 - [A checkpoint's output head was replaced by its embedding](bugs/checkpoint-head-replaced-by-embedding.md)
+- [A client made the leader give way to a follower that could not commit](bugs/handover-to-follower-that-cannot-commit.md)
 - [A command of another history could undo a later one](bugs/tickets-of-two-histories.md)
 - [A coordinator of the abandoned history took the term](bugs/abandoned-coordinator-takes-term.md)
 - [A coordinator that was down passed the release check](bugs/absent-coordinator-passed-release-check.md)
@@ -180,6 +181,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A file that moved to a subdirectory was fed twice](bugs/feed-file-moved-to-subdirectory.md)
 - [A file that was uploaded again was fed twice](bugs/feed-restored-file.md)
 - [A first row without numbers was taken for units](bugs/feed-first-row-taken-for-units.md)
+- [A fleet on one host stopped after a change of its address](bugs/one-host-fleet-changes-address.md)
 - [A fleet on one host waited for hosts that it had left](bugs/one-host-fleet-waits-for-absent-hosts.md)
 - [A fleet with too few hosts put both copies on its small host](bugs/small-host-holds-both-copies.md)
 - [A flipped bit changed a stored validation result, event or curve point](bugs/validation-result-bit-flip.md)
@@ -217,6 +219,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A node loaded a foreign authority](bugs/reload-mismatched-authority.md)
 - [A parameter that a group lists twice was updated once](bugs/adam-tied-parameter-listed-twice.md)
 - [A power loss stopped the feed permanently](bugs/feed-power-loss.md)
+- [A producer's retries deposed a healthy leader](bugs/redirected-retry-deposes-leader.md)
 - [A reclaim during another stage's halt lost the stage](bugs/reclaim-during-halt-of-other-stage.md)
 - [A reissue stopped a running feed that had its new key](bugs/reissue-stopped-running-feed.md)
 - [A released server returned to service without a later restart](bugs/drained-worker-returns-without-restart.md)
