@@ -84,6 +84,22 @@ def test_sqlite_files_are_deleted_one_after_another(tmp_path: Path) -> None:
 
 
 @pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="other connections keep the -shm index of the deleted file"
+)
+def test_only_the_sqlite_wal_file_is_deleted(tmp_path: Path) -> None:
+    path = tmp_path / "metadata.sqlite"
+    with connect_sqlite(path) as client:  # Closing it checkpoints the schema into the main file.
+        client.execute(puts={"key": b"0"})
+    with connect_sqlite(path) as first, connect_sqlite(path) as second:
+        for client in (first, second):
+            client.execute(puts={"key": b"1"})
+        Path(f"{path}-wal").unlink()
+        for _ in range(3):
+            results = [client.runner.run(client.attempt(puts={"key": b"2"})) for client in (first, second)]
+        assert None not in results, (first.store.last_error, second.store.last_error)
+
+
+@pytest.mark.xfail(
     strict=False, raises=AssertionError, reason="new etcd members exit if an old one answers them in time"
 )
 def test_two_etcd_members_are_created_beside_an_old_one(tmp_path: Path) -> None:

@@ -5,8 +5,9 @@ from dataclasses import replace
 import pytest
 
 from tests.known_bugs.stalls import assert_commits_resume
+from tests.simulation.settings import Settings
 from tests.simulation.simulation import create_simulation
-from tests.simulation.test_worker_outages import LONG_COPIES
+from tests.simulation.test_worker_outages import LONG_COPIES, cut_links
 
 
 @pytest.mark.xfail(
@@ -41,3 +42,16 @@ def test_one_holder_returns_after_a_stage_crash() -> None:
         simulation.scheduler.run_for(4)  # The start-up of a real worker with a small model.
         cluster.start_node(holders[0])
         assert_commits_resume(simulation, fault_time)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a sharded step's record has no inputs to relay"
+)
+def test_cut_stage_boundary_with_shards_and_one_spare() -> None:
+    """With two computations per shard, the fifth server would start as a third holder."""
+    settings = Settings(server_count=5, holders_per_stage=2, data_parallel_size=2, computations_per_shard=1)
+    with create_simulation(settings=settings) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        cut_links(simulation, cluster.get_holders(0), cluster.get_holders(1))
+        assert_commits_resume(simulation)

@@ -11,6 +11,7 @@ from livestage.protocol.replication import FetchBatch, StoreBatch
 from livestage.protocol.timeouts import Timeouts
 from livestage.transport import network
 from livestage.transport.environment import run_event_loop
+from livestage.transport.links import ConnectionState
 from tests.transport.nodes import Fleet, deliver_message, run_with_fleet, wait_until
 
 
@@ -55,12 +56,19 @@ def test_old_host_connects_first(
         old._network._own_address = {"own": old.address, "none": "", "same": moved.address}[announced_address]
         peer.set_address("moved", moved.address)
         messages = [FetchBatch(1, bytes(32)), StoreBatch(1, bytes(32), memoryview(b"batch"))]
+        arrivals, deliver = [], peer._network._deliver_message
+
+        def record_arrival(state: ConnectionState, message: Message) -> None:
+            """Include ignored messages, which the rate-limited error log does not list one by one."""
+            arrivals.append((state.hello.session, message))
+            deliver(state, message)
+
+        monkeypatch.setattr(peer._network, "_deliver_message", record_arrival)
         for sender in (old, moved) if announced_address == "same" else (old,):
             sender.set_address("peer", peer.address)
             for message in messages if sender is old else messages[:1]:
-                peer.received.clear()
                 await wait_until(
-                    lambda m=message: ("moved", m) in peer.received or peer.get_errors("connection_refused"),
+                    lambda s=sender, m=message: (s._network._session, m) in arrivals,
                     lambda s=sender, m=message: s.send("peer", m),
                 )
         for message in messages:
