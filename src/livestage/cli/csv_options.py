@@ -37,7 +37,7 @@ def _create_csv_options(
     ] = None,
     merge_files: Annotated[
         bool,
-        typer.Option("--merge-files", help="Forecaster: files without an id column are parts of one series."),
+        typer.Option("--merge-files", help="Forecaster: files with equal ids, or none, are one series."),
     ] = False,
     date_order: Annotated[
         DateOrder | None, typer.Option(help="How to read a date such as 01/02/2024.")

@@ -78,6 +78,10 @@ class Batcher(abc.ABC):
         except msgspec.ValidationError as error:
             raise SourceChangedError("the read log is that of another kind of model") from error
 
+    def add_file_ids(self, file_names: Iterable[str]) -> bool:
+        """Apply a new `--id-column file` to the retained rows. Return `False` if other ids differ too."""
+        return False
+
     def check_usable(self, source_name: str) -> None:
         """Raise `InvalidInputError` if the rows so far are not enough for a batch."""
         if self.row_count < self.rows_per_batch:

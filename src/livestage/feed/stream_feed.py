@@ -16,6 +16,7 @@ from typing import NoReturn
 from msgspec import structs
 
 from livestage.feed.batchers import Batcher
+from livestage.feed.csv_reader.options import FILE_COLUMN
 from livestage.feed.csv_reader.rows import Rows
 from livestage.feed.file_identity import Declarations
 from livestage.feed.model_updates import ModelCodeError
@@ -196,9 +197,15 @@ class StreamFeed:
         batcher.rows_per_batch = rows_per_batch
         self._batch_entries.clear()
         self._submitter.skip_batches(sequence)
-        # A running feed can ask for --counter-column, which changes the values of a batch but not its rows.
+        has_new_file_ids = (
+            checkpoint.sequence > 0
+            and FILE_COLUMN in set(batcher.options.id_columns) - set(checkpoint.options.id_columns)
+            and batcher.add_file_ids(name for p in self._table.positions.values() for name in p.list_names())
+        )
+        # A running feed can ask for --counter-column or --id-column file. Neither changes a batch's last row.
         self._can_rebuild_batch = (
             is_own_log
+            and not has_new_file_ids
             and self._has_same_revision(checkpoint)
             and (log.read_version() or 0) >= batcher.min_rebuild_version
             and checkpoint.options.counter_columns == batcher.options.counter_columns
@@ -273,7 +280,12 @@ class StreamFeed:
                 f"acknowledged, but the job has only {last_sequence}. In a successor job, let "
                 "`livestage log resubmit` finish first"
             )
-        if progress.resumed_sequence and checkpoint.options.merge_files != batcher.options.merge_files:
+        # With a stated id column, --merge-files changes no batch.
+        if (
+            progress.resumed_sequence
+            and checkpoint.options.merge_files != batcher.options.merge_files
+            and not batcher.options.get_id_names()
+        ):
             raise SourceChangedError("--merge-files differs from the earlier run")
         # The model of a successor or of an update may need another number of rows.
         if (

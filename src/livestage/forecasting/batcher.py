@@ -69,6 +69,9 @@ class WindowBatcher(Batcher):
         row_count, is_complete = super().add_rows(rows)
         return row_count, is_complete and bool(self._dataset.store.trainable_keys)
 
+    def add_file_ids(self, file_names: Iterable[str]) -> bool:
+        return self._dataset.add_file_ids(file_names)
+
     def check_usable(self, source_name: str) -> None:
         self._dataset.store.check_trainable(source_name)
         super().check_usable(source_name)

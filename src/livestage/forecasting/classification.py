@@ -206,6 +206,14 @@ def create_id_error(
     )
 
 
+def create_file_id_error(column_name: str, id_columns: list[str]) -> InvalidInputError:
+    options = _format_options("--id-column", id_columns)
+    return InvalidInputError(
+        f"several files have different values of {column_name!r} for one id in the same period. If they are "
+        f"separate series, pass {options} --id-column {FILE_COLUMN}. Otherwise pass {options} --merge-files"
+    )
+
+
 def _count_changes(samples: list[SeriesSample]) -> int:
     return sum(int(np.count_nonzero(np.diff(sample.values))) for sample in samples)
 

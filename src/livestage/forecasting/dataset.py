@@ -1,6 +1,6 @@
 """Collects the rows of CSV files into series, after checking them against the roles of their columns."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -9,7 +9,7 @@ import numpy as np
 from msgspec import Struct
 
 from livestage.feed.csv_reader.cells import Column
-from livestage.feed.csv_reader.options import FILE_COLUMN, CsvOptions, normalize_name
+from livestage.feed.csv_reader.options import CsvOptions, normalize_name
 from livestage.feed.csv_reader.records import Header
 from livestage.feed.csv_reader.rows import AUXILIARY_PREFIX, Rows
 from livestage.feed.notices import Notices
@@ -21,6 +21,7 @@ from livestage.forecasting.classification import (
     ColumnRoles,
     SeriesKey,
     SeriesSample,
+    create_file_id_error,
     create_id_error,
     create_wrap_error,
     get_metric_name,
@@ -35,7 +36,12 @@ from livestage.forecasting.hidden_ids import (
 )
 from livestage.forecasting.series import Series
 from livestage.forecasting.series_columns import Role, choose_series_columns
-from livestage.forecasting.series_store import Observations, SeriesStore, StoredObservations
+from livestage.forecasting.series_store import (
+    Observations,
+    SeriesStore,
+    StoredObservations,
+    split_observations,
+)
 from livestage.forecasting.windows import MIN_OBSERVATION_COUNT
 from livestage.protocol.errors import InvalidInputError
 
@@ -96,18 +102,13 @@ class SeriesDataset:
         if not self._options.id_columns:
             _check_hidden_ids(samples, items, identifiers)
             self._check_consecutive_series(preview, samples, items, identifiers)
-            if not self._options.merge_files and len(self.store.file_labels | preview.file_labels) > 1:
-                for name in (
-                    name for name in items if items[name].role == Role.VALUE and items[name].id_columns
-                ):
-                    files = self.store.sample_column(
-                        preview, identifiers, name, is_first, should_return_files=True
-                    )
-                    if has_concurrent_files(files, samples[name]):
-                        problem = (
-                            f"several files have different values of {name!r} for one id in the same period"
-                        )
-                        raise create_id_error(problem, items[name].id_columns, [FILE_COLUMN], False)
+        if not self._options.merge_files and len(self.store.file_labels | preview.file_labels) > 1:
+            for name in (name for name in items if items[name].role == Role.VALUE and items[name].id_columns):
+                files = self.store.sample_column(
+                    preview, identifiers, name, is_first, should_return_files=True
+                )
+                if has_concurrent_files(files, samples[name]):
+                    raise create_file_id_error(name, items[name].id_columns)
         metrics: dict[str, list[SeriesSample]] = {}
         for name in (name for name in items if items[name].role == Role.VALUE):
             id_indices, times, values = samples[name]
@@ -181,6 +182,16 @@ class SeriesDataset:
         self._initial_rows = None
         for observations in stored.observations:
             self.store.restore_series(observations)
+
+    def add_file_ids(self, file_names: Iterable[str]) -> bool:
+        """See `Batcher.add_file_ids`."""
+        stored, id_names = self.store.export_observations(), self._options.get_id_names()
+        if any(set(item.id_columns) != id_names for item in stored):
+            return False
+        self.store = self._create_store()
+        for observations in split_observations(stored, file_names, self._notices):
+            self.store.restore_series(observations)
+        return True
 
     def _record_attributes(self, parts: Sequence[Rows]) -> None:
         for name in (name for rows in parts for name in rows.list_names(Role.ATTRIBUTE)):

@@ -6,7 +6,7 @@ import itertools
 import operator
 import re
 import zlib
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
@@ -106,7 +106,7 @@ class SeriesStore:
                 table.add_rows(rows.columns[name], times)
             return
         has_dates = rows.columns[time_column].dtype.kind == "M"
-        file_label = 1 + zlib.crc32(_NAME_TIMESTAMP.sub("", stem).encode()) % 2**23
+        file_label = _compute_file_label(stem)
         names = rows.list_names(Role.VALUE, Role.ATTRIBUTE, Role.TEXT_LABEL, Role.OTHER_LABEL)
         is_value = [rows.roles[name] == Role.VALUE for name in names]
         matrix = np.array([_convert_labels(rows.columns[name]) for name in names])
@@ -324,6 +324,38 @@ class SeriesStore:
         for index in indices:
             groups.setdefault(keys[index], []).append(index)
         return groups
+
+
+def split_observations(
+    stored: Iterable[StoredObservations], file_names: Iterable[str], notices: Notices
+) -> Iterator[StoredObservations]:
+    """Divide the series whose keys have no file stem by the file of each observation."""
+    stems = {_compute_file_label(stem): stem for stem in map(get_stem, file_names)}
+    parts: dict[SeriesKey, list[tuple[StoredObservations, bytes, bytes, bytes]]] = {}
+    for item in stored:
+        labels = np.frombuffer(zlib.decompress(item.file_labels), np.float32)
+        has_stem = len(item.key) > len(item.id_columns) + 1
+        for label in map(int, np.unique(labels)):
+            if has_stem or label in stems:
+                arrays = np.frombuffer(item.times), np.frombuffer(item.values), labels
+                times, values, label_data = (data[labels == label].tobytes() for data in arrays)
+                key = item.key if has_stem else (stems[label], *item.key)
+                parts.setdefault(key, []).append((item, times, values, label_data))
+            elif item.role == Role.VALUE:
+                notices.report_names(
+                    "series whose fed rows are no longer drawn, since the read log lacks their file",
+                    ["/".join(item.key)],
+                )
+    for key, key_parts in parts.items():
+        items, *columns = zip(*key_parts, strict=True)
+        times, values, label_data = map(b"".join, columns)
+        yield items[-1]._replace(
+            key=key, times=times, values=values, file_labels=zlib.compress(label_data, 1)
+        )
+
+
+def _compute_file_label(stem: str) -> int:
+    return 1 + zlib.crc32(_NAME_TIMESTAMP.sub("", stem).encode()) % 2**23
 
 
 def _pack_column(times: FloatArray, values: FloatArray, bounds: list[int]) -> tuple[bytes, bytes, list[int]]:

@@ -60,6 +60,10 @@ class CsvOptions(Struct, frozen=True, kw_only=True):
                 f"--ambiguous-zone is {self.ambiguous_zone!r}, expected a zone such as UTC+01:00"
             )
 
+    def get_id_names(self) -> set[str]:
+        """Return the normalized `id_columns` without the reserved names."""
+        return {normalize_name(name) for name in self.id_columns if name not in (NO_COLUMN, FILE_COLUMN)}
+
 
 def normalize_name(name: str) -> str:
     """Return a column name in snake case: `Square ID` and `square_id` are the same column."""

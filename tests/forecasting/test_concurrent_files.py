@@ -1,0 +1,70 @@
+"""Files with different values for one id stop the feed, which continues with either printed reading."""
+
+import numpy as np
+import pytest
+
+from livestage.feed import sources
+from livestage.feed.csv_reader.options import CsvOptions
+from livestage.forecasting import series_store
+from livestage.forecasting.dataset import load_series
+from livestage.protocol.errors import InvalidInputError
+from tests.feed.csv_files import WITH_AND_WITHOUT_TRIGGER
+from tests.feed.receivers import JOB, FakeCluster, feed_source
+from tests.forecasting.test_misread_files import assert_three_series_or_id_error, write_cabinets
+
+FILE_IDS = ("interface", "file")
+WITH_AND_WITHOUT_STATED_ID = pytest.mark.parametrize("id_columns", [(), ("interface",)])
+
+
+@pytest.fixture
+def run_feed(tmp_path, monkeypatch):
+    def run_with_options(**options):
+        """Return the number of batches so far, and the values of the series that they are drawn from."""
+        batcher, _ = feed_source(source, cluster, [tmp_path / ".log"], job=JOB, rows_per_batch=27, **options)
+        stored = sorted(batcher._dataset.store.export_observations())
+        return len(cluster.batches), [np.frombuffer(item.values).tolist() for item in stored]
+
+    monkeypatch.setattr(sources, "SETTLE_TIME_S", 0)
+    source, cluster = sources.FileSource(write_cabinets(tmp_path, True)), FakeCluster()
+    return run_with_options
+
+
+@WITH_AND_WITHOUT_TRIGGER
+def test_concurrent_files_are_separate_series_with_a_stated_id_column(tmp_path, has_trigger):
+    options = CsvOptions(id_columns=("interface",))
+    assert_three_series_or_id_error(write_cabinets(tmp_path, has_trigger), has_trigger, options)
+
+
+@WITH_AND_WITHOUT_STATED_ID
+def test_stopped_feed_continues_with_one_series_per_file(tmp_path, run_feed, id_columns):
+    with pytest.raises(InvalidInputError, match="pass --id-column interface --id-column file"):
+        run_feed(id_columns=id_columns)
+    expected = load_series(tmp_path, CsvOptions(id_columns=FILE_IDS))
+    for _ in range(2):
+        batch_count, values = run_feed(id_columns=FILE_IDS)
+        assert batch_count == 3 * 288 // 27
+        np.testing.assert_allclose(values, [series.values for series in expected])
+
+
+@WITH_AND_WITHOUT_STATED_ID
+def test_stopped_feed_continues_with_merged_files(run_feed, id_columns):
+    with pytest.raises(InvalidInputError, match="pass --id-column interface --merge-files"):
+        run_feed(id_columns=id_columns)
+    for _ in range(2):
+        batch_count, (values,) = run_feed(id_columns=("interface",), merge_files=True)
+        assert (batch_count, len(values)) == (3 * 288 // 27, 3 * 288)
+
+
+def test_file_id_that_replaces_another_id_is_refused(run_feed):
+    run_feed(merge_files=True)
+    with pytest.raises(sources.SourceChangedError):
+        run_feed(id_columns=("file",), merge_files=True)
+
+
+def test_merged_rows_without_file_labels_are_not_drawn_again(run_feed, monkeypatch):
+    """The read logs of earlier releases have no labels."""
+    with monkeypatch.context() as context:
+        context.setattr(series_store, "_compute_file_label", lambda _: 0)
+        for _ in range(2):
+            run_feed(id_columns=("interface",))
+    assert run_feed(id_columns=FILE_IDS) == (3 * 288 // 27, [])
