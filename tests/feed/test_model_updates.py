@@ -1,6 +1,7 @@
 """`livestage feed` builds each batch with the job's current model, or stops."""
 
 import contextlib
+import shutil
 from types import SimpleNamespace
 
 import msgspec
@@ -10,7 +11,9 @@ from typer.testing import CliRunner
 from livestage.cli import feed
 from livestage.client.errors import UnavailableError
 from livestage.compute.sources import MODEL_CODE_PROBE, compute_code_digest, describe_library
+from livestage.protocol.batches import decode_batch
 from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.records import Revision
 from tests.feed.receivers import HEADER, JOB, FakeCluster, ValueModel, format_rows
 
 
@@ -174,8 +177,10 @@ def test_file_with_an_added_column_is_fed_after_an_update(spool, run_feed):
         assert client.list_values() == list(range(1000, 1028))
 
 
-def test_steps_continue_in_a_successor_with_other_batches(run_feed):
+def test_steps_continue_in_a_successor_with_other_batches(run_feed, tmp_path):
     client = FakeClient(create_offset_job(1000))
+    run_feed(client, "--steps", "2")
+    (directory := tmp_path / str(id(client)) / "job").rename(directory.with_name("predecessor"))
     client.batches, client.predecessor_sequences = [b"built by the predecessor"] * 2, (2,)
     run_feed(client, "--steps", "4")
     del client.batches[:2]
@@ -192,3 +197,76 @@ def test_steps_continue_at_the_next_row_after_updates_of_the_batch_size(run_feed
         for step_count in step_counts:
             run_feed(client, "--steps", step_count, "--rows-per-batch", row_count)
     assert client.list_values() == [*range(1000, 1016), 1000, 1001]
+
+
+class LoggingClient(FakeClient):
+    """Commits each batch at once. Its feed loses the state directory after each run."""
+
+    def __init__(self, run_feed, directory):
+        super().__init__(create_offset_job(0))
+        self.first_step = 1
+        self._revisions = {}
+        self._run_feed, self._state_directory = run_feed, directory / str(id(self))
+
+    def feed_steps(self, step_count, row_count, *options):
+        shutil.rmtree(self._state_directory, ignore_errors=True)
+        self._run_feed(self, "--steps", str(step_count), "--rows-per-batch", str(row_count), *options)
+
+    def submit_batch(self, batch, producer, sequence, timeout_s):
+        self._revisions.setdefault(sequence, self.get_current_manifest().revision)
+        return super().submit_batch(batch, producer, sequence, timeout_s)
+
+    def get_status(self, timeout_s=None):
+        revision = self.get_current_manifest().revision
+        earlier_count = sum(other < revision for other in self._revisions.values())
+        return SimpleNamespace(revision=revision, revision_step=earlier_count + 1)
+
+    def get_log_info(self):
+        return SimpleNamespace(first_step=self.first_step)
+
+    def get_commits(self, first_step):
+        steps = range(first_step, len(self.batches) + 1)[:2]
+        return [SimpleNamespace(step=step, sequence=step, producer="steps-spool") for step in steps]
+
+    def get_commit_record(self, step):
+        plan = SimpleNamespace(revision=Revision(self._revisions[step], ""))
+        batch = SimpleNamespace(row_count=len(decode_batch(self.batches[step - 1])["value"]))
+        return SimpleNamespace(spec=SimpleNamespace(full_plan=plan), batch=batch)
+
+
+def test_steps_without_a_state_directory_take_the_earlier_sizes_from_the_log(run_feed, tmp_path):
+    client = LoggingClient(run_feed, tmp_path)
+    client.feed_steps(2, 2)
+    with pytest.raises(InvalidInputError, match="batch 2 is not the one"):
+        client.feed_steps(3, 7)
+    for row_count, step_counts in ((5, (2, 3, 4)), (2, (5, 6))):
+        client.update_job(create_offset_job(0))
+        for step_count in step_counts:
+            client.feed_steps(step_count, row_count)
+    assert client.list_values() == [*range(1000, 1016), 1000, 1001]
+
+
+@pytest.mark.parametrize("first_step", [1, 2])
+def test_steps_of_an_unchanged_size_need_no_state_directory(run_feed, tmp_path, first_step):
+    client = LoggingClient(run_feed, tmp_path)
+    client.feed_steps(2, 4)
+    client.update_job(create_offset_job(1000))
+    client.first_step = first_step
+    client.feed_steps(4, 4)
+    assert client.list_values() == [*range(1000, 1008), *range(2008, 2016)]
+
+
+@pytest.mark.parametrize(("first_step", "hint"), [(1, "suggests --earlier-batches 2x2"), (3, "in order")])
+def test_steps_of_an_unconfirmed_size_stop_until_it_is_stated(run_feed, tmp_path, first_step, hint):
+    client = LoggingClient(run_feed, tmp_path)
+    client.feed_steps(2, 2)
+    client.update_job(create_offset_job(1000))
+    client.first_step = first_step
+    with pytest.raises(InvalidInputError, match=f"pass --earlier-batches 2x5.*{hint}$"):
+        client.feed_steps(3, 5)
+    for text, message in (("2", "expected COUNTxROWS"), ("3x2", "has submitted 2")):
+        with pytest.raises(InvalidInputError, match=message):
+            client.feed_steps(3, 5, "--earlier-batches", text)
+    for step_count in (3, 4):
+        client.feed_steps(step_count, 5, "--earlier-batches", "2x2")
+    assert client.list_values() == [*range(1000, 1004), *range(2004, 2014)]

@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 from livestage.cli.feed import get_batch_revision, has_batch_in_revision, update_steps_marker
+from livestage.feed.batch_sizes import BatchRange, LoggedSizes
 from livestage.feed.sources import FileSource, SourceChangedError
 from livestage.feed.submission import FeedProgress, Submitter, feed_steps
 from livestage.protocol.job import LegacyRevision
@@ -52,6 +53,10 @@ def test_last_batch_is_compared_after_the_revision_of_an_upgrade(tmp_path, legac
     )
 
 
+def read_two_sizes():
+    return LoggedSizes([BatchRange(2, 4)], is_complete=True)
+
+
 def test_steps_continue_after_batches_that_cannot_be_rebuilt(tmp_path):
     (path := tmp_path / "a.csv").write_text(HEADER + format_rows(0, 20))
     cluster = FakeCluster()
@@ -59,7 +64,9 @@ def test_steps_continue_after_batches_that_cannot_be_rebuilt(tmp_path):
 
     def run_steps(can_rebuild_batch):
         submitter = Submitter(cluster, "test", print)
-        feed_steps(FileSource(path), create_test_batcher(), submitter, 5, 1.0, can_rebuild_batch)
+        feed_steps(
+            FileSource(path), create_test_batcher(), submitter, 5, 1.0, can_rebuild_batch, (), read_two_sizes
+        )
 
     with pytest.raises(SourceChangedError, match="batch 2 is not the one"):
         run_steps(True)
@@ -82,11 +89,10 @@ def test_last_batch_of_a_run_that_outlasted_an_update_is_not_compared(tmp_path):
     assert results == [True, True, False, False, True]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the number of batches is known")
 def test_steps_continue_at_the_next_row_with_another_batch_size(tmp_path):
     (path := tmp_path / "a.csv").write_text(HEADER + format_rows(0, 40))
     cluster = FakeCluster()
     for rows_per_batch, step_count in ((4, 2), (8, 3)):
         batcher, submitter = create_test_batcher(None, rows_per_batch), Submitter(cluster, "test", print)
-        feed_steps(FileSource(path), batcher, submitter, step_count, 1.0, can_rebuild_batch=False)
+        feed_steps(FileSource(path), batcher, submitter, step_count, 1.0, False, (), read_two_sizes)
     assert cluster.list_values() == list(range(1000, 1016))

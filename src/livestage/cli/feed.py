@@ -25,12 +25,15 @@ from livestage.protocol.revisions import get_revision_number
 
 if TYPE_CHECKING:
     from livestage.client.client import Client
+    from livestage.feed.batch_sizes import LoggedSizes
     from livestage.feed.submission import FeedProgress
     from livestage.protocol.job import JobManifest
 
 READ_LOG_SUFFIX = ".jsonl"
 STEPS_MARKER_SUFFIX = ".steps"
 BATCH_SIZES_SUFFIX = ".sizes"
+MAX_LOGGED_RANGE_COUNT = 32
+"""Limits the requests for a model whose `build_batch` drops rows, so that each batch has its own size."""
 PROGRESS_INTERVAL_S = 2.0
 GC_THRESHOLD = 200_000
 """Above the number of containers of one read, which have no cycles. See journal/feed-speed.md."""
@@ -185,6 +188,40 @@ def has_batch_in_revision(client: "Client", producer: str, revision: int) -> boo
     return False
 
 
+def read_logged_sizes(client: "Client", progress: "FeedProgress") -> "LoggedSizes":
+    """The size changes at most once in a revision, so a bisection finds each change."""
+    from livestage.feed.batch_sizes import BatchRange, LoggedSizes
+
+    def get_key(step: int) -> tuple[int, int]:
+        if (record := client.get_commit_record(step)) is None:
+            raise InvalidInputError(f"step {step} is no longer in the job's log; repeat the command")
+        return get_revision_number(record.spec.full_plan.revision), record.batch.row_count
+
+    step, sequences = client.get_log_info().first_step, dict[int, int]()
+    while commits := client.get_commits(step):
+        sequences |= {item.step: item.sequence for item in commits if item.producer == progress.producer}
+        step = commits[-1].step + 1
+        if next(reversed(sequences.values()), 0) >= progress.resumed_sequence:
+            break
+    if not (steps := [step for step in sequences if sequences[step] <= progress.resumed_sequence]):
+        return LoggedSizes()
+    index, last_sequence, ranges = 0, 0, list[BatchRange]()
+    while index < len(steps):
+        if len(ranges) == MAX_LOGGED_RANGE_COUNT:
+            return LoggedSizes()
+        key = get_key(steps[index])
+        index = bisect.bisect_left(steps, True, index + 1, key=lambda step: get_key(step) != key)
+        sequence = sequences[steps[index]] - 1 if index < len(steps) else progress.resumed_sequence
+        earlier_count = ranges.pop().batch_count if ranges and ranges[-1].row_count == key[1] else 0
+        ranges.append(BatchRange(earlier_count + sequence - last_sequence, key[1]))
+        last_sequence = sequence
+    # Before a job's first update, all its batches have one size.
+    is_start_known = sequences[steps[0]] == 1 or not (
+        get_key(steps[0])[0] or client.get_predecessor_job_ids()
+    )
+    return LoggedSizes(ranges, is_start_known and sequences[steps[-1]] == progress.resumed_sequence)
+
+
 @app.command()
 @add_csv_options
 def feed_batches(
@@ -202,6 +239,12 @@ def feed_batches(
     train_fraction: Annotated[float, typer.Option(help="With --steps: use only this leading share.")] = 1.0,
     rows_per_batch: Annotated[
         int | None, typer.Option(min=1, help="CSV rows per batch. Default: the rows of the example batch.")
+    ] = None,
+    earlier_batches: Annotated[
+        list[str] | None,
+        typer.Option(
+            metavar="COUNTxROWS", help="With --steps: the earlier batch sizes, if the feed asks for them."
+        ),
     ] = None,
     seed: Annotated[int, typer.Option(min=0, help="Forecaster: the seed that draws the windows.")] = 0,
     period: Annotated[float, typer.Option(min=0, max=86400, help="Minimum seconds between batches.")] = 0.0,
@@ -243,6 +286,7 @@ def feed_batches(
     is_json: JsonOption = False,
 ) -> None:
     """Submit batches made from CSV rows. Run it again to resume, with no batch repeated or skipped."""
+    from livestage.feed.batch_sizes import LoggedSizes, parse_batch_range
     from livestage.feed.batchers import Batcher
     from livestage.feed.file_identity import Declarations
     from livestage.feed.model_updates import ModelTracker, check_model_code
@@ -263,6 +307,8 @@ def feed_batches(
         raise InvalidInputError(
             f"--train-fraction is {train_fraction}, expected a value in (0, 1] with --steps"
         )
+    if (stated_ranges := list(map(parse_batch_range, earlier_batches or ()))) and not steps:
+        raise InvalidInputError("--earlier-batches applies only with --steps")
     is_producer_stated = producer is not None
     producer = get_default_producer(path, bool(steps)) if producer is None else producer
     if not re.fullmatch(PRODUCER_PATTERN, producer):
@@ -320,7 +366,17 @@ def feed_batches(
                 and not is_last_batch_inherited(client, progress)
             )
             track_updates(batcher := batcher_factory())
-            feed_steps(opened_source, batcher, submitter, steps, train_fraction, can_rebuild, size_paths)
+            feed_steps(
+                opened_source,
+                batcher,
+                submitter,
+                steps,
+                train_fraction,
+                can_rebuild,
+                size_paths,
+                lambda: read_logged_sizes(client, progress) if client else LoggedSizes(),
+                stated_ranges,
+            )
         else:
             declarations = Declarations(new_file or (), continue_file or ())
             feed = resume_feed(

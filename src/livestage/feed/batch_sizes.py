@@ -3,13 +3,70 @@
 import contextlib
 import itertools
 import os
-from collections.abc import Iterator, Sequence
+import re
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
-from livestage.protocol.errors import CorruptDataError
+from livestage.protocol.errors import CorruptDataError, InvalidInputError
 from livestage.storage.files import TEMPORARY_SUFFIX, LocalFileSystem, publish_file
+
+
+class BatchRange(NamedTuple):
+    """Consecutive batches of one size."""
+
+    batch_count: int
+    row_count: int
+
+
+class LoggedSizes(NamedTuple):
+    """The tensor rows of all earlier batches. `build_batch` may have received another number of rows."""
+
+    ranges: Sequence[BatchRange] = ()
+    is_complete: bool = False
+    """Otherwise the first and the last range are extended to the batches that the job's log lacks."""
+
+
+def parse_batch_range(text: str) -> BatchRange:
+    if not (match := re.fullmatch(r"([1-9][0-9]{0,17})x([1-9][0-9]{0,17})", text)):
+        raise InvalidInputError(f"--earlier-batches is {text!r}, expected COUNTxROWS, such as 100x32")
+    return BatchRange(int(match[1]), int(match[2]))
+
+
+def iterate_sizes(ranges: Sequence[BatchRange]) -> Iterator[int]:
+    for batch_count, row_count in ranges:
+        yield from itertools.repeat(row_count, batch_count)
+
+
+def recover_ranges(
+    current: BatchRange,
+    read_logged_sizes: Callable[[], LoggedSizes],
+    is_last_batch_equal: Callable[[Sequence[BatchRange]], bool],
+    can_rebuild_batch: bool,
+) -> Sequence[BatchRange]:
+    """Return the sizes of batches without a record. `current` has their number and `--rows-per-batch`."""
+    if is_last_batch_equal([current]):
+        return [current]
+    logged = read_logged_sizes()
+    has_current_size = all(item.row_count == current.row_count for item in logged.ranges)
+    if not has_current_size and is_last_batch_equal(logged.ranges):
+        return logged.ranges
+    # With `can_rebuild_batch`, the caller's comparison of the last batch reports the change.
+    if can_rebuild_batch or (has_current_size and logged.is_complete):
+        return [current]
+    log_hint = "" if has_current_size else f". The job's log suggests {_format_ranges(logged.ranges)}"
+    raise InvalidInputError(
+        f"the state directory lacks the sizes of the {current.batch_count} batches that an earlier model "
+        f"built, so the next row is unknown. If each had {current.row_count} CSV rows, as now, pass "
+        f"{_format_ranges([current])}. Otherwise pass --earlier-batches COUNTxROWS for each size, in order"
+        f"{log_hint}"
+    )
+
+
+def _format_ranges(ranges: Sequence[BatchRange]) -> str:
+    return " ".join(f"--earlier-batches {batch_count}x{row_count}" for batch_count, row_count in ranges)
 
 
 class BatchSizes:
@@ -25,8 +82,14 @@ class BatchSizes:
             except msgspec.DecodeError as error:
                 raise CorruptDataError(f"{path} is corrupt: {error}. Restore or delete it") from error
 
+    def has_record(self) -> bool:
+        return bool(self._sizes)
+
+    def restore_ranges(self, ranges: Sequence[BatchRange], later_row_count: int) -> None:
+        starts = itertools.accumulate((item.batch_count for item in ranges), initial=0)
+        self._sizes = dict(zip(starts, [*(item.row_count for item in ranges), later_row_count], strict=True))
+
     def set_size(self, last_sequence: int, row_count: int, includes_last_batch: bool) -> None:
-        """Without a record, all earlier batches are taken to have `row_count` rows."""
         sizes = self._sizes = {start: size for start, size in self._sizes.items() if start < last_sequence}
         sizes[max(sizes, default=0) if includes_last_batch or not sizes else last_sequence] = row_count
 

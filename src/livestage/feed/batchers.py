@@ -112,13 +112,8 @@ class Batcher(abc.ABC):
         """Return the batch that the last rows completed."""
 
     @abc.abstractmethod
-    def iterate_fixed_batches(
-        self, source: Source, train_fraction: float, earlier_sizes: Iterable[int] = ()
-    ) -> Iterator[BatchBuilder]:
-        """Read all of `source`, then yield endless batches from the first `train_fraction` of the data.
-
-        `earlier_sizes` has the row counts of the first batches, which an earlier model built.
-        """
+    def iterate_fixed_batches(self, source: Source, train_fraction: float) -> Iterator[BatchBuilder]:
+        """Read all of `source`, then yield endless batches from the first `train_fraction` of the data."""
 
     @abc.abstractmethod
     def build_validation_batches(
@@ -179,9 +174,13 @@ class RowBatcher(Batcher):
             return False
         return True
 
-    def iterate_fixed_batches(
-        self, source: Source, train_fraction: float, earlier_sizes: Iterable[int] = ()
-    ) -> Iterator[BatchBuilder]:
+    def iterate_fixed_batches(self, source: Source, train_fraction: float) -> Iterator[BatchBuilder]:
+        return self.load_fixed_rows(source, train_fraction)(())
+
+    def load_fixed_rows(
+        self, source: Source, train_fraction: float
+    ) -> Callable[[Iterable[int]], Iterator[BatchBuilder]]:
+        """Return a function that yields the batches, given the row counts of the first ones."""
         parts = list(read_all_rows(source, self.options, self.select_columns, self.notices))
         *offsets, self.row_count = itertools.accumulate(map(len, parts), initial=0)
         self.check_usable(str(source.path))
@@ -197,13 +196,13 @@ class RowBatcher(Batcher):
                 [parts[i][max(0, start - offsets[i]) : stop - offsets[i]] for i in indices]
             )
 
-        def iterate_builders() -> Iterator[BatchBuilder]:
+        def iterate_builders(earlier_sizes: Iterable[int]) -> Iterator[BatchBuilder]:
             stop = 0
             for size in itertools.chain(earlier_sizes, itertools.repeat(self.rows_per_batch)):
                 stop = size + (stop if stop + size <= train_row_count else 0)
                 yield partial(encode_range, stop - size, stop)
 
-        return iterate_builders()
+        return iterate_builders
 
     def build_validation_batches(
         self, source: Source, train_fraction: float, max_count: int | None

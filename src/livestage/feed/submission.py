@@ -13,10 +13,11 @@ from pathlib import Path
 from typing import Protocol
 
 from livestage.client.errors import BackpressureError, ConflictError, UnavailableError
-from livestage.feed.batch_sizes import BatchSizes
-from livestage.feed.batchers import BatchBuilder, Batcher
+from livestage.feed.batch_sizes import BatchRange, BatchSizes, LoggedSizes, iterate_sizes, recover_ranges
+from livestage.feed.batchers import BatchBuilder, Batcher, RowBatcher
 from livestage.feed.notices import Reporter
 from livestage.feed.sources import Source, SourceChangedError
+from livestage.protocol.errors import InvalidInputError
 
 SUBMIT_ATTEMPT_TIMEOUT_S = 5.0
 """How long a submission is blocked before the feed reports why."""
@@ -68,6 +69,14 @@ class Submitter:
     def verify_last_batch(self, build_batch: BatchBuilder) -> None:
         """Submit the last acknowledged batch again, so that the cluster compares it."""
         self.progress.last_step = self._submit_batch(build_batch, self.progress.last_sequence)
+
+    def is_resumed_batch(self, build_batch: BatchBuilder) -> bool:
+        """Whether the cluster confirms the batch as the last one of an earlier run. It stores nothing."""
+        try:
+            self._submit_batch(build_batch, self.progress.resumed_sequence)
+        except InvalidInputError:
+            return False
+        return True
 
     def submit_next(self, build_batch: BatchBuilder, should_verify: bool = False) -> None:
         """With `should_verify`, an acknowledged batch is submitted again, so that the cluster compares it."""
@@ -125,11 +134,38 @@ def feed_steps(
     train_fraction: float,
     can_rebuild_batch: bool = True,
     size_paths: Sequence[Path] = (),
+    read_logged_sizes: Callable[[], LoggedSizes] = LoggedSizes,
+    stated_ranges: Sequence[BatchRange] = (),
 ) -> None:
-    """Submit batches from a fixed data set until the producer has `step_count` in total."""
+    """Submit batches from a fixed data set until the producer has `step_count` in total.
+
+    `stated_ranges`, or else `read_logged_sizes`, apply only if none of `size_paths` exists.
+    """
+
+    def is_last_batch_equal(ranges: Sequence[BatchRange]) -> bool:
+        if max(item.row_count for item in ranges) > train_fraction * batcher.row_count:
+            return False
+        candidates = itertools.islice(iterate_builders(iterate_sizes(ranges)), resumed_sequence - 1, None)
+        return submitter.is_resumed_batch(next(candidates))
+
     resumed_sequence, sizes = submitter.progress.resumed_sequence, BatchSizes(size_paths)
-    sizes.set_size(resumed_sequence, batcher.rows_per_batch, can_rebuild_batch)
-    builders = batcher.iterate_fixed_batches(source, train_fraction, sizes.iterate_earlier_sizes())
+    if (stated_count := sum(item.batch_count for item in stated_ranges)) > resumed_sequence:
+        raise InvalidInputError(
+            f"--earlier-batches has {stated_count} batches, but producer {submitter.progress.producer!r} has "
+            f"submitted {resumed_sequence}"
+        )
+    if isinstance(batcher, RowBatcher):
+        iterate_builders = batcher.load_fixed_rows(source, train_fraction)
+        if resumed_sequence and not sizes.has_record():
+            current = BatchRange(resumed_sequence, batcher.rows_per_batch)
+            ranges = stated_ranges or recover_ranges(
+                current, read_logged_sizes, is_last_batch_equal, can_rebuild_batch
+            )
+            sizes.restore_ranges(ranges, batcher.rows_per_batch)
+        sizes.set_size(resumed_sequence, batcher.rows_per_batch, can_rebuild_batch)
+        builders = iterate_builders(sizes.iterate_earlier_sizes())
+    else:
+        builders = batcher.iterate_fixed_batches(source, train_fraction)
     skip_count = 0 if can_rebuild_batch else resumed_sequence
     submitter.skip_batches(skip_count)
     for builder in itertools.islice(builders, skip_count, max(step_count, resumed_sequence)):

@@ -88,9 +88,7 @@ class WindowBatcher(Batcher):
     def build_batch(self) -> bytes:
         return self._draw_batch(self._get_series, len(self._dataset.store.trainable_keys), self.row_count)
 
-    def iterate_fixed_batches(
-        self, source: Source, train_fraction: float, earlier_sizes: Iterable[int] = ()
-    ) -> Iterator[BatchBuilder]:
+    def iterate_fixed_batches(self, source: Source, train_fraction: float) -> Iterator[BatchBuilder]:
         all_series = self._load_series(source)
         options, selected = self._model_options, self._select_series(all_series, train_fraction)
 
