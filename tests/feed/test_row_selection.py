@@ -10,7 +10,7 @@ from livestage.feed.csv_reader.records import RecordReader
 from livestage.feed.notices import Notices
 from livestage.protocol.errors import InvalidInputError
 from tests.feed.csv_files import format_time, write_table
-from tests.feed.receivers import HEADER, FakeCluster, ValueModel, feed_source, format_rows
+from tests.feed.receivers import HEADER, FakeCluster, ValueModel, append_text, feed_source, format_rows
 
 
 @pytest.fixture(autouse=True)
@@ -64,6 +64,26 @@ def test_summary_row_is_skipped(time_name, footer):
 )
 def test_category_in_a_table_without_a_required_time_is_no_summary(text):
     assert len(read_first_cells(text)) == 4
+
+
+@pytest.mark.parametrize("group_size", [1, 4])
+@pytest.mark.parametrize("label", ["{} Total", "Subtotal: {}"])
+def test_total_of_the_preceding_group_is_skipped_whatever_the_name_of_the_date(tmp_path, label, group_size):
+    lines, path, cluster = ["site,Period start,value\n"], tmp_path / "a.csv", FakeCluster()
+    for site, row_count in (("LEEDS", group_size), ("YORK", 3), ("HULL", 2)):
+        lines += [f"{site},{format_time(index)},3\n" for index in range(row_count)]
+        lines.append(f"{label.format(site)},,{3 * row_count}\n")
+    path.write_text("".join(lines[:3]))
+    for line in lines[3:]:
+        append_text(path, line)
+        feed_source(sources.FileSource(path), cluster, [tmp_path / "log.jsonl"], rows_per_batch=1)
+    assert cluster.list_values() == [3] * (5 + group_size)
+    assert len(read_first_cells("".join(lines))) == 5 + group_size
+
+
+def test_total_of_the_preceding_group_without_other_evidence_is_refused():
+    with pytest.raises(InvalidInputError, match=r"line 7.*summary or a category.*--text-column site"):
+        read_first_cells("site,load\n" + "LEEDS,1\n" * 5 + "LEEDS Total,5\n")
 
 
 def test_late_total_without_other_evidence_is_refused_until_it_is_declared():

@@ -68,6 +68,7 @@ class RecordReaderState(Struct, frozen=True, array_like=True):
     consumed_line_count: int
     lines: list[str]
     partial_line: str
+    previous_cells: list[str] = []
 
 
 class RecordReader:
@@ -100,6 +101,8 @@ class RecordReader:
         self._first_line_numbers: dict[tuple[str, int], int] = {}
         """By a record's delimiter and line number: the first of the possible comments directly above it."""
         self._was_last_line_unterminated = False
+        self._previous_cells = state.previous_cells if state else []
+        """Of the last data record."""
         if state is not None:
             self.header, self._block_titles = state.header, state.block_titles
             self._decoder.setstate(state.decoder_state)
@@ -117,6 +120,7 @@ class RecordReader:
             self._consumed_line_count,
             list(self._lines),
             self._partial_line,
+            self._previous_cells,
         )
 
     def read_records(self, data: bytes, is_end: bool = False) -> list[Record]:
@@ -140,12 +144,13 @@ class RecordReader:
                 and self._is_text_row(record, self.header, lines[record.line_number - first_line_number])
             ):
                 data_records.append(record)
+                self._previous_cells = record.cells
         self._legacy_row_count -= len(data_records)
         return data_records
 
     def _find_summary_label(self, summaries: SummaryFinder, record: Record) -> str | None:
         try:
-            return summaries.find_label(record.cells)
+            return summaries.find_label(record.cells, self._previous_cells)
         except InvalidInputError as error:
             raise self._create_error(record.line_number, str(error)) from None
 

@@ -11,7 +11,7 @@ from livestage.protocol.errors import InvalidInputError
 SUMMARY_LABEL = re.compile(r"(grand |sub)?(totals?|sums?|averages?|mean)( \(.*\))?:?", re.IGNORECASE)
 
 _TOTAL_LABEL = re.compile(r"(grand |sub)?totals?:?", re.IGNORECASE)
-_GROUP_TOTAL_LABEL = re.compile(r".+ (sub)?total:?|(sub)?totals?:? .+", re.IGNORECASE)
+_GROUP_TOTAL_LABEL = re.compile(r"(.+) (?:sub)?total:?|(?:sub)?totals?:? (.+)", re.IGNORECASE)
 _ROW_COUNT = re.compile(
     r"\(?(total:? )?\d[\d,]* (row|record)(s|\(s\))?( (selected|affected|returned|in set.*))?\)?\.?|"
     r"(total (rows|records)|(row|record) count) ?[:=] ?\d[\d,]*",
@@ -43,20 +43,27 @@ class SummaryFinder:
         self._text_indices = [i for i in filled if not is_number(filled[i])]
         self._category_indices = {
             index
-            for cells in sample
+            for previous_cells, cells in zip([(), *sample], sample, strict=False)
             for index, cell in enumerate(cells)
             if _is_label(cell)
             and (
                 cells is sample[0]
                 or any(map(is_date, cells))
-                or not (self._is_time_required or cells is sample[-1])
+                or not (
+                    self._is_time_required
+                    or cells is sample[-1]
+                    or (self._time_indices and _is_group_total(cell, index, previous_cells))
+                )
             )
         } | {index for index, name in enumerate(names) if name in text_names and not self._is_time_required}
         self._has_evidence = self._is_time_required or len(self._text_indices) > 1
         """Whether a summary differs from a row by more than its label, as it lacks a time or other text."""
 
-    def find_label(self, cells: Sequence[str]) -> str | None:
-        """Return the cell that marks `cells` as a summary. Raise `InvalidInputError` if they may be a row."""
+    def find_label(self, cells: Sequence[str], previous_cells: Sequence[str]) -> str | None:
+        """Return the cell that marks `cells` as a summary. Raise `InvalidInputError` if they may be a row.
+
+        `previous_cells` are those of the last data row, whose group a subtotal names.
+        """
         if is_row_count(cells):
             return cells[0]
         times = [cells[index] for index in self._time_indices if index < len(cells)]
@@ -71,7 +78,11 @@ class SummaryFinder:
             if self._is_time_required:
                 is_summary = is_total or (text == first_cell and _is_label(text))
             else:
-                is_summary = is_total and text == first_cell and len(texts) == 1
+                is_summary = (
+                    text == first_cell
+                    and len(texts) == 1
+                    and (is_total or _is_group_total(text, index, previous_cells))
+                )
             if is_summary and index not in self._category_indices:
                 if not self._has_evidence:
                     raise InvalidInputError(
@@ -80,6 +91,11 @@ class SummaryFinder:
                     )
                 return text
         return None
+
+
+def _is_group_total(cell: str, index: int, previous_cells: Sequence[str]) -> bool:
+    match = _GROUP_TOTAL_LABEL.fullmatch(cell)
+    return match is not None and (match[1] or match[2]) in previous_cells[index : index + 1]
 
 
 def _is_label(cell: str) -> bool:
