@@ -1,16 +1,17 @@
-"""The first three rows do not tell SQL dates from times that start at midnight."""
+"""Rows with one date do not tell SQL dates from timestamps at midnight."""
 
-from livestage.forecasting.dataset import load_series
-from tests.feed.csv_files import compute_traffic, format_time, write_table
+from livestage.feed import sources
+from tests.feed.csv_files import write_table
+from tests.feed.receivers import FakeCluster
+from tests.forecasting.test_midnight_rows import HEADER, create_rows, feed_hours
 from tests.known_bugs.triggers import parametrize_trigger
 
 
-@parametrize_trigger("the midnight rows of a column named `date` take their hour from a local `hour`")
-def test_midnight_rows_of_a_date_column_ignore_a_local_hour(tmp_path, has_trigger):
-    rows = [
-        (format_time(index, 3600), cell, (index + 2) % 24, compute_traffic(index))
-        for index in range(72)
-        for cell in "abc"
-    ]
-    path = write_table(tmp_path / "a.csv", f"{'date' if has_trigger else 'time'},cell,hour,load", rows)
-    assert {len(series.slots) for series in load_series(path)} == {72}
+@parametrize_trigger(
+    "a single poll at midnight with a local `hour` has the bytes of an SQL date with its hour"
+)
+def test_first_poll_at_midnight_ignores_a_local_hour(tmp_path, monkeypatch, has_trigger):
+    monkeypatch.setattr(sources, "SETTLE_TIME_S", 0)
+    hours = [0] if has_trigger else [0, 1]
+    write_table(tmp_path / "a.csv", HEADER, create_rows(hours))
+    assert feed_hours(tmp_path, FakeCluster()) == hours

@@ -23,6 +23,8 @@ class PositionTable:
         self.next_file_id = 0
         self.legacy_ids: set[int] = set()
         """Of the files that only the values of their legacy rows identify."""
+        self.other_clock_titles: set[tuple[str, ...]] = set()
+        """The headers of the files with `TableReaderState.has_other_clock`."""
         self._removed_ids: dict[int, None] = {}
         """Oldest first."""
         self._ids_by_key: dict[Hashable, set[int]] = {}
@@ -37,6 +39,12 @@ class PositionTable:
                 self._updated_ids.add(file_id)
                 if position.legacy_row_count and position.content is None:
                     self.legacy_ids.add(file_id)
+                if (
+                    position.anchor
+                    and position.anchor.reader_state.has_other_clock
+                    and (header := position.get_header())
+                ):
+                    self.other_clock_titles.add(tuple(header.titles))
                 for key in _list_keys(position):
                     self._ids_by_key.setdefault(key, set()).add(file_id)
                 if position.is_removed:

@@ -264,6 +264,7 @@ class SourceReader:
                 state,
                 find_header,
                 legacy_row_count,
+                self.table.other_clock_titles,
             )
 
         def is_following() -> bool:

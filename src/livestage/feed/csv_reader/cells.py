@@ -46,6 +46,8 @@ class Column:
     """Replaces the standard conversion of a time column."""
     join_cells: Callable[[Sequence[str]], str] | None = None
     """Replaces the joining by spaces."""
+    clock_indices: tuple[int, ...] = ()
+    """Of the cells in `indices` that apply only if the first is an SQL date, and no timestamp at midnight."""
     is_legacy: bool = False
     """See `Header.is_legacy`."""
 

@@ -1,7 +1,7 @@
 """Converts CSV records to typed rows."""
 
 import re
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Sequence
 from dataclasses import replace
 from typing import Any
 
@@ -27,6 +27,7 @@ from livestage.feed.csv_reader.options import (
 )
 from livestage.feed.csv_reader.records import Header, HeaderFinder, Record, RecordReader, RecordReaderState
 from livestage.feed.csv_reader.rows import AUXILIARY_PREFIX, Rows
+from livestage.feed.csv_reader.time_ambiguity import detect_other_clock
 from livestage.feed.csv_reader.units import describe_header_unit
 from livestage.feed.notices import Notices
 from livestage.protocol.errors import InvalidInputError
@@ -80,6 +81,9 @@ class TableReaderState(Struct, frozen=True, array_like=True):
     base_units: dict[str, str]
     has_ranges: dict[str, bool] = {}
     """By time column: whether `-05:00` is the end of a time range, or else a UTC offset."""
+    first_date: str = ""
+    has_other_clock: bool | None = None
+    """The result of `detect_other_clock` for the column with `clock_indices`."""
 
 
 class TableReader:
@@ -94,8 +98,14 @@ class TableReader:
         state: TableReaderState | None = None,
         find_earlier_header: HeaderFinder = lambda: None,
         legacy_row_count: int = 0,
+        other_clock_titles: Container[tuple[str, ...]] = (),
     ) -> None:
-        """The next `legacy_row_count` rows are parsed with `Header.is_legacy`."""
+        """The next `legacy_row_count` rows are parsed with `Header.is_legacy`.
+
+        `other_clock_titles` are the headers of files with `has_other_clock`. They apply until a row of this
+        file decides.
+        """
+        self._other_clock_titles = other_clock_titles
         self._legacy_row_count = legacy_row_count
         self._source_name = source_name
         self._options = options
@@ -177,10 +187,22 @@ class TableReader:
             raise InvalidInputError(f"{self._source_name}: {error}") from error
         fields = list(zip(*(record.cells for record in records), strict=True))
         self._report_unnamed_columns(header, columns, fields)
+        for column in columns:
+            if column.clock_indices and self._decide_other_clock(header, column, fields):
+                for index in column.clock_indices:
+                    fields[index] = ("",) * len(records)
         return {
             replace(column, is_legacy=is_legacy): _join_fields(column, fields.__getitem__)
             for column in columns
         }
+
+    def _decide_other_clock(self, header: Header, column: Column, fields: Sequence[Sequence[str]]) -> bool:
+        if (result := self._state.has_other_clock) is None:
+            dates = fields[column.indices[0]]
+            first_date = self._state.first_date or dates[0]
+            result = detect_other_clock(first_date, dates, fields[column.clock_indices[0]])
+            self._state = structs.replace(self._state, first_date=first_date, has_other_clock=result)
+        return tuple(header.titles) in self._other_clock_titles if result is None else result
 
     def _create_rows(
         self,
@@ -223,8 +245,13 @@ class TableReader:
         )
         values = number_parser.parse_columns({c: cells[c] for c in cells if c.kind is ColumnKind.NUMBER})
         values |= time_parser.parse_columns({c: cells[c] for c in cells if c.kind is ColumnKind.TIME})
-        self._state = TableReaderState(
-            None, number_parser.notations, time_parser.notations, number.base_units, time.has_ranges
+        self._state = structs.replace(
+            state,
+            records=None,
+            decimal_marks=number_parser.notations,
+            date_orders=time_parser.notations,
+            base_units=number.base_units,
+            has_ranges=time.has_ranges,
         )
         return values
 

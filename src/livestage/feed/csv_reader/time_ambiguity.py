@@ -7,10 +7,13 @@ from collections.abc import Iterable, Sequence
 from livestage.feed.csv_reader.cells import AmbiguousCellError, CellError
 
 MINUTES_PER_DAY = 1440
+MIDNIGHT = re.compile(r"[T ](0?0:00(:00(\.0+)?)?|12:00(:00)? AM)$")
 TIME_RANGE = re.compile(r"(.* (\d\d?):(\d\d))[-\u2013](\d\d?):(\d\d)", re.ASCII)
 """Also the form of a time with a negative UTC offset."""
 SHORT_YEAR_DATE = re.compile(r"(\d\d)([-. ]+[a-z]{3,9}[-. ]+)(\d\d)(?![\d:])(.*)", re.IGNORECASE | re.ASCII)
 
+_DATE_HOUR = re.compile(r"[T ](\d\d?):", re.ASCII)
+_CLOCK_HOUR = re.compile(r"(\d\d?)(?::|$|(?:\d\d){1,2}$)", re.ASCII)
 _REPORT_PERIODS_MIN = (1, 5, 10, 15, 30, 60)
 _NEGATIVE_OFFSETS_MIN = frozenset({*range(0, 721, 60), 150, 210, 270, 570})
 
@@ -31,6 +34,19 @@ def detect_time_ranges(cells: Iterable[str]) -> bool | None:
             "04:00:00-05:00",
         )
     return is_period or (len(lengths) == 1 < len(ends) and any(start in ends for start, _ in bounds))
+
+
+def detect_other_clock(first_date: str, dates: Sequence[str], clocks: Sequence[str]) -> bool | None:
+    """Return whether `dates` are timestamps, and `clocks` another time, such as the local one.
+
+    The first date that is not at midnight or differs from `first_date` decides, so later rows never change a
+    result other than `None`.
+    """
+    for date, clock in zip(dates, clocks, strict=True):
+        date_hour = None if MIDNIGHT.search(date) else _DATE_HOUR.search(date)
+        if (date_hour or date not in (first_date, "")) and (clock_hour := _CLOCK_HOUR.match(clock)):
+            return date_hour is not None and int(date_hour[1]) != int(clock_hour[1])
+    return None
 
 
 def check_day_first(cells: Sequence[str]) -> None:

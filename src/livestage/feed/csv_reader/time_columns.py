@@ -9,6 +9,7 @@ from livestage.feed.csv_reader.cells import ANY_TEXT, Column, ColumnKind
 from livestage.feed.csv_reader.options import CsvOptions, normalize_name
 from livestage.feed.csv_reader.records import Header
 from livestage.feed.csv_reader.tables import get_sample_cells
+from livestage.feed.csv_reader.time_ambiguity import MIDNIGHT
 from livestage.feed.csv_reader.times import COMPACT_DATE, has_time_part, is_clock_time
 from livestage.feed.csv_reader.zones import find_zone, is_zone
 from livestage.protocol.errors import InvalidInputError
@@ -29,7 +30,6 @@ _CLOCK_NAME = re.compile(
 _DURATION_NAME = re.compile(
     r"duration|elapsed|(^|_)(avg|average|mean|total|dur|length|delay|latency|(up|down|hold|wait|talk)_?time)(_|$)"
 )
-_MIDNIGHT = re.compile(r"[T ](0?0:00(:00(\.0+)?)?|12:00(:00)? AM)$")
 _COMPACT_CLOCK = re.compile(r"([01]\d|2[0-3])([0-5]\d){1,2}")
 _CLOCK_PART = re.compile(r"\d\d?")
 _DATE_LIKE_NUMBER = re.compile(
@@ -79,7 +79,7 @@ def _add_clock_columns(
     has_clock = any(has_time_part(cell, "hour") for cell in dates)
     is_date_name = re.search("date(?!_?time)|day", time.name)
     if has_clock:
-        if is_legacy or not all(map(_MIDNIGHT.search, dates)):
+        if is_legacy or not all(map(MIDNIGHT.search, dates)):
             return time
         samples = {
             column: cells
@@ -101,16 +101,18 @@ def _add_clock_columns(
     do_clocks_vary = not is_daily and any(len(set(samples[column])) > 1 for column in clocks)
     if not clocks or (has_clock and not (is_date_name or do_clocks_vary)):
         return time
+    clock_indices = tuple(column.indices[0] for column in clocks)
     return replace(
         time,
-        indices=time.indices + tuple(column.indices[0] for column in clocks),
+        indices=time.indices + clock_indices,
+        clock_indices=clock_indices if has_clock else (),
         join_cells=partial(_join_date_and_clock, len(clocks), width) if has_clock or width else None,
     )
 
 
 def _join_date_and_clock(clock_count: int, clock_width: int, cells: Sequence[str]) -> str:
     """A date with a clock time other than midnight keeps it. A number may have lost its leading zeros."""
-    date = _MIDNIGHT.sub("", cells[0])
+    date = MIDNIGHT.sub("", cells[0])
     if ":" in date or not cells[1]:
         return " ".join([cells[0], *cells[1 + clock_count :]])
     return " ".join([date, cells[1].zfill(clock_width), *cells[2:]])

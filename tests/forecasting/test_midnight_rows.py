@@ -1,0 +1,62 @@
+"""A column named `date` that starts at midnight has SQL dates or timestamps. Its next value decides."""
+
+import numpy as np
+import pytest
+
+from livestage.feed import sources
+from livestage.forecasting.dataset import load_series
+from tests.feed.csv_files import compute_traffic, format_rows, format_time, write_table
+from tests.feed.receivers import JOB, FakeCluster, append_text, feed_source
+
+HEADER = "date,cell,hour,load"
+
+
+def create_rows(hours, is_sql_date=False, clock_pattern="%H"):
+    """Beside a timestamp, the clock is local."""
+    return [
+        (
+            format_time(index - index % 24 * is_sql_date, 3600),
+            cell,
+            format_time(index + 2 * (not is_sql_date), 3600, clock_pattern),
+            compute_traffic(index),
+        )
+        for index in hours
+        for cell in "abc"
+    ]
+
+
+def feed_hours(directory, cluster, **options):
+    """Return the hours of the first series, from the start of `format_time`."""
+    batcher, _ = feed_source(sources.FileSource(directory), cluster, [directory / ".log"], job=JOB, **options)
+    times = np.frombuffer(batcher._dataset.store.export_observations()[0].times)
+    return ((times - np.datetime64(format_time(0), "s").astype(float)) / 3600).tolist()
+
+
+@pytest.mark.parametrize("date_name", ["date", "time"])
+@pytest.mark.parametrize(("name", "pattern"), [("hour", "%H"), ("local_time", "%H:%M"), ("hhmm", "%H%M")])
+def test_midnight_rows_of_a_date_column_ignore_a_local_hour(tmp_path, date_name, name, pattern):
+    rows = create_rows(range(72), clock_pattern=pattern)
+    path = write_table(tmp_path / "a.csv", f"{date_name},cell,{name},load", rows)
+    assert {len(series.slots) for series in load_series(path)} == {72}
+
+
+@pytest.mark.parametrize("is_sql_date", [False, True])
+def test_daily_files_that_are_read_after_each_poll_have_their_true_times(tmp_path, monkeypatch, is_sql_date):
+    monkeypatch.setattr(sources, "SETTLE_TIME_S", 0)
+    cluster = FakeCluster()
+    for hour in range(51):
+        path = tmp_path / f"{hour // 24}.csv"
+        append_text(
+            path, ("" if hour % 24 else f"{HEADER}\n") + format_rows(create_rows([hour], is_sql_date))
+        )
+        if hour:
+            assert feed_hours(tmp_path, cluster) == list(range(hour + 1))
+    # A changed option makes the feed parse each file again.
+    assert feed_hours(tmp_path, cluster, counter_columns=("none",)) == list(range(51))
+
+
+def test_later_timestamp_among_sql_dates_changes_no_other_row(tmp_path):
+    rows = [row for hour in range(72) for row in create_rows([hour], is_sql_date=hour != 30)]
+    assert {len(series.slots) for series in load_series(write_table(tmp_path / "a.csv", HEADER, rows))} == {
+        72
+    }
