@@ -8,7 +8,7 @@ import shutil
 
 import pytest
 
-from livestage.feed import file_identity, sources
+from livestage.feed import file_identity, file_status, sources
 from livestage.feed.sources import SourceChangedError
 from livestage.protocol.errors import InvalidInputError
 from tests.feed.receivers import HEADER, append_text, format_rows
@@ -30,7 +30,7 @@ def reused_inode(monkeypatch):
 
     def read_reused_signature(*arguments):
         signature, device = read_signature(*arguments)
-        return signature._replace(inode=1, birth_time_ns=0), device
+        return signature._replace(inode=1, birth_time_ns=0, handle_checksum=0), device
 
     monkeypatch.setattr(sources, "read_signature", read_reused_signature)
 
@@ -176,6 +176,28 @@ def test_small_files_that_reuse_an_inode_are_fed_without_birth_times(trial):
         trial.run_feed()
         path.unlink()
     assert trial.list_indices() == [7] * 4
+
+
+@pytest.mark.parametrize(("is_renamed", "expected"), [(False, [7, 7, 8]), (True, [7, 8])])
+def test_file_handle_distinguishes_a_reused_inode_without_birth_times(
+    trial, monkeypatch, is_renamed, expected
+):
+    def read_reused_signature(*arguments):
+        signature, device = file_status.read_signature(*arguments)
+        return signature._replace(inode=1), device
+
+    monkeypatch.setattr(file_status, "_STATX_BTIME", 0)
+    monkeypatch.setattr(sources, "read_signature", read_reused_signature)
+    path = write_indices(trial.spool / "a.csv", [7])
+    if not file_status.read_signature(str(path))[0].handle_checksum:
+        pytest.skip("the file system of tmp_path has no file handles")
+    trial.run_feed()
+    if is_renamed:
+        path.rename(trial.spool / "b.csv")
+    path.unlink(missing_ok=True)
+    write_indices(trial.spool / "b.csv", [7, 8])
+    trial.run_feed()
+    assert trial.list_indices() == expected
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a renamed file that has grown")

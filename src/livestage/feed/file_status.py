@@ -8,12 +8,17 @@ import os
 import stat
 import struct
 import time
+import zlib
 from typing import NamedTuple
 
-_AT_FDCWD, _AT_EMPTY_PATH = -100, 0x1000
+_AT_FDCWD, _AT_SYMLINK_FOLLOW, _AT_EMPTY_PATH = -100, 0x400, 0x1000
 _STATX_BASIC_STATS, _STATX_BTIME = 0x7FF, 0x800
 _STATX = struct.Struct("=I28xQQ32xqI20xqI12xII112x")
 """Of `struct statx`: mask, inode, size, birth time, modification time, and the device's major and minor."""
+_MAX_HANDLE_BYTES = 128
+_FILE_HANDLE = struct.Struct(f"=Ii{_MAX_HANDLE_BYTES}s")
+_FUSE_HANDLE_TYPES = (0x81, 0x82)
+"""Such a handle may change when the kernel evicts the inode from its cache."""
 _LIBC = ctypes.CDLL(None, use_errno=True)
 
 
@@ -26,10 +31,13 @@ class Signature(NamedTuple):
     birth_time_ns: int = 0
     """Distinguishes the files that reuse an inode number. 0 if it is unknown."""
     is_symbolic_link: bool = False
+    handle_checksum: int = 0
+    """Of the file handle, which has the inode's generation. 0 if it is unknown, or a birth time is known."""
 
     def has_inode_of(self, other: "Signature") -> bool:
         birth_times_ns = {self.birth_time_ns, other.birth_time_ns} - {0}
-        return self.inode == other.inode and len(birth_times_ns) < 2
+        handle_checksums = {self.handle_checksum, other.handle_checksum} - {0}
+        return self.inode == other.inode and len(birth_times_ns) < 2 and len(handle_checksums) < 2
 
     def get_age_s(self) -> float:
         """Return the time since the last change. The modification time may be from a clock that is ahead."""
@@ -57,8 +65,20 @@ def read_signature(file: str | int, is_symbolic_link: bool = False) -> tuple[Sig
         raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), file)
     mask, inode, size, birth_s, birth_ns, time_s, time_ns, major, minor = _STATX.unpack(buffer)
     birth_time_ns = birth_s * 10**9 + birth_ns if mask & _STATX_BTIME else 0
-    signature = Signature(inode, size, time_s * 10**9 + time_ns, birth_time_ns, is_symbolic_link)
+    handle_checksum = 0 if birth_time_ns else _read_handle_checksum(*target)
+    signature = Signature(
+        inode, size, time_s * 10**9 + time_ns, birth_time_ns, is_symbolic_link, handle_checksum
+    )
     return signature, os.makedev(major, minor)
+
+
+def _read_handle_checksum(directory: int, path: bytes, flags: int) -> int:
+    buffer = ctypes.create_string_buffer(_FILE_HANDLE.pack(_MAX_HANDLE_BYTES, 0, b""), _FILE_HANDLE.size)
+    mount_id = ctypes.c_int()
+    if _LIBC.name_to_handle_at(directory, path, buffer, ctypes.byref(mount_id), flags | _AT_SYMLINK_FOLLOW):
+        return 0
+    size, handle_type, handle = _FILE_HANDLE.unpack(buffer)
+    return 0 if handle_type in _FUSE_HANDLE_TYPES else zlib.crc32(handle[:size])
 
 
 def list_paths_open_for_writing() -> set[str]:

@@ -241,6 +241,11 @@ class SourceReader:
             is_complete = not (self.source.has_writer(name) or self._parts.may_be_cut(position))
         if not is_complete:
             self.notices.report_names("waiting for the rest of", [name])
+            if self.identifier.should_follow and is_compressed(name):
+                self.notices.report_once(
+                    f"the last line of {name} has no terminator, so it is either a row or a cut one, and is "
+                    "not fed. If it is a row, run the feed once without --follow"
+                )
         return is_complete
 
     def _report_when_settled(self, name: str, description: str) -> None:
