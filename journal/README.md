@@ -208,6 +208,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A log copy omitted steps that the next trim deleted](bugs/log-copy-omits-steps.md)
 - [A lone 32-bit counter was refused if load delayed its polls](bugs/feed-load-delayed-polls-refused.md)
 - [A long outage of polls stopped the feed](bugs/feed-long-poll-outage-is-fed.md)
+- [A longer file that reused an inode lost its first rows](bugs/feed-reused-inode-of-longer-file.md)
 - [A loss module's assigned buffer was in no state](bugs/loss-module-buffer-reset-by-migration.md)
 - [A lost `trim.json` was never repaired](bugs/missing-trim-marker.md)
 - [A microbatch of one row halted the job](bugs/microbatch-of-one-row-halts.md)
@@ -269,6 +270,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A stall across a coordinator restart was too short](bugs/stall-across-restart-too-short.md)
 - [A state with an added parameter group could not be loaded](bugs/added-parameter-group-unloadable.md)
 - [A stray quote joined rows](bugs/feed-stray-quote.md)
+- [A subtotal beside an unusual date column was fed as data](bugs/feed-subtotal-fed-as-data.md)
 - [A successor kept its predecessor's `lr_scale`](bugs/successor-keeps-old-group-settings.md)
 - [A successor refused the repeat of a predecessor's batch](bugs/repeat-of-predecessor-batch-refused.md)
 - [A successor trained on a skipped spike](bugs/resubmit-trains-on-skipped-spike.md)
@@ -343,6 +345,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Business hours with a daily label were refused](bugs/feed-business-hours-refused.md)
 - [Commits stopped while a needed coordinator copied the log](bugs/log-copy-stops-commits.md)
 - [Commits waited for a slow spare beside a fast one](bugs/slow-spare-blocks-commits.md)
+- [Concurrent files were merged under a stated `--id-column`](bugs/feed-concurrent-files-with-stated-id.md)
 - [Coordinators with empty disks led with a current store](bugs/empty-coordinators-lead.md)
 - [Copied rotated parts were read newest first](bugs/feed-copied-parts-out-of-order.md)
 - [Damage to a data key of one etcd member went undetected](bugs/etcd-data-key-damage.md)
@@ -359,9 +362,11 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Holders deleted the step records that a copy needed](bugs/disk-limit-deletes-records-of-copy.md)
 - [Holders renewed a cut-off coordinator's lease](bugs/holders-renewed-revocation-lease.md)
 - [Holders with slow disks could never roll back](bugs/slow-disk-prevents-rollback.md)
+- [Inputs that the feed cannot tell from ordinary ones (open)](bugs/feed-indistinguishable-inputs.md)
 - [Log retention deleted batches that `rollback --retrain` had yet to submit](bugs/retention-deletes-retrained-batches.md)
 - [MB/s and Mb/s of two files were one unit](bugs/feed-bytes-and-bits-of-two-files-are-not-mixed.md)
 - [Midnight rows took the time of another column](bugs/feed-midnight-took-other-clock.md)
+- [Midnight timestamps of a `date` column took a local hour](bugs/feed-midnight-beside-local-hour.md)
 - [Monthly forecasts had wrong times](bugs/feed-monthly-series-continues-with-the-next-month.md)
 - [Mostly missed polls doubled the interval](bugs/feed-mostly-missed-polls.md)
 - [No coordinator led after SQLite's `-wal` file was deleted](bugs/sqlite-wal-deleted-later.md)
@@ -441,6 +446,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`--new-file '*'` fed the rest of a cut row](bugs/feed-wildcard-cut-row.md)
 - [`--reissue` left a key valid whose certificate was gone](bugs/reissue-kept-unrecorded-key.md)
 - [`--replace-etcd` could not replace a learner](bugs/replace-etcd-ignores-learner.md)
+- [`--steps` guessed the earlier batch sizes without its state directory](bugs/feed-steps-sizes-lost.md)
 - [`--steps` repeated or skipped rows after an upgrade](bugs/feed-steps-shift-after-upgrade.md)
 - [`--steps` skipped or repeated rows after a change of the batch size](bugs/feed-steps-batch-size.md)
 - [`--steps` was refused in a successor with other batches](bugs/feed-steps-in-successor.md)
