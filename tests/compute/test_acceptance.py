@@ -138,3 +138,38 @@ def test_passes_are_compared_without_an_unsplit_optimizer():
     build_manifest(create_job(StageOptimizerModel, shares_statistics=False))
     with pytest.raises(InvalidInputError, match="the loss"):
         build_manifest(create_job(StageOptimizerModel, shares_statistics=True))
+
+
+class MaskedLayer(Dense):
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("mask", torch.arange(WIDTH) > 0)
+
+    def forward(self, values):
+        return super().forward(values) * self.mask
+
+
+class SparseLookup(nn.Embedding):
+    def __init__(self):
+        super().__init__(WIDTH, WIDTH, sparse=True)
+
+    def forward(self, values):
+        return super().forward(values.argmax(-1))
+
+
+class BooleanBuffer(models.Sequence):
+    def build_unsplit(self):
+        return nn.Sequential(MaskedLayer(), Dense())
+
+
+class SparseAdamW(models.Sequence):
+    def build_unsplit(self):
+        return nn.Sequential(SparseLookup(), Dense())
+
+    def create_optimizer(self, module):
+        return torch.optim.AdamW(module.parameters())
+
+
+@pytest.mark.parametrize("model", [BooleanBuffer, SparseAdamW])
+def test_boolean_buffer_and_sparse_gradient_are_accepted(model):
+    assert len(build_manifest(create_job(model)).stages) == 2

@@ -202,7 +202,8 @@ def compute_distance(first: torch.Tensor, second: torch.Tensor) -> float:
     """Works in chunks, because float64 copies of a large tensor would multiply a stage's memory."""
     tensors = torch.broadcast_tensors(first.detach(), second.detach())  # type: ignore[no-untyped-call]
     chunks = zip(*(tensor.reshape(-1).split(_CHUNK_ELEMENTS) for tensor in tensors), strict=True)
-    return math.hypot(*(float((left.double() - right).nan_to_num_(0, 0, 0).norm()) for left, right in chunks))
+    differences = (left.double() - right.double() for left, right in chunks)
+    return math.hypot(*(float(item.nan_to_num_(0, 0, 0).norm()) for item in differences))
 
 
 def _find_different_tensor(

@@ -147,6 +147,10 @@ class UnsplitModel:
         """Return whether there is an unsplit update."""
         if not self._has_optimizer:
             return False
+        if type(self._optimizer) in (torch.optim.Adam, torch.optim.AdamW):
+            for parameter in self.module.parameters():  # `BlockwiseAdam` accepts sparse gradients.
+                if parameter.grad is not None and parameter.grad.is_sparse:
+                    parameter.grad = parameter.grad.to_dense()
         with self._run_model_code(), zero_new_tensors():
             self._optimizer.step()
             if isinstance(self._scheduler, ReduceLROnPlateau):
