@@ -18,8 +18,8 @@ def disable_settle_time(monkeypatch):
     monkeypatch.setattr(sources, "SETTLE_TIME_S", 0)
 
 
-def read_first_cells(text, legacy_row_count=0):
-    reader = RecordReader("a.csv", CsvOptions(), Notices(), None, lambda: None, legacy_row_count)
+def read_first_cells(text, legacy_row_count=0, **options):
+    reader = RecordReader("a.csv", CsvOptions(**options), Notices(), None, lambda: None, legacy_row_count)
     return [record.cells[0] for record in reader.read_records(text.encode(), is_end=True)]
 
 
@@ -84,6 +84,29 @@ def test_total_of_the_preceding_group_is_skipped_whatever_the_name_of_the_date(t
 def test_total_of_the_preceding_group_without_other_evidence_is_refused():
     with pytest.raises(InvalidInputError, match=r"line 7.*summary or a category.*--text-column site"):
         read_first_cells("site,load\n" + "LEEDS,1\n" * 5 + "LEEDS Total,5\n")
+
+
+@pytest.mark.parametrize("comments", [["ok", "", "", "ok"], ["ok", "ok", "ok", ""]])
+def test_empty_optional_text_is_no_evidence_of_a_summary(comments):
+    text = "customer,comment,load\n" + "".join(f"Shell,{comment},1\n" for comment in comments) + "Total,,4\n"
+    with pytest.raises(InvalidInputError, match=r"line 6.*summary or a category.*--text-column customer"):
+        read_first_cells(text)
+    assert len(read_first_cells(text, text_columns=("customer",))) == 5
+
+
+QUOTED_CELL_TABLE = 'row_id,text,load\n0,a,1\n1,a,1\n2,a,1\n3,"{}",1\n'
+
+
+@pytest.mark.parametrize("cell", ["Urgent, Link down\n5,000 users affected", "Flat 3, Tower\n12, High St"])
+def test_quoted_cell_whose_lines_have_the_field_count_of_rows_is_read(cell):
+    assert read_first_cells(QUOTED_CELL_TABLE.format(cell)) == list("0123")
+
+
+@pytest.mark.parametrize("cell", ["a,1\n4,a", "a,\n4,a", "a,1\n4,a,offline\n5,a"])
+def test_quoted_cell_whose_lines_are_rows_is_refused_until_it_is_declared(cell):
+    with pytest.raises(InvalidInputError, match=r"line 5.*no closing quote.*--text-column text"):
+        read_first_cells(QUOTED_CELL_TABLE.format(cell))
+    assert read_first_cells(QUOTED_CELL_TABLE.format(cell), text_columns=("text",)) == list("0123")
 
 
 def test_late_total_without_other_evidence_is_refused_until_it_is_declared():

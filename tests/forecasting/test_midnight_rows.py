@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from livestage.feed import sources
+from livestage.feed.csv_reader.options import CsvOptions
 from livestage.forecasting.dataset import load_series
 from tests.feed.csv_files import compute_traffic, format_rows, format_time, write_table
 from tests.feed.receivers import JOB, FakeCluster, append_text, feed_source
@@ -60,3 +61,29 @@ def test_later_timestamp_among_sql_dates_changes_no_other_row(tmp_path):
     assert {len(series.slots) for series in load_series(write_table(tmp_path / "a.csv", HEADER, rows))} == {
         72
     }
+
+
+@pytest.mark.parametrize("interval_s", [900, 86_400])
+@pytest.mark.parametrize(
+    ("header", "pattern"),
+    [
+        ("timestamp,cell,peak_start", "%H:30"),
+        ("date,cell,peak_start", "%H:30"),
+        ("timestamp,cell,hour", "%H"),
+    ],
+)
+def test_timestamps_take_no_clock_time_from_an_attribute(tmp_path, header, pattern, interval_s):
+    rows = [
+        (format_time(index, interval_s), cell, format_time(offset + index // 2, 3600, pattern), 5 + index % 7)
+        for index in range(200)
+        for offset, cell in enumerate("abc")
+    ]
+    path = write_table(tmp_path / "a.csv", f"{header},load", rows)
+    all_series = load_series(path, CsvOptions(value_columns=("load",)))
+    assert [(s.interval_s, s.slots.tolist()) for s in all_series] == [(interval_s, list(range(200)))] * 3
+
+
+def test_values_with_units_do_not_make_the_hour_of_sql_dates_an_attribute(tmp_path):
+    rows = [(format_time(i // 24, 86_400), i % 24, f"{compute_traffic(i)} kb/s") for i in range(72)]
+    (series,) = load_series(write_table(tmp_path / "a.csv", "time,hour,load", rows))
+    assert (series.interval_s, len(series.slots)) == (3600, 72)

@@ -285,7 +285,9 @@ class RecordReader:
                     break
                 line_number = self._consumed_line_count + line_count + 1
                 if reader.line_num > line_count + 1:
-                    self._check_quotes(line_number, self._lines[line_count : reader.line_num], delimiter)
+                    self._check_quotes(
+                        Record(line_number, cells), self._lines[line_count : reader.line_num], delimiter
+                    )
                 records.append(Record(line_number, list(map(str.strip, cells))))
                 line_count = reader.line_num
         except csv.Error as error:
@@ -296,27 +298,25 @@ class RecordReader:
             raise self._create_error(self._consumed_line_count + 1, "a quoted cell has no closing quote")
         return records
 
-    def _check_quotes(self, line_number: int, lines: list[str], delimiter: str) -> None:
+    def _check_quotes(self, record: Record, lines: list[str], delimiter: str) -> None:
         """Refuse a record of several lines if a stray quote may have joined separate rows."""
         assert self.header is not None
-        sample = self.header.sample[0].cells
-        data_indices = [index for index, cell in enumerate(sample) if _is_data(cell)]
-        is_row = [
-            len(cells) == len(sample) and any(_is_data(cells[index].strip()) for index in data_indices)
-            for cells in (line.split(delimiter) for line in lines)
-        ]
+        reason = (
+            f"a quoted cell has no closing quote, or it ends in line {record.line_number + len(lines) - 1}. "
+            'Close or remove the quote, and write a quote within a quoted cell as ""'
+        )
         # Without `strict`, the quote that opens a later cell closes this one.
         text = re.sub(f'" +(?=[{delimiter}\n])', '"', "".join(lines))
         try:
             list(csv.reader(io.StringIO(text), delimiter=delimiter, skipinitialspace=True, strict=True))
         except csv.Error:
-            is_row = [True]
-        if all(is_row):
-            raise self._create_error(
-                line_number,
-                f"a quoted cell has no closing quote, or it ends in line {line_number + len(lines) - 1}. "
-                'Close or remove the quote, and write a quote within a quoted cell as ""',
-            )
+            raise self._create_error(record.line_number, reason) from None
+        names = {name for name, cell in zip(self.header.names, record.cells, strict=False) if "\n" in cell}
+        is_declared = bool(names) and names <= set(map(normalize_name, self._options.text_columns))
+        if not is_declared and _are_separate_rows([line.split(delimiter) for line in lines], self.header):
+            options = " ".join(f"--text-column {name}" for name in sorted(names) if name)
+            remedy = f"join them, or feed them with {options}" if options else "join them"
+            raise self._create_error(record.line_number, f"{reason}. If these lines are one row, {remedy}")
 
     def _is_text_row(self, record: Record, header: Header, line: str) -> bool:
         """Whether a record that starts like a comment is a row. `line` is its first line."""
@@ -410,6 +410,17 @@ def _is_filler(cells: Sequence[str]) -> bool:
 
 def _is_data(cell: str) -> bool:
     return is_number(cell) or is_date(cell)
+
+
+def _are_separate_rows(lines: Sequence[Sequence[str]], header: Header) -> bool:
+    """Whether each line has a number or date where the first row does, and most have no text there."""
+    sample = header.sample[0].cells
+    if any(len(cells) != len(sample) for cells in lines):
+        return False
+    data_indices = [index for index, cell in enumerate(sample) if _is_data(cell)]
+    rows = [[cells[index].strip() for index in data_indices] for cells in lines]
+    valid_count = sum(all(_is_data(c.strip('"')) or is_missing(c) for c in cells) for cells in rows)
+    return all(any(map(_is_data, cells)) for cells in rows) and 2 * valid_count > len(rows)
 
 
 def _choose_header_cells(preamble: Sequence[Record], sample: Sequence[Record]) -> list[str] | None:

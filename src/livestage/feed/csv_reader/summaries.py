@@ -56,8 +56,7 @@ class SummaryFinder:
                 )
             )
         } | {index for index, name in enumerate(names) if name in text_names and not self._is_time_required}
-        self._has_evidence = self._is_time_required or len(self._text_indices) > 1
-        """Whether a summary differs from a row by more than its label, as it lacks a time or other text."""
+        self._sample = sample
 
     def find_label(self, cells: Sequence[str], previous_cells: Sequence[str]) -> str | None:
         """Return the cell that marks `cells` as a summary. Raise `InvalidInputError` if they may be a row.
@@ -84,13 +83,21 @@ class SummaryFinder:
                     and (is_total or _is_group_total(text, index, previous_cells))
                 )
             if is_summary and index not in self._category_indices:
-                if not self._has_evidence:
+                if not self._has_evidence(index, previous_cells):
                     raise InvalidInputError(
                         f"{text!r} marks either a summary or a category. Delete the line if it is a summary, "
                         f"and otherwise pass --text-column {self._names[index]}"
                     )
                 return text
         return None
+
+    def _has_evidence(self, label_index: int, previous_cells: Sequence[str]) -> bool:
+        """Whether a summary differs from a row by more than its label, as it lacks a time or other text."""
+        return self._is_time_required or all(
+            any(cells[index] for index in self._text_indices if label_index != index < len(cells))
+            for cells in (*self._sample, previous_cells)
+            if label_index < len(cells) and not _is_label(cells[label_index])
+        )
 
 
 def _is_group_total(cell: str, index: int, previous_cells: Sequence[str]) -> bool:

@@ -6,6 +6,7 @@ from dataclasses import replace
 from functools import partial
 
 from livestage.feed.csv_reader.cells import ANY_TEXT, Column, ColumnKind
+from livestage.feed.csv_reader.numbers import are_quantities
 from livestage.feed.csv_reader.options import CsvOptions, normalize_name
 from livestage.feed.csv_reader.records import Header
 from livestage.feed.csv_reader.tables import get_sample_cells
@@ -27,6 +28,10 @@ _ZONE_NAME = re.compile(r"tz|(time_?)?zone|(utc|tz|gmt)_?offset")
 _CLOCK_NAME = re.compile(
     r"((local|utc)_?)?time(_(id|of_day|local|utc))?|clock|hhmm(ss)?|(.*_)?(start|begin|from)(_?time)?"
 )
+_OTHER_START_NAME = re.compile(
+    r"(?!(period|interval|slot|bucket|time|hour|local|utc)_).*_(start|begin|from)(_?time)?"
+)
+"""The start of something other than the row's period, such as a peak or a maintenance."""
 _DURATION_NAME = re.compile(
     r"duration|elapsed|(^|_)(avg|average|mean|total|dur|length|delay|latency|(up|down|hold|wait|talk)_?time)(_|$)"
 )
@@ -50,13 +55,27 @@ def complete_time_column(
         return replace(time, join_cells=_complete_month)
     stated_names = set(map(normalize_name, options.id_columns + options.value_columns))
     samples = {c: get_sample_cells(header, c.indices[0]) for c in columns if c.name not in stated_names}
-    time = _add_clock_columns(time, dates, samples, header.is_legacy)
+    time = _add_clock_columns(time, dates, samples, header.is_legacy, _has_distinct_ids(header, columns))
     records = zip(*map(header.list_sample_cells, time.indices), strict=False)
     indices = time.indices
     if not any(has_time_part(text, "zone") for text in map(time.join_cells or " ".join, records)):
         zones = _list_columns(samples, _ZONE_NAME, find_zone if header.is_legacy else _is_zone_cell)
         indices += zones[0].indices if zones else ()
     return replace(time, kind=ColumnKind.TIME, indices=indices)
+
+
+def _has_distinct_ids(header: Header, columns: Sequence[Column]) -> bool:
+    """Whether each of the first rows may be of another series."""
+    return any(
+        len(set(cells := header.list_sample_cells(column.indices[0]))) == len(header.sample)
+        and not (
+            is_clock_time(cells[0], header.is_legacy)
+            or (column.kind is ColumnKind.TEXT and are_quantities(cells))
+        )
+        for column in columns
+        if (column.kind is ColumnKind.TEXT or column.name.endswith("id"))
+        and not (CALENDAR_NAME.fullmatch(column.name) or _CLOCK_NAME.fullmatch(column.name))
+    )
 
 
 def _is_zone_cell(cell: str) -> bool:
@@ -73,7 +92,7 @@ def _list_columns(
 
 
 def _add_clock_columns(
-    time: Column, dates: list[str], samples: dict[Column, list[str]], is_legacy: bool
+    time: Column, dates: list[str], samples: dict[Column, list[str]], is_legacy: bool, has_distinct_ids: bool
 ) -> Column:
     # SQL exports write a date with the clock time 00:00:00, but a column of times may start there too.
     has_clock = any(has_time_part(cell, "hour") for cell in dates)
@@ -86,6 +105,7 @@ def _add_clock_columns(
             for column, cells in samples.items()
             if any(name.fullmatch(column.name) for name in (_CLOCK_NAME, _HOUR_NAME, _MINUTE_NAME))
             and (is_date_name or "local" not in column.name)
+            and not _OTHER_START_NAME.fullmatch(column.name)
         }
     clocks, width = _list_columns(samples, ANY_TEXT, partial(is_clock_time, is_legacy=is_legacy)), 0
     if not is_legacy:
@@ -98,7 +118,9 @@ def _add_clock_columns(
     if not (clocks or is_legacy or is_daily):
         clocks = _list_columns(samples, _CLOCK_NAME, _COMPACT_CLOCK.fullmatch)[:1]
         width = len(samples[clocks[0]][0]) if clocks else 0
-    do_clocks_vary = not is_daily and any(len(set(samples[column])) > 1 for column in clocks)
+    do_clocks_vary = not (is_daily or has_distinct_ids) and any(
+        len(set(samples[column])) > 1 for column in clocks
+    )
     if not clocks or (has_clock and not (is_date_name or do_clocks_vary)):
         return time
     clock_indices = tuple(column.indices[0] for column in clocks)
