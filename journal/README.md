@@ -284,6 +284,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A trim deleted the commit records that a holder needed to restart](bugs/trim-deletes-commits-that-holders-need.md)
 - [A trim made a concurrent log copy fail](bugs/trim-fails-log-copy.md)
 - [A truncated log copy verified as intact](bugs/truncated-log-copy-verifies.md)
+- [A valid cell of two lines was refused as a stray quote](bugs/feed-multiline-cell-refused.md)
 - [A validation chose an unreachable holder again](bugs/validation-retries-unreachable-holder.md)
 - [A validation differed from PyTorch on the export, or failed](bugs/validation-differs-from-export.md)
 - [A validation evaluated a new revision's step with the old code](bugs/validation-uses-old-revision.md)
@@ -367,6 +368,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [MB/s and Mb/s of two files were one unit](bugs/feed-bytes-and-bits-of-two-files-are-not-mixed.md)
 - [Midnight rows took the time of another column](bugs/feed-midnight-took-other-clock.md)
 - [Midnight timestamps of a `date` column took a local hour](bugs/feed-midnight-beside-local-hour.md)
+- [Midnight timestamps took the clock time of an attribute](bugs/feed-midnight-took-attribute.md)
 - [Monthly forecasts had wrong times](bugs/feed-monthly-series-continues-with-the-next-month.md)
 - [Mostly missed polls doubled the interval](bugs/feed-mostly-missed-polls.md)
 - [No coordinator led after SQLite's `-wal` file was deleted](bugs/sqlite-wal-deleted-later.md)
@@ -404,6 +406,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [The automatic revision restarted a schedule with its own `step`](bugs/upgrade-restarts-wrapped-schedule.md)
 - [The automatic revision restarted a schedule](bugs/upgrade-restarts-warm-restart-schedule.md)
 - [The category `Total` was skipped as a summary](bugs/feed-total-category-dropped.md)
+- [The category `Total` was skipped beside an empty comment](bugs/feed-total-beside-optional-text.md)
 - [The certificates of Prometheus and the feed could run programs](bugs/clients-had-all-rights.md)
 - [The client raised other libraries' exceptions](bugs/client-raises-other-exceptions.md)
 - [The copy in logrotate's olddir was fed as a new file](bugs/feed-olddir-copy.md)
