@@ -16,6 +16,8 @@ from livestage.protocol.messages import ObjectKind, ReadRequest, ReadResponse, V
 from livestage.protocol.nodes import WorkerConfig
 from livestage.protocol.records import ControlKind, Rollback
 from livestage.protocol.replication import BatchStored, CoordinatorHeartbeat
+from livestage.storage.step_records import decode_step_record
+from livestage.storage.worker_disk import RECORD_DIRECTORY
 from livestage.worker import record_store
 from tests.coordinator.calls import call_method, get_followers, wait_until
 from tests.coordinator.test_trim_requests import request_trim
@@ -385,7 +387,6 @@ def test_paused_job_waits_for_disks_that_sync_the_state_slowly(
     assert command.result.step
 
 
-@pytest.mark.xfail(strict=True, reason="later step records wait for the write of the cancelled rollback's")
 def test_cancelled_rollback_on_slow_disks_resumes_training_in_time(
     simulation: Simulation, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -394,6 +395,23 @@ def test_cancelled_rollback_on_slow_disks_resumes_training_in_time(
     wait_until(simulation, lambda: get_state(simulation).get_pending_rollback())
     head = simulation.history.head
     assert wait_until(simulation, lambda: simulation.history.head > head, timeout_s=60) < RESUME_LIMIT_S
+
+
+def test_late_write_of_a_cancelled_rollback_leaves_no_file(
+    simulation: Simulation, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    delay_rollback_records(simulation, monkeypatch, MAX_PENDING_S + 15)
+    RollbackCommand(simulation.cluster, 2)
+    wait_until(simulation, lambda: get_state(simulation).get_pending_rollback())
+    head = simulation.history.head
+    wait_until(simulation, lambda: simulation.history.head > head, timeout_s=RESUME_LIMIT_S)
+    stop_feed(simulation)
+    simulation.scheduler.run_for(20)
+    for node in simulation.cluster.workers:
+        for name in node.disk.list_directory(RECORD_DIRECTORY):
+            assert (
+                decode_step_record(node.disk.read(f"{RECORD_DIRECTORY}/{name}"), name).spec.rollback is None
+            )
 
 
 @pytest.mark.xfail(strict=True, reason="the step record of a rollback is a third state on disk")

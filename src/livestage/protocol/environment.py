@@ -27,6 +27,8 @@ class Lane(enum.Enum):
     INSTALLATION = "installation"
     """Loading the code of a revision."""
     VALIDATION = "validation"
+    ROLLBACK_DISK = "rollback_disk"
+    """The write of a rollback's step record, which is a whole state."""
 
 
 def is_operator(peer: str) -> bool:

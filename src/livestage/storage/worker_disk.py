@@ -60,6 +60,10 @@ def get_record_path(stage: int, step: int) -> str:
     return f"{RECORD_DIRECTORY}/{stage:03d}-{step:012d}.record"
 
 
+def get_staged_record_path(stage: int) -> str:
+    return f"{RECORD_DIRECTORY}/{stage:03d}.rollback{TEMPORARY_SUFFIX}"
+
+
 def open_worker_disk(file_system: FileSystem, job_id: str) -> tuple[int | None, str | None]:
     """Prepare the directory. Return the stage that it has a checkpoint of, and any damage repaired."""
     damage = None

@@ -176,7 +176,8 @@ class Backfill:
         if header.stage != self._context.stage or not 0 <= header.version <= view.retention_floor:
             self._fail_attempt(view, f"the checkpoint has stage {header.stage}, version {header.version}")
         elif (digest := commits.fetch_state_digest(view, header.version)) is None:
-            return
+            if header.version < commits.first_available_step:
+                self._fail_attempt(view, f"the commit record of checkpoint {header.version} is trimmed")
         elif is_descriptor_valid(header.descriptor, digest):
             self._phase, self._version = _Phase.FETCHING_RECORDS, header.version
             self._stored_step = header.version
@@ -186,7 +187,8 @@ class Backfill:
     def _store_records(self, view: View, last_step: int, commits: CommitCache) -> None:
         fetcher = self._record_fetcher
         steps = range(self._stored_step + 1, last_step + 1)[: fetcher.get_prefetch_count()]
-        fetcher.fetch_records(view, commits.fetch_commits(view, steps), can_download=True)
+        available_commits = commits.fetch_commits(view, steps)
+        fetcher.fetch_records(view, available_commits, can_download=True)
         while (record := fetcher.get_record(self._stored_step + 1)) and self._records.store_record(record):
             self._stored_step += 1
         if self._stored_step == last_step:
@@ -194,6 +196,8 @@ class Backfill:
             self._context.outbox.start_task(_PublishFile(self._context.stage, self._version))
         elif fetcher.is_unavailable(self._stored_step + 1):
             self._fail_attempt(view, f"no holder has step record {self._stored_step + 1}")
+        elif not available_commits and steps.start < commits.first_available_step:
+            self._fail_attempt(view, f"the commit record of step {steps.start} is trimmed")
 
     def _has_timed_out(self) -> bool:
         if self._progress != self._reader.received_bytes:

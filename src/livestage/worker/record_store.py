@@ -9,7 +9,7 @@ from livestage.protocol.messages import NO_VERSION, ReadRequest, ReadResponse, V
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.storage.files import write_file_atomically
 from livestage.storage.step_records import StepRecord, decode_step_record, encode_step_record
-from livestage.storage.worker_disk import get_record_path
+from livestage.storage.worker_disk import RECORD_DIRECTORY, get_record_path, get_staged_record_path
 from livestage.transfer.pins import create_refusal, is_range_valid
 from livestage.worker.actions import DeleteFiles, DiskTask, TaskFinished
 from livestage.worker.context import StageContext
@@ -36,8 +36,41 @@ class _WriteRecord(RecordTask):
 
     def run(self, file_system: FileSystem) -> int:
         parts = encode_step_record(self.record)
-        write_file_atomically(file_system, get_record_path(self.record.stage, self.record.spec.step), parts)
+        write_file_atomically(file_system, self.get_path(), parts)
         return sum(map(len, parts))
+
+    def get_path(self) -> str:
+        return get_record_path(self.record.stage, self.record.spec.step)
+
+
+class _WriteStagedRecord(_WriteRecord):
+    """Has its own lane and file, so that no record waits for the sync of a cancelled rollback's state."""
+
+    lane = Lane.ROLLBACK_DISK
+
+    def get_path(self) -> str:
+        return get_staged_record_path(self.record.stage)
+
+
+class _DeleteStagedRecord(DeleteFiles):
+    lane = Lane.ROLLBACK_DISK
+    is_cancellable = False
+
+
+@dataclass(eq=False)
+class _PublishRecord(RecordTask):
+    record: StepRecord
+    size: int
+
+    def run(self, file_system: FileSystem) -> int:
+        stage = self.record.stage
+        try:
+            file_system.rename(get_staged_record_path(stage), get_record_path(stage, self.record.spec.step))
+        except OSError:
+            file_system.delete(get_staged_record_path(stage))
+            raise
+        file_system.sync_directory(RECORD_DIRECTORY)
+        return self.size
 
 
 @dataclass(eq=False)
@@ -85,17 +118,29 @@ class RecordStore:
         self._loaded: dict[int, StepRecord | None] = {}
         """Records that `load_record` was asked for. `None` while the read runs."""
         self._writing_step: int | None = None
+        self._is_staging = False
+        """The write of `_writing_step` is a `_WriteStagedRecord`, which leaves that step's file unchanged."""
         self._write_retry_time = self._read_retry_time = self._prune_time = -math.inf
         self._queued_read_count = 0
 
+    @property
+    def discarded_bytes(self) -> int:
+        """The disk space of a cancelled rollback's record, until its write ends."""
+        is_running = self._context.outbox.get_running_task(Lane.ROLLBACK_DISK) is not None
+        return self._context.state_bytes if is_running and not self._is_staging else 0
+
     def store_record(self, record: StepRecord) -> bool:
         """Return whether `record` is durable. Call this until it is."""
-        step = record.spec.step
+        step, outbox = record.spec.step, self._context.outbox
+        if self._is_staging and self._writing_step == step and record.spec.rollback is None:
+            self._writing_step, self._is_staging = None, False
+            outbox.cancel_tasks(_WriteStagedRecord)
+            outbox.start_task(_DeleteStagedRecord([get_staged_record_path(record.stage)]))
         if self._writing_step != step and self._stored.get(step) is record:
             return True
-        if self._writing_step is None and self._context.outbox.now >= self._write_retry_time:
-            self._writing_step = step
-            self._context.outbox.start_task(_WriteRecord(record))
+        if self._writing_step is None and outbox.now >= self._write_retry_time:
+            self._writing_step, self._is_staging = step, record.spec.rollback is not None
+            outbox.start_task(_WriteStagedRecord(record) if self._is_staging else _WriteRecord(record))
         return False
 
     def has_rollback_record(self, step: int) -> bool:
@@ -121,7 +166,10 @@ class RecordStore:
 
     def handle_task(self, event: TaskFinished, view: View) -> None:
         match event.task:
-            case _WriteRecord(record):
+            case _WriteStagedRecord(record) if not isinstance(event.result, Exception):
+                self._is_staging = False
+                self._context.outbox.start_task(_PublishRecord(record, event.result))
+            case _WriteRecord(record) | _PublishRecord(record):
                 self._finish_write(record, event.result)
             case _ReadRecord(step=step):
                 self._finish_read(step, event.result, view)
@@ -150,7 +198,7 @@ class RecordStore:
 
     def _finish_write(self, record: StepRecord, result: int | Exception) -> None:
         step, report = record.spec.step, self._context.report
-        self._writing_step = None
+        self._writing_step, self._is_staging = None, False
         if isinstance(result, Exception):
             self._stored.pop(step, None)
             self._write_retry_time = self._context.outbox.now + TIMEOUTS.retry_s

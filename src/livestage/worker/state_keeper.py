@@ -34,7 +34,7 @@ class StateKeeper:
 
     @property
     def _record_byte_limit(self) -> float:
-        return self._context.spare_disk_bytes - self.reserved_disk_bytes
+        return self._context.spare_disk_bytes - max(self.reserved_disk_bytes, self.records.discarded_bytes)
 
     def has_reserved_disk_space(self) -> bool:
         """The record of a later step than the settled one is replaced by that step's next execution."""
