@@ -1,5 +1,6 @@
 """`log verify` passes only what replays: each file of a copy is damaged, cut short or removed in turn."""
 
+import contextlib
 import json
 import random
 import shutil
@@ -11,7 +12,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from livestage.cli.log import check_initial_state
-from livestage.client.log_sources import ClusterLog, DirectoryLog, iterate_cluster_logs, verify_sources
+from livestage.client.log_sources import DirectoryLog, iterate_cluster_logs, verify_sources
 from livestage.compute.manifest import build_manifest
 from livestage.protocol.config_files import save_manifest
 from livestage.protocol.errors import LivestageError
@@ -127,7 +128,43 @@ def test_logs_are_those_of_the_current_coordinators():
 
     client = SimpleNamespace(get_status=lambda: set_coordinators("kept", "added"))
     set_coordinators("removed", "kept")
-    assert [log.name for log in iterate_cluster_logs(client)] == ["kept", "added"]
+    assert [log.name for log in iterate_cluster_logs(client, check_initial_state)] == ["kept", "added"]
+
+
+@contextlib.contextmanager
+def start_weights_only_job(tmp_path, has_checksum, is_damaged=True, has_model=True):
+    job = create_job(stage_count=1, microbatch_count=1)
+    job = replace(job, initial_snapshot=str(LocalPipeline(job).export(tmp_path / "weights")))
+    with LocalCluster(tmp_path / "cluster", job, 2, stopped_nodes=["coordinator-0"]) as cluster:
+        directory, manifest = cluster.get_config_path("coordinator-0").parent, cluster.manifest
+        if is_damaged:
+            flip_byte(directory / INITIAL_SNAPSHOT_FILE, -1)
+        if not has_checksum:
+            manifest = replace(manifest, initial_snapshot_checksum=UNSET)
+        if not has_model:
+            manifest = replace(manifest, config=replace(manifest.config, model="absent_package:Model"))
+        save_manifest(directory / "manifest.json", manifest)
+        cluster.start_node("coordinator-0")
+        cluster.client.get_status()
+        yield cluster
+
+
+@pytest.mark.cluster
+@pytest.mark.parametrize("has_checksum", [True, False])
+def test_verify_fails_if_every_initial_snapshot_has_the_same_damage(tmp_path, has_checksum):
+    expected = "differs from the initial_snapshot" if has_checksum else "version 0 of stage 0"
+    with start_weights_only_job(tmp_path, has_checksum) as cluster:
+        assert expected in run_command("log", "verify", cluster=cluster, exit_code=1).stdout
+        if not has_checksum:
+            cluster.client.copy_log(tmp_path / "copy")
+            assert expected in run_command("log", "verify", tmp_path / "copy", exit_code=1).stdout
+
+
+@pytest.mark.cluster
+@pytest.mark.parametrize("has_model", [True, False])
+def test_verify_passes_an_intact_initial_snapshot_without_a_checksum(tmp_path, has_model):
+    with start_weights_only_job(tmp_path, False, is_damaged=False, has_model=has_model) as cluster:
+        assert ("were not checked" in run_command("log", "verify", cluster=cluster).stderr) != has_model
 
 
 @pytest.mark.cluster
@@ -143,17 +180,9 @@ def test_logs_are_those_of_the_current_coordinators():
         ),
     ],
 )
-def test_verify_fails_if_every_initial_snapshot_has_the_same_damage(tmp_path, has_checksum):
-    job = create_job(stage_count=1, microbatch_count=1)
-    job = replace(job, initial_snapshot=str(LocalPipeline(job).export(tmp_path / "weights")))
-    with LocalCluster(tmp_path / "cluster", job, 2, stopped_nodes=["coordinator-0"]) as cluster:
-        directory = cluster.get_config_path("coordinator-0").parent
-        flip_byte(directory / INITIAL_SNAPSHOT_FILE, -1)
-        if not has_checksum:
-            manifest = replace(cluster.manifest, initial_snapshot_checksum=UNSET)
-            save_manifest(directory / "manifest.json", manifest)
-        cluster.start_node("coordinator-0")
-        (result,) = verify_sources([ClusterLog(cluster.client)], lambda *_: None)
-        assert "differs from the initial_snapshot" in str(result.problem)
+def test_equal_damage_to_every_initial_snapshot_is_found_without_the_model(tmp_path, has_checksum):
+    with start_weights_only_job(tmp_path, has_checksum, has_model=False) as cluster:
+        result = run_command("log", "verify", cluster=cluster, exit_code=1)
+        assert "differs from the initial_snapshot" in result.stdout
         cluster.wait_for_status(lambda status: "initial snapshot" in str(status.coordinators[0].disk_problem))
         run_command("log", "copy", tmp_path / "copy", cluster=cluster, exit_code=1)

@@ -13,6 +13,7 @@ from livestage.protocol.messages import ObjectKind, ReadRequest, ReadResponse, R
 from livestage.protocol.revocations import REVOCATION_LEASE_S, sign_revocations
 from livestage.provisioning.fleet import load_applied_fleet, update_fleet
 from livestage.testbed.cluster import LocalCluster
+from tests.commands import read_json
 from tests.coordinator.calls import call_method
 from tests.operations.helpers import commit_batches, create_job
 from tests.operations.test_histories import wait_for_problem, wait_for_witnesses
@@ -135,14 +136,26 @@ def test_leader_stores_only_an_authentic_list_of_a_worker(is_authentic):
 
 
 @pytest.mark.cluster
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="the copy needs a confirmed status")
 def test_log_copy_from_leader_without_majority_or_holders(tmp_path):
+    """A deposed leader answers alike, so the steps are saved, but not reported as the whole log."""
     with LocalCluster(tmp_path / "cluster", create_job(), 2, coordinator_count=3) as cluster:
         head = commit_batches(cluster.client, 2)
+        revoked_config = add_operator(cluster, "laptop")
+        cluster.client.revoke_certificate("laptop")
         leader = cluster.client.get_status().leader
         cluster.kill_nodes([name for name in cluster.node_names if name != leader])
         with Client.from_file(cluster.directory / "operator/client.toml", 8) as client:
-            assert copy_log(client, tmp_path / "copy", None) == head
+            with pytest.raises(UnavailableError, match=rf"up to step {head} to .*copy\.unconfirmed"):
+                copy_log(client, tmp_path / "copy", None)
+            assert not (tmp_path / "copy").exists()
+        (result,) = read_json("log", "verify", tmp_path / "copy.unconfirmed")
+        assert (result["last_step"], result["problem"]) == (head, None)
+        with (
+            Client.from_file(revoked_config, 3) as client,
+            pytest.raises(UnavailableError, match="is revoked"),
+        ):
+            copy_log(client, tmp_path / "denied", None)
+        assert not list(tmp_path.glob("*denied*"))
 
 
 def test_repeated_view_with_a_nan_renews_the_lease():

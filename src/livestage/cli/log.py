@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from livestage.cli.options import ConfigOption, JsonOption, create_client
-from livestage.cli.output import format_table, print_json, show_progress
+from livestage.cli.output import escape_text, format_table, print_json, show_progress
 from livestage.protocol.errors import InvalidInputError
 
 if TYPE_CHECKING:
@@ -30,12 +30,25 @@ _TimeoutOption = Annotated[float, typer.Option("--timeout", min=0, help="Seconds
 DEFAULT_TIMEOUT_S = 5.0
 
 
-def check_initial_state(manifest: "JobManifest", snapshot: Path) -> None:
+def check_initial_state(manifest: "JobManifest", snapshot: Path, is_model_required: bool) -> None:
     """Raise unless `snapshot` gives the job's version 0. This imports PyTorch and the model."""
+    if not is_model_required and (problem := _find_installation_problem(manifest)) is not None:
+        message = f"The weights in {snapshot.name} were not checked, which needs the job's model: {problem}"
+        print(escape_text(message), file=sys.stderr)
+        return
     from livestage.compute.manifest import create_initial_image
 
     for stage in range(len(manifest.stages)):
         create_initial_image(manifest, stage, snapshot)
+
+
+def _find_installation_problem(manifest: "JobManifest") -> str | None:
+    """Say why this host may not compute the job's version 0 from an intact snapshot."""
+    try:
+        from livestage.compute.manifest import find_refusal
+    except ImportError as error:
+        return str(error)
+    return find_refusal(manifest)
 
 
 @contextlib.contextmanager
@@ -48,7 +61,10 @@ def _open_sources(
         yield [DirectoryLog(log_directory, check_initial_state)]
         return
     with create_client(config, timeout_s) as client:
-        yield iterate_cluster_logs(client) if is_every_replica else [ClusterLog(client)]
+        if is_every_replica:
+            yield iterate_cluster_logs(client, check_initial_state)
+        else:
+            yield [ClusterLog(client, check_initial_state)]
 
 
 @app.command("show")

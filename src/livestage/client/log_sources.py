@@ -32,6 +32,9 @@ from livestage.storage.snapshot_check import check_snapshot, read_snapshot_step
 from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE
 from livestage.storage.store_copy_file import CopyContents, read_store_copy
 
+InitialStateCheck = Callable[[JobManifest, Path, bool], None]
+"""Builds version 0 from an initial snapshot. The flag says whether an absent model is an error."""
+
 
 class LogSource(Protocol):
     name: str
@@ -54,7 +57,7 @@ class LogSource(Protocol):
 
 
 class DirectoryLog:
-    def __init__(self, directory: Path, check_initial_state: Callable[[JobManifest, Path], None]) -> None:
+    def __init__(self, directory: Path, check_initial_state: InitialStateCheck) -> None:
         """`check_initial_state` builds version 0 from an initial snapshot without a checksum."""
         self._check_initial_state = check_initial_state
         self.name = str(directory)
@@ -85,8 +88,9 @@ class DirectoryLog:
         if copy is not None and copy.initial_snapshot_checksum is not None:
             manifest = replace(manifest, initial_snapshot_checksum=copy.initial_snapshot_checksum)
         checksum = check_initial_snapshot(path, manifest)
-        if not has_initial_snapshot_digest(manifest):
-            self._check_initial_state(manifest, path)
+        if not has_initial_snapshot_digest(self._reader.manifest):
+            # The checksum of a copy shows only the damage since `log copy`.
+            self._check_initial_state(manifest, path, not has_initial_snapshot_digest(manifest))
         return checksum
 
     def find_required_step(self) -> int:
@@ -102,7 +106,10 @@ class DirectoryLog:
 class ClusterLog:
     """The log of `coordinator`, or of the leader."""
 
-    def __init__(self, client: Client, coordinator: str | None = None) -> None:
+    def __init__(
+        self, client: Client, check_initial_state: InitialStateCheck, coordinator: str | None = None
+    ) -> None:
+        self._check_initial_state = check_initial_state
         self.name = coordinator or "leader"
         self._client = client
         self._coordinator = coordinator
@@ -134,10 +141,11 @@ class ClusterLog:
 
     def check_initial_snapshot(self) -> bytes:
         with tempfile.TemporaryDirectory(prefix="livestage-verify-") as scratch_directory:
-            path = Path(scratch_directory) / INITIAL_SNAPSHOT_FILE
-            return download_coordinator_initial_snapshot(
-                self._client, self.get_manifest(), path, self._coordinator
-            )
+            path, manifest = Path(scratch_directory) / INITIAL_SNAPSHOT_FILE, self.get_manifest()
+            checksum = download_coordinator_initial_snapshot(self._client, manifest, path, self._coordinator)
+            if not has_initial_snapshot_digest(manifest):
+                self._check_initial_state(manifest, path, False)
+            return checksum
 
     def find_required_step(self) -> int:
         """No coordinator leads while acknowledged data is missing, and the error then says so."""
@@ -147,14 +155,14 @@ class ClusterLog:
         return status.head
 
 
-def iterate_cluster_logs(client: Client) -> Iterator[ClusterLog]:
+def iterate_cluster_logs(client: Client, check_initial_state: InitialStateCheck) -> Iterator[ClusterLog]:
     """Yield the log of each current coordinator. Any answer of a leader can change the client's list."""
     with contextlib.suppress(LivestageError):  # The verification of each log reports it.
         client.get_status()
     visited: set[str] = set()
     while names := [item.name for item in client.config.coordinators if item.name not in visited]:
         visited.add(names[0])
-        yield ClusterLog(client, names[0])
+        yield ClusterLog(client, check_initial_state, names[0])
 
 
 class _VerifiedLog(NamedTuple):

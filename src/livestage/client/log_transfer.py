@@ -4,7 +4,7 @@ import contextlib
 import secrets
 import shutil
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
@@ -32,6 +32,7 @@ T = TypeVar("T")
 POLL_INTERVAL_S = 0.2
 PEER_TIMEOUT_S = 2.0
 MAX_COPY_ATTEMPT_COUNT = 3
+UNCONFIRMED_SUFFIX = ".unconfirmed"
 MIN_VERIFICATION_BYTES_PER_S = 20e6
 """Sets how long the client waits while a coordinator checks or copies a snapshot."""
 
@@ -43,14 +44,17 @@ def copy_log(
 
     If a trim deletes steps that the copy has not read yet, it starts again at the log's new first step.
     """
-    if output_directory.exists() and (not output_directory.is_dir() or any(output_directory.iterdir())):
-        raise InvalidInputError(f"output_directory = {str(output_directory)!r}: it exists and is not empty")
+    _check_output_directory(output_directory)
     manifest = client.get_manifest()
-    _compare_manifests(client, manifest)
+    try:
+        _compare_manifests(client, manifest)
+    except UnavailableError as error:  # The leader has no confirmed status.
+        outcome = _write_unconfirmed_copy(client, manifest, output_directory, on_progress)
+        raise UnavailableError(f"{error}. {outcome}") from error
     for _ in range(MAX_COPY_ATTEMPT_COUNT):
         info = client.get_log_info()
         try:
-            return _write_copy(client, manifest, info, output_directory, on_progress)
+            return _write_copy(client, manifest, info, output_directory, on_progress, is_confirmed=True)
         except InvalidInputError:
             if client.get_log_info().first_step <= info.first_step:
                 raise
@@ -60,15 +64,46 @@ def copy_log(
     )
 
 
+def _check_output_directory(output_directory: Path) -> None:
+    if output_directory.exists() and (not output_directory.is_dir() or any(output_directory.iterdir())):
+        raise InvalidInputError(f"output_directory = {str(output_directory)!r}: it exists and is not empty")
+
+
+def _write_unconfirmed_copy(
+    client: ApiClient,
+    manifest: JobManifest,
+    output_directory: Path,
+    on_progress: Callable[[int, int], None] | None,
+) -> str:
+    """Copy the log of a leader without a status to a sibling of `output_directory`. Describe the outcome.
+
+    That log can be the last one. But a deposed leader answers alike, so the copy never counts as a success.
+    """
+    directory = Path(f"{output_directory.resolve()}{UNCONFIRMED_SUFFIX}")
+    try:
+        _check_output_directory(directory)
+        step = _write_copy(
+            client, manifest, client.get_log_info(), directory, on_progress, is_confirmed=False
+        )
+    except (LivestageError, OSError) as error:
+        return f"The leader's unconfirmed log was not copied either: {error}"
+    return f"The leader's log was copied up to step {step} to {str(directory)!r}, but later steps may exist"
+
+
 def _write_copy(
     client: ApiClient,
     manifest: JobManifest,
     info: LogInfo,
     output_directory: Path,
     on_progress: Callable[[int, int], None] | None,
+    is_confirmed: bool,
 ) -> int:
     """Raise `InvalidInputError` if a trim deletes a step from `info.first_step` on before it is read."""
-    head = max(info.head, client.get_status().head)
+    head = max(info.head, client.get_status().head) if is_confirmed else info.head
+
+    def list_sources() -> Sequence[str | None]:
+        return _list_live_coordinators(client) if is_confirmed else [None]
+
     with _create_directory_atomically(output_directory.resolve()) as directory:
         file_system = LocalFileSystem(directory)
         writer = LogWriter(file_system, manifest, "")
@@ -77,7 +112,7 @@ def _write_copy(
         append_entries(client, writer, head, on_progress)  # First, since a trim deletes the oldest steps.
         if info.first_step > 1:
 
-            def download_base(coordinator: str) -> None:
+            def download_base(coordinator: str | None) -> None:
                 base_step = download_base_snapshot(client, directory / BASE_SNAPSHOT_FILE, coordinator)
                 if client.get_commit_record(base_step) is not None:
                     append_entries(client, writer, base_step, on_progress)
@@ -85,12 +120,15 @@ def _write_copy(
                     directory / BASE_SNAPSHOT_FILE, LogReader(file_system, "").read_record(base_step)
                 )
 
-            _try_coordinators(client, download_base)
+            _try_coordinators(list_sources(), download_base)
             file_system.sync_file(BASE_SNAPSHOT_FILE)
         elif manifest.config.initial_snapshot is not None:
-            checksum = download_initial_snapshot(client, directory / INITIAL_SNAPSHOT_FILE)
+            download = partial(
+                download_coordinator_initial_snapshot, client, manifest, directory / INITIAL_SNAPSHOT_FILE
+            )
+            checksum = _try_coordinators(list_sources(), download)
             file_system.sync_file(INITIAL_SNAPSHOT_FILE)
-            if not has_initial_snapshot_digest(manifest):
+            if is_confirmed and not has_initial_snapshot_digest(manifest):
                 _compare_initial_snapshots(
                     client, manifest, checksum, directory / f"{INITIAL_SNAPSHOT_FILE}.peer"
                 )
@@ -107,16 +145,16 @@ def _list_live_coordinators(client: ApiClient) -> list[str]:
     return sorted(names, key=lambda name: name != status.leader)
 
 
-def _try_coordinators(client: ApiClient, download: Callable[[str], T]) -> T:
+def _try_coordinators(names: Sequence[str | None], download: Callable[[str | None], T]) -> T:
     """Return the first result of `download`, which checks the file of the coordinator that it receives."""
     problems = []
-    for name in _list_live_coordinators(client):
+    for name in names:
         try:
             return download(name)
         except AccessDeniedError:
             raise
         except LivestageError as error:
-            problems.append(f"{name}: {error}")
+            problems.append(f"{name or 'the leader'}: {error}")
     raise LivestageError(f"no live coordinator sent an intact snapshot. {'. '.join(problems)}")
 
 
@@ -213,7 +251,10 @@ def download_automatic_snapshot(client: ApiClient, path: Path, coordinator: str,
 def download_initial_snapshot(client: ApiClient, path: Path) -> bytes:
     """Write an intact copy of the job's `initial_snapshot` to `path`, and return its checksum."""
     manifest = client.get_manifest()
-    return _try_coordinators(client, partial(download_coordinator_initial_snapshot, client, manifest, path))
+    return _try_coordinators(
+        _list_live_coordinators(client),
+        partial(download_coordinator_initial_snapshot, client, manifest, path),
+    )
 
 
 def download_coordinator_initial_snapshot(
