@@ -160,6 +160,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A counter lost the wraps that its faster polls showed](bugs/feed-wraps-within-a-slot.md)
 - [A cut between two stages needed two spares](bugs/cut-stage-boundary.md)
 - [A cut-off follower served a revoked operator](bugs/cut-off-follower-served-revoked-operator.md)
+- [A cancelled rollback stalled training until its state was synced](bugs/cancelled-rollback-blocks-step-records.md)
 - [A damaged initial snapshot passed every check](bugs/damaged-initial-snapshot-verifies.md)
 - [A damaged manifest in a node's directory was trusted and copied](bugs/damaged-node-manifest-spreads.md)
 - [A damaged manifest stopped a coordinator with a trimmed log](bugs/damaged-job-id-stops-trimmed-coordinator.md)
@@ -224,6 +225,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A reclaim during another stage's halt lost the stage](bugs/reclaim-during-halt-of-other-stage.md)
 - [A reissue stopped a running feed that had its new key](bugs/reissue-stopped-running-feed.md)
 - [A released server returned to service without a later restart](bugs/drained-worker-returns-without-restart.md)
+- [A learner's backfill waited for a trimmed commit record](bugs/backfill-waits-for-trimmed-commit.md)
 - [A repeated carry-over trained on renumbered batches twice](bugs/repeated-carry-over-trains-twice.md)
 - [A repeated resubmit reported an omitted batch as accepted](bugs/repeated-resubmit-hides-omitted-batch.md)
 - [A repeated validation result was stored twice](bugs/repeated-validation-stored-twice.md)
@@ -468,6 +470,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`feed` and `validate` accepted outdated model code](bugs/feed-outdated-model-code.md)
 - [`forecast --job` failed if `get_forecast` used a stored layer](bugs/forecast-fails-on-layer-in-get-forecast.md)
 - [`forecast --job` used untrained parameters](bugs/forecast-uses-untrained-parameter-references.md)
+- [Three answers that need data which no longer exists (open)](bugs/answers-that-need-deleted-records.md)
 - [`history carry-over` mixed the directories of two histories](bugs/carry-over-mixes-two-histories.md)
 - [`history carry-over` omitted the batches behind a damaged copy of the store](bugs/carry-over-damaged-store-copy.md)
 - [`history carry-over` passed on nothing from a trimmed log](bugs/carry-over-refuses-trimmed-history.md)
@@ -478,7 +481,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`init --update` ignored an edit in place](bugs/edited-fleet-file-ignored.md)
 - [`init` accepted unusable worker settings](bugs/unusable-worker-settings.md)
 - [`init` promised to revoke a key that it did not know](bugs/reissue-of-unrecorded-key.md)
-- [`log copy` fails on an isolated leader (open)](bugs/log-copy-needed-confirmed-status.md)
+- [`log copy` saved nothing from an isolated leader](bugs/log-copy-needed-confirmed-status.md)
 - [`log resubmit` failed after a rollback of an idle job](bugs/resubmit-fails-after-idle-rollback.md)
 - [`log resubmit` lost a producer of a trimmed log of version 0.1](bugs/resubmit-loses-producer-of-trimmed-old-log.md)
 - [`log resubmit` stopped at numbers that the old job had inherited](bugs/resubmit-stops-at-inherited-gap.md)

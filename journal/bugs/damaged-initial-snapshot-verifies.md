@@ -6,4 +6,5 @@
 - **Fix:** the manifest has its checksum. Coordinators scrub and repair it, `verify` checks it, and downloads try each coordinator. For an earlier release's job the state digests, a comparison of the copies, or the model check it.
 - **Test:** `test_verify_fails_unless_replay_succeeds`, `test_scrub_repairs_the_initial_snapshot_only_from_an_intact_file`.
 - **Cost:** both files of a coordinator are read at each start and each scrub, and `log verify` downloads one from each.
-- **Open:** in an earlier release's job, equal damage to every copy of a weights-only file passes: `test_verify_fails_if_every_initial_snapshot_has_the_same_damage`.
+- **Second fix:** in an earlier release's job, equal damage to every copy of a weights-only file passed. `log verify` now builds version 0 from the file of each coordinator and of a copy, which imports PyTorch and takes a stage's memory: `test_verify_fails_if_every_initial_snapshot_has_the_same_damage`.
+- **Open:** only the digests of version 0 cover that file, and they need the model. So coordinators, `log copy` and a host without the model miss the damage: `test_equal_damage_to_every_initial_snapshot_is_found_without_the_model`.

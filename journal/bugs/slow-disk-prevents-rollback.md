@@ -5,4 +5,4 @@
 - **Cause:** The timeout of 25 s, which protects training, also applied where no training waited.
 - **Fix:** A paused job waits for 600 s, and the error of a running job says so.
 - **Test:** `test_paused_job_waits_for_disks_that_sync_the_state_slowly` in `tests/coordinator/test_rollback_requests.py`.
-- **Cost:** Still open: a running job on such disks stalls until the sync ends (36.1 s), although its rollback is cancelled.
+- **Cost:** None. The stall of a running job has [its own fix](cancelled-rollback-blocks-step-records.md).
