@@ -168,9 +168,11 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A dead worker with an old checkpoint stopped log retention](bugs/dead-learner-blocks-retention.md)
 - [A deposed leader answered reads after the store was rolled back](bugs/stale-reads-after-store-rollback.md)
 - [A drain after an update at step 0 stopped the job](bugs/drain-after-update-at-step-zero.md)
+- [A drain released the holder through which the adjacent stage was reached](bugs/drain-ignored-adjacent-links.md)
 - [A drain released the learner for which commits waited](bugs/drain-releases-copying-learner.md)
 - [A drain stalled a job with long steps](bugs/drain-stalls-long-step.md)
 - [A drain waited for a lagging holder of a lost stage](bugs/drain-waits-for-lagging-lost-holder.md)
+- [A drain's successor lagged by most of a long step](bugs/successor-lags-by-long-step.md)
 - [A duration was read as the clock time](bugs/feed-duration-is-no-clock-time.md)
 - [A failed poll became a traffic peak](bugs/feed-failed-poll-is-a-gap.md)
 - [A fast 32-bit counter was read as a slower one](bugs/feed-32-bit-counter-is-refused-if-the-file-shows-further-wraps.md)
@@ -203,6 +205,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A layer that only masked rows used lost its momentum and decay](bugs/masked-microbatch-skips-parameter-update.md)
 - [A leader that no worker heard kept its lease](bugs/leader-without-witness-keeps-lease.md)
 - [A leader that producers could not reach stayed](bugs/leader-unreachable-for-producers.md)
+- [A learner passed an update's trial before it had a state](bugs/learner-passed-trial-without-state.md)
 - [A learner waited 1 s for each step that the survivor lacked](bugs/learner-waits-for-each-missing-record.md)
 - [A link to the current file was fed as a second file](bugs/feed-symbolic-link.md)
 - [A load reordered a scheduler's dict](bugs/scheduler-dict-reordered.md)
@@ -234,6 +237,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A restore changed which references shared an object](bugs/restore-changes-object-identity.md)
 - [A restore of every coordinator dropped the last acknowledgements](bugs/unwitnessed-acknowledgements.md)
 - [A restored coordinator never caught up](bugs/restored-coordinator-never-catches-up.md)
+- [A returning holder's replay and the copy to a spare run in series (open)](bugs/replay-and-copy-in-series.md)
 - [A returning worker exited without the earlier `python`](bugs/worker-exits-without-earlier-python.md)
 - [A returning worker refused the job without the earlier code](bugs/returning-worker-builds-earlier-revision.md)
 - [A reused inode hid a new file where birth times are unknown](bugs/feed-reused-inode.md)
@@ -265,6 +269,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A spare that was down during `history choose` stopped the job](bugs/spare-returns-after-history-choice.md)
 - [A spike just after an update hid later spikes](bugs/early-spike-hides-later-spikes.md)
 - [A split that trains differently was accepted](bugs/split-differs-from-unsplit-model.md)
+- [A stage on one host commits while it is copied to a second (open)](bugs/one-host-stage-commits-during-copy.md)
 - [A stage that started frozen never trained](bugs/frozen-stage-never-trains.md)
 - [A stage with two saturated holders did not regain its further holders](bugs/saturated-holders-starve-learners.md)
 - [A stage without holders was degraded](bugs/stage-without-holders-degraded.md)
@@ -313,6 +318,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An equal file of another port was taken for a copy](bugs/feed-equal-port-taken-for-copy.md)
 - [An event timed a condition from its detection](bugs/ended-event-too-short.md)
 - [An export lacked the root module's extra state](bugs/root-extra-state-unexported.md)
+- [An export timed out while it waited for a copy](bugs/export-times-out-during-copy.md)
 - [An export to a hung disk blamed the workers](bugs/hung-export-disk-blames-members.md)
 - [An id column with an unknown name merged its series](bugs/feed-unknown-id-column-divides-the-series.md)
 - [An idle counter's first burst stopped the feed](bugs/feed-first-burst-of-an-idle-counter-is-fed.md)
@@ -500,6 +506,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`rollback` served any stage's state to a worker](bugs/rollback-serves-any-stage.md)
 - [`safe-to-stop` approved the holder through which the adjacent stage was reached](bugs/safe-to-stop-ignored-adjacent-links.md)
 - [`safe-to-stop` counted a holder that was cut off](bugs/safe-to-stop-counted-cut-off-holder.md)
+- [`safe-to-stop` counted a holder whose executor was frozen](bugs/safe-to-stop-counted-frozen-executor.md)
 - [`safe-to-stop` counted a node whose disk hung](bugs/safe-to-stop-counted-hung-disk.md)
 - [`safe-to-stop` missed a cut between two etcd members](bugs/safe-to-stop-missed-cut-etcd-link.md)
 - [`submit_batch` dropped a masked array's mask](bugs/batch-mask-dropped.md)

@@ -8,17 +8,21 @@ from msgspec import structs
 
 from livestage.coordinator.errors import ConflictError
 from livestage.coordinator.health import FEED_IDLE_NOTICE_S
+from livestage.coordinator.readiness import MAX_EVIDENCE_WAIT_S
 from livestage.coordinator.stop_safety import assess_stop
 from livestage.protocol.coordinator_set import CoordinatorChangeRequest
 from livestage.protocol.health import ConditionKind
 from livestage.protocol.messages import Role, WorkerCounters
 from tests.coordinator.calls import call_method, get_followers
+from tests.known_bugs.stalls import measure_normal_step
 from tests.operations.facts import create_facts
 from tests.operations.test_health import create_alert_test, run_promtool
+from tests.simulation.executor import ModelShape
 from tests.simulation.network import LinkFault
 from tests.simulation.scenarios import resume_feed, stop_feed, wait_for_setup
 from tests.simulation.settings import SLOW_COPIES, Settings
 from tests.simulation.simulation import STALL_LIMIT_S, create_simulation
+from tests.simulation.test_worker_outages import cut_links
 
 HUNG_DISK_SLOWDOWN = 1e6
 
@@ -89,6 +93,57 @@ def test_holder_through_which_the_adjacent_stage_is_reached_is_unsafe_to_stop(cu
         for senders, receivers in (groups, groups[::-1]):
             cluster.network.add_fault(LinkFault(senders, receivers, loss_probability=1.0))
         assert is_stop_approved(simulation, leaver) == (cut_count < 2)
+
+
+@pytest.mark.parametrize("cut_count", [0, 1, 2])
+def test_holder_through_which_the_adjacent_stage_is_reached_is_released_after_its_replacement(cut_count):
+    with create_simulation(settings=Settings(server_count=6, holders_per_stage=3)) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        stop_feed(simulation)
+        leaver, *others = cluster.get_holders(0)
+        cut_links(simulation, others, cluster.get_holders(1)[:cut_count])
+        call_method(simulation, "drain_workers", [leaver.name], 120.0, False)
+        simulation.scheduler.run_for(5)
+        assert (get_worker_status(simulation, leaver).role is Role.RELEASED) == (cut_count < 2)
+        assert bool(cluster.get_status().drains_at_risk) == (cut_count == 2)
+        cluster.start_node(cluster.add_worker())
+        simulation.scheduler.run_for(5)
+        assert get_worker_status(simulation, leaver).role is Role.RELEASED
+
+
+@pytest.mark.parametrize("is_frozen", [False, True], ids=["control", "frozen"])
+def test_approved_stop_beside_an_idle_executor_causes_no_stall(is_frozen: bool) -> None:
+    settings = Settings(ModelShape(1, 3, False, 64, 0.05, 0), server_count=3)
+    with create_simulation(settings=settings) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        normal_step_s = measure_normal_step(simulation)
+        stop_feed(simulation)
+        stopped, _, remaining = cluster.get_holders(0)
+        cluster.executors[remaining.name].should_hang = is_frozen
+        evidence = cluster.get_leader().process.machine.request_evidence([stopped.name])
+        simulation.scheduler.run_for(MAX_EVIDENCE_WAIT_S)
+        if not assess_stop(cluster.get_status(), [stopped.name], evidence.find_problems()).is_safe:
+            assert is_frozen, "the stop was refused without a fault"
+            return
+        cluster.kill_node(stopped)
+        head, start_time = simulation.history.head, simulation.scheduler.now
+        resume_feed(simulation)
+        wait_for_setup(simulation, lambda: simulation.history.head > head, "a commit")
+        stall_s = simulation.scheduler.now - start_time - normal_step_s
+        assert stall_s <= STALL_LIMIT_S, f"no commit for {stall_s:.1f} s after an approved stop"
+
+
+def test_idle_executor_that_has_exited_is_restarted_by_the_probe():
+    with create_simulation(settings=Settings(server_count=6, holders_per_stage=3)) as simulation:
+        simulation.warm_up()
+        stop_feed(simulation)
+        leaver, _, remaining = simulation.cluster.get_holders(0)
+        executor = simulation.cluster.executors[remaining.name]
+        executor.interrupt()
+        assert is_stop_approved(simulation, leaver)
+        executor.capture()  # It raises `ExecutorExitError` until a state is loaded.
 
 
 def test_safe_stop_beside_hung_holder():

@@ -257,7 +257,8 @@ def run_export_with_late_pins(simulation: Simulation) -> None:
     assert client.exporter.error is None
 
 
-@mock.patch.object(Readiness, "_has_passed", lambda *_: True)  # As if the crashes followed the probe.
+# As if the crashes followed the probe.
+@mock.patch.multiple(Readiness, _has_passed=lambda *_: True, has_reached_holders=lambda *_: True)
 def run_drain_after_undetected_crashes(simulation: Simulation) -> None:
     """All other holders of a stage are destroyed just before the drain."""
     cluster, history = simulation.cluster, simulation.history

@@ -20,7 +20,7 @@ class SimulatedExecutor(HashExecutor):
     ) -> None:
         super().__init__(shape, stage, add_time)
         self.should_hang = False
-        """The next forward pass does not return."""
+        """The next forward pass or ping does not return."""
         self.should_hang_in_load = False
         """The next load does not return."""
         self.forward_delay_s = 0.0
@@ -40,10 +40,12 @@ class SimulatedExecutor(HashExecutor):
             raise CallHangs(lambda end_call, _: setattr(self, "_end_call", end_call))
         super().load(image)
 
+    def ping_process(self) -> None:
+        self._inject_hang()
+        self._require(True, "the process is running")
+
     def forward(self, index: int, activation: Buffer) -> Buffer:
-        if self.should_hang and not self._has_exited:
-            self.should_hang = False
-            raise CallHangs(lambda end_call, _: setattr(self, "_end_call", end_call))
+        self._inject_hang()
         if self.forward_delay_s and not self._has_exited:
             raise CallHangs(self._delay_call)
         return super().forward(index, activation)
@@ -59,6 +61,11 @@ class SimulatedExecutor(HashExecutor):
 
     def close(self) -> None:
         self.interrupt()
+
+    def _inject_hang(self) -> None:
+        if self.should_hang and not self._has_exited:
+            self.should_hang = False
+            raise CallHangs(lambda end_call, _: setattr(self, "_end_call", end_call))
 
     def _delay_call(self, end_call: Callable[[Exception], None], repeat_call: Callable[[], None]) -> None:
         def end_delay() -> None:

@@ -37,7 +37,8 @@ def test_leaver_returns_when_only_one_holder_confirms_its_retirement() -> None:
         simulation.require_progress("crash")
 
 
-@mock.patch.object(Readiness, "_has_passed", lambda *_: True)  # As if the crashes followed the probe.
+# As if the crashes followed the probe.
+@mock.patch.multiple(Readiness, _has_passed=lambda *_: True, has_reached_holders=lambda *_: True)
 def test_leaver_that_returns_has_kept_its_state_in_memory() -> None:
     trace: list[str] = []
     with create_simulation(settings=Settings(server_count=6), trace=trace.append) as simulation:

@@ -125,6 +125,24 @@ def test_stale_disk_is_no_trial_of_its_stage() -> None:
             update_job(simulation, max_lag_steps=2)
 
 
+def test_learner_repeats_its_trial_once_it_has_a_state(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Every worker restarts, and finishes its first trial before it has read its checkpoint."""
+
+    def load_standby(installations: SimulatedInstallations, image: object) -> None:
+        raise LivestageError("the stored state does not fit")
+
+    monkeypatch.setattr(SimulatedInstallations, "load_standby", load_standby)
+    with create_simulation(settings=Settings(server_count=4, holders_per_stage=2)) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        for node in cluster.workers:
+            cluster.kill_node(node)
+            node.disk_slowdown = 50
+            cluster.start_node(node)
+        with pytest.raises(Violation, match="the update"):
+            update_job(simulation, max_lag_steps=2)
+
+
 def test_import_that_was_killed_is_repeated(monkeypatch: pytest.MonkeyPatch) -> None:
     errors = [LivestageError("the import was killed by SIGKILL") for _ in range(2)]
 

@@ -1,7 +1,7 @@
 """The one rule by which a node counts when another leaves. See journal/false-health-reports.md.
 
-After the request, the node must have synced a file, reached its peers and had the head. A node of an earlier
-release runs no probe, so it counts on its heartbeats alone.
+After the request, the node must have synced a file, reached its peers and its executor, and had the head.
+A node of an earlier release runs no probe, so it counts on its heartbeats alone.
 """
 
 import bisect
@@ -55,7 +55,7 @@ class Readiness:
         if not report.has_reached_neighbors:
             return "reaches no holder of an adjacent stage"
         if not self._has_passed(report.passed_probe, request_time):
-            return "has not synced its disk and reached the adjacent stages since the request"
+            return "has not synced its disk and reached its executor and adjacent stages since the request"
         return None
 
     def has_reached_holders(self, report: Heartbeat, request_time: float, names: Set[str]) -> bool:

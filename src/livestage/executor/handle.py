@@ -52,6 +52,9 @@ class ProcessExecutor:
     def prepare(self) -> None:
         self._get_process().call_method("prepare")
 
+    def ping_process(self) -> None:
+        self._get_process().call_method("ping")
+
     def initialize(self) -> bytes:
         self._get_process(should_restart=True).call_method("initialize")
         return self.capture().descriptor.compute_state_digest()

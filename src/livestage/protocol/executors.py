@@ -34,6 +34,9 @@ class SupervisedExecutor(StageExecutor, Protocol):
     def take_ipc_s(self) -> float:
         """Return the time that the calls since the last `take_ipc_s` spent between the two processes."""
 
+    def ping_process(self) -> None:
+        """Wait for a reply of the process. It changes no state, also during a step."""
+
     def interrupt(self) -> None:
         """Kill the process, so that the running call raises `ExecutorExitError` with the process's stack."""
 

@@ -288,6 +288,8 @@ class Exporter:
         if offer.version != self.step:
             if offer.version > self.step:
                 self._handle_newer_offer(sender, stage, offer.version)
+            elif not stage.offers:  # The member has no space for a further pin until a learner's copy ends.
+                self._progress_time_s = self._environment.get_time()
             return
         if self.phase is ExportPhase.DOWNLOADING and offer.descriptor != self._descriptors[stage.index]:
             return

@@ -161,7 +161,7 @@ class WorkerMachine:
             self._claim_files()
         self._readiness.observe_disk()
         if self.session is not None:
-            self._readiness.continue_probe(self.session.view.probe, self._neighbor_links)
+            self._readiness.continue_probe(self.session.view, self._neighbor_links, self.session.stepper)
         self._report_changes()
         return self._outbox.take_actions()
 
@@ -380,7 +380,7 @@ class WorkerMachine:
             is_disk_stalled=self._readiness.is_disk_stalled and not (view and view.rollback),
             revocation_tag=self._revocations.durable_list.tag,
             is_lease_requested=view is not None and self._revocations.is_renewal_due,
-            proposal_result=self._revisions.proposal_result,
+            proposal_result=self._revisions.get_proposal_result(session),
             witness=self._witnesses.durable_witness,
             coordinator_set_version=self._coordinators.version,
             uptime_s=0.0 if view else max(0.0, self._outbox.now - self._start_time),

@@ -202,7 +202,10 @@ class PinSource:
         if len(images) < self._max_extra_count or max(leases.values()) >= request.min_version:
             return False
         if not self._has_disk_space():
-            return is_operator(sender) and not all(map(is_operator, readers))
+            is_deferred = is_operator(sender) and not all(map(is_operator, readers))
+            if is_deferred:  # An offer of the copy's older version tells the exporter why it waits.
+                self._server.send_offer(sender, max(images))
+            return is_deferred
         if is_operator(sender) or sender in leases or is_only_holder or self._is_read_elsewhere(min(images)):
             return False
         if self._spill is None:

@@ -1,4 +1,4 @@
-"""Runs readiness probes: a sync on the lane of the step records, and a poll of adjacent stages."""
+"""Runs readiness probes: a sync on the step records' lane, and polls of the executor and adjacent stages."""
 
 import math
 from collections.abc import Sequence
@@ -6,11 +6,12 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from livestage.protocol.environment import FileSystem, Lane
-from livestage.protocol.messages import ReadinessProbe
+from livestage.protocol.messages import ReadinessProbe, View
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.storage.files import sync_probe_file
 from livestage.worker.actions import DiskTask, Outbox, Task
 from livestage.worker.context import NeighborLink
+from livestage.worker.stepper import Stepper
 
 
 class SyncProbeFile(DiskTask):
@@ -27,7 +28,7 @@ class ReadinessProber:
         self._has_passed = True
         self._outbox = outbox
         self._start_time = self._retry_time = -math.inf
-        self._is_syncing = self._has_synced = False
+        self._is_syncing = self._has_synced = self._has_executor_replied = False
         self._disk_task: Task | None = None
         self._disk_task_time = 0.0
 
@@ -42,9 +43,9 @@ class ReadinessProber:
     def finish_sync(self, error: Exception | None) -> None:
         self._is_syncing, self._has_synced = False, error is None
 
-    def continue_probe(self, requested: ReadinessProbe, links: Sequence[NeighborLink]) -> None:
+    def continue_probe(self, view: View, links: Sequence[NeighborLink], stepper: Stepper) -> None:
         """A probe is repeated until it passes. Only then does a newer one start, so none is starved."""
-        now = self._outbox.now
+        now, requested = self._outbox.now, view.probe
         if self._has_passed:
             if requested in (self._started_probe, ReadinessProbe()):
                 if now < self._start_time + TIMEOUTS.demotion_s:  # Further holders can answer later.
@@ -52,14 +53,18 @@ class ReadinessProber:
                 return
             self._started_probe, self._has_synced, self._has_passed = requested, False, False
             self._start_time = self._retry_time = now
+            self._has_executor_replied = False
+        self._has_executor_replied |= stepper.is_executor_responsive(self._start_time, view)
         has_answers = all(link.has_answer_since(self._start_time) for link in links)
-        if self._has_synced and has_answers:
+        if self._has_synced and has_answers and self._has_executor_replied:
             self._record_pass(links)
         elif now >= self._retry_time:
             self._retry_time = now + TIMEOUTS.retry_s
             if not has_answers:
                 for link in links:
                     link.poll_stage()
+            if not self._has_executor_replied:
+                stepper.ping_executor()
             if not (self._has_synced or self._is_syncing):
                 self._is_syncing = True
                 self._outbox.start_task(SyncProbeFile())

@@ -43,6 +43,7 @@ class _PrepareProposal(InstallationTask):
 @dataclass(eq=False)
 class _LoadStandby(InstallationTask):
     proposal: Proposal
+    stage: int
     image: StateImage
 
     def run(self, installations: Installations) -> None:
@@ -52,7 +53,9 @@ class _LoadStandby(InstallationTask):
 class RevisionKeeper:
     def __init__(self, outbox: Outbox, report: Report, checked_revision: Revision | None) -> None:
         """`report.refusal` is that of `checked_revision`."""
-        self.proposal_result: ProposalResult | None = None
+        self._proposal_result: ProposalResult | None = None
+        self._loaded_stage: int | None = None
+        """The stage whose state the last trial has loaded."""
         self._outbox = outbox
         self._report = report
         self._checked_revision = self._current_revision = checked_revision
@@ -60,6 +63,15 @@ class RevisionKeeper:
         self._failed_check_count = 0
         self._retry_time = math.inf
         """When to repeat a check that ended without a result, such as an import that was killed."""
+
+    def get_proposal_result(self, session: StageSession | None) -> ProposalResult | None:
+        """A trial that passed without a state is repeated once the worker has one."""
+        result = self._proposal_result
+        if result is None or result.error is not None or self._report.refusal is not None:
+            return result
+        if session is None or session.stepper.image is None or session.view.stage == self._loaded_stage:
+            return result
+        return None
 
     def handle_tick(self, view: View, session: StageSession | None) -> None:
         """Also call it for each view, before the session gets that."""
@@ -74,14 +86,14 @@ class RevisionKeeper:
         self._current_revision = view.revision
         if selection != self._selection:
             if view.proposal != self._selection.proposal:
-                self.proposal_result = None
+                self._proposal_result = None
             self._selection = selection
             self._outbox.add_action(selection)
         if self._outbox.get_running_task(Lane.INSTALLATION) is not None:
             return
         if view.revision != self._checked_revision:
             self._outbox.start_task(_CheckRevision(view.revision))
-        elif view.proposal is not None and self.proposal_result is None:
+        elif view.proposal is not None and self.get_proposal_result(session) is None:
             self._outbox.start_task(_PrepareProposal(view.proposal, view.stage))
         elif self._outbox.now >= self._retry_time:
             self._outbox.start_task(_CheckRevision(view.revision))
@@ -100,10 +112,11 @@ class RevisionKeeper:
                 self._checked_revision = revision
                 self._report.record_refusal(error)
                 self._schedule_retry(has_failed=isinstance(event.result, Exception))
-            case _PrepareProposal(proposal) if error is None and image is not None:
-                self._outbox.start_task(_LoadStandby(proposal, image))
+            case _PrepareProposal(proposal, int(stage)) if error is None and image is not None:
+                self._outbox.start_task(_LoadStandby(proposal, stage, image))
             case _PrepareProposal(proposal) | _LoadStandby(proposal):
-                self.proposal_result = ProposalResult(proposal.proposal_id, error)
+                self._loaded_stage = event.task.stage if isinstance(event.task, _LoadStandby) else None
+                self._proposal_result = ProposalResult(proposal.proposal_id, error)
                 self._outbox.log_event("revision_tried", revision=proposal.revision.number, error=error)
 
     def _schedule_retry(self, has_failed: bool) -> None:
@@ -112,7 +125,7 @@ class RevisionKeeper:
         self._failed_check_count = self._failed_check_count + 1 if has_failed else 0
 
     def _check_replay(self, proposal: Proposal, session: StageSession | None) -> None:
-        result = self.proposal_result
+        result = self._proposal_result
         if session is None or result is None or result.error is not None:
             return
         if (stepper := session.stepper).failed_attempt_count > MAX_ATTEMPT_COUNT:
@@ -123,4 +136,4 @@ class RevisionKeeper:
                 f"the installed code cannot repeat step {stepper.next_step} from the checkpoint: {cause}. "
                 "Restore the job's installation, and install the new code beside it"
             )
-            self.proposal_result = ProposalResult(result.proposal_id, error[-MAX_TRACEBACK_LENGTH:])
+            self._proposal_result = ProposalResult(result.proposal_id, error[-MAX_TRACEBACK_LENGTH:])

@@ -13,9 +13,12 @@ to the parent version until the work is done or the step commits. The applied im
 import enum
 import math
 from dataclasses import dataclass
+from typing import cast
 
 from livestage.protocol.digests import Buffer
+from livestage.protocol.environment import Lane
 from livestage.protocol.errors import CorruptDataError, check_invariant
+from livestage.protocol.executors import SupervisedExecutor
 from livestage.protocol.job import MAX_MICROBATCH_COUNT
 from livestage.protocol.messages import (
     MAIN_STREAM,
@@ -59,6 +62,11 @@ class _LoadImage(StepTask):
         executor.load(self.image)
 
 
+class _PingExecutor(StepTask):
+    def run(self, executor: StageExecutor) -> None:
+        cast(SupervisedExecutor, executor).ping_process()
+
+
 class Stepper:
     def __init__(self, context: StageContext, generation: int) -> None:
         self.phase = StepperPhase.EMPTY
@@ -87,7 +95,7 @@ class Stepper:
         self._failed_step = 0
         self._mismatches = (0, 0)
         """A committed step, and how often its committed inputs have given another result."""
-        self._retry_time = -math.inf
+        self._retry_time = self._reply_time = -math.inf
         self._is_load_due = False
 
     @property
@@ -124,6 +132,21 @@ class Stepper:
             (outputs := self.outputs.get(step)) is not None
             and all(map(outputs.is_complete, range(outputs.spec.shard_count)))
             for step in range(first_step, self.version + 1)
+        )
+
+    def ping_executor(self) -> None:
+        """Give an idle executor a call to answer."""
+        outbox = self._context.outbox
+        if self.phase is StepperPhase.READY and outbox.get_running_task(Lane.COMPUTE) is None:
+            outbox.start_task(_PingExecutor())
+
+    def is_executor_responsive(self, start_time: float, view: View) -> bool:
+        """Return whether it has a state, and either a reply after `start_time` or a call on time."""
+        task = self._context.outbox.get_running_task(Lane.COMPUTE)
+        is_working = task is not None and not isinstance(task, _PingExecutor)
+        is_on_time = view.is_step_slow or self.watchdog.get_running_s(task) < self.last_compute_s
+        return self.phase is StepperPhase.READY and (
+            self._reply_time > start_time or (is_working and is_on_time)
         )
 
     def load_state(self, version: int, image: StateImage) -> None:
@@ -237,7 +260,12 @@ class Stepper:
             self._roll_back(first_step=max(self.version, min(head, self.next_step - 1)) + 1)
 
     def handle_task(self, event: TaskFinished) -> None:
-        if isinstance(event.task, _LoadImage) and isinstance(event.result, CorruptDataError):
+        if not isinstance(event.result, Exception):
+            self._reply_time = self._context.outbox.now
+        if isinstance(event.task, _PingExecutor):
+            if isinstance(event.result, Exception):  # No step has failed.
+                self._reload_state(self.next_step)
+        elif isinstance(event.task, _LoadImage) and isinstance(event.result, CorruptDataError):
             self._context.report.record_corruption(str(event.result))
             self.discard_state()
         elif isinstance(event.result, Exception):

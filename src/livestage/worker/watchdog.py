@@ -35,13 +35,17 @@ class Watchdog:
         """Return after how long a call of `step` was last interrupted, or 0."""
         return self._hung_s.get(step, 0.0)
 
+    def get_running_s(self, task: Task | None) -> float:
+        return self._running_s if task is self._task else 0.0
+
     def handle_tick(self, running_step: int | None, last_compute_s: float, view: View) -> None:
         task, step = self._outbox.get_running_task(Lane.COMPUTE), running_step or _NO_STEP
         self._running_s = self._running_s + TIMEOUTS.tick_s if task is self._task else 0.0
         self._task, self.slow_step = task, _NO_STEP
         if step != _NO_STEP:
             self._hung_s = {step: self.get_hang_duration(step)}
-        restart_s = max(TIMEOUTS.trend_s, OVERDUE_STEP_FACTOR * last_compute_s)
+        # A new holder has no `last_compute_s` yet, but no usual call takes longer than a step.
+        restart_s = max(TIMEOUTS.trend_s, OVERDUE_STEP_FACTOR * last_compute_s or view.step_time_s)
         self._evaluate_restart(restart_s, view)
         if task is None:
             return

@@ -115,6 +115,10 @@ class DrainForecast:
         stage, state_bytes = self._roster.stages[index], self._manifest.stages[index].state_bytes
         staying, leading_count = _list_ready_holders(stage), self._roster.leading_count
         has_quorum = count_hosts(staying) >= QUORUM_SIZE
+        if has_quorum and stage.dependent_stage is not None:
+            return 0.0, (
+                f"too few holders of stage {stage.dependent_stage} reach a staying holder of stage {index}"
+            )
         if has_quorum and len(staying) >= leading_count:
             return 0.0, None
         copy_s = CATCH_UP_FACTOR * state_bytes * 8e-6 / self._link_mbps

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 
 from livestage.coordinator.consensus.peers import Peers
-from livestage.coordinator.leader.neighbor_links import find_dependent_stage, list_adjacent_stages
+from livestage.coordinator.leader.neighbor_links import find_dependent_stage, probe_adjacent_stages
 from livestage.coordinator.leader.term import Leader
 
 
@@ -20,8 +20,7 @@ class StopEvidence:
         }
         self._stopped_names = set(nodes)
         for stage in self._stage_times:
-            for index in list_adjacent_stages(leader.fleet, stage):
-                readiness.request_stage_probe(index)
+            probe_adjacent_stages(leader.fleet, readiness, stage)
         self.has_only_workers = workers.keys() >= set(nodes)
         self._coordinator_time = 0.0 if self.has_only_workers else readiness.request_coordinator_probe()
 

@@ -8,6 +8,8 @@ from livestage.coordinator.context import Context
 from livestage.coordinator.leader import observation
 from livestage.coordinator.leader.assignments import Assignments
 from livestage.coordinator.leader.committer import Committer
+from livestage.coordinator.leader.deadlines import should_copy_after_commit
+from livestage.coordinator.leader.drain_probes import DrainProbes
 from livestage.coordinator.leader.drains import DrainForecast, start_drain
 from livestage.coordinator.leader.extra_holders import ExtraHolders
 from livestage.coordinator.leader.fleet import Fleet
@@ -18,11 +20,12 @@ from livestage.coordinator.leader.step_clock import StepClock
 from livestage.coordinator.members import DrainKind, Member
 from livestage.coordinator.placement import promotion, retirement
 from livestage.coordinator.placement.planner import can_start_learner, find_donor_stage, plan_assignments
-from livestage.coordinator.placement.roster import Roster
+from livestage.coordinator.placement.roster import Roster, count_hosts
 from livestage.coordinator.placement.slots import arrange_slots
 from livestage.coordinator.schema import StoredState
 from livestage.coordinator.transactions import Draft
 from livestage.protocol.messages import Role
+from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.protocol.timeouts import TIMEOUTS
 
 PASS_COST_PER_WORKER_S = 1e-4
@@ -64,8 +67,7 @@ class Membership:
         self._edits: list[Callable[[Roster, Draft], None]] = []
         self._faulty_steps: dict[str, int] = {}
         self._forecast: DrainForecast | None = None
-        self._drain_probes: dict[int, tuple[set[str], float]] = {}
-        """By stage, its draining holders, and the time of the probe that followed the newest drain."""
+        self.drain_probes = DrainProbes(context, fleet)
         self._is_pass_requested = False
         self._pass_head = state.head
         self._pass_time, self._placement_time = -math.inf, context.get_time()
@@ -138,8 +140,7 @@ class Membership:
         return roster
 
     def create_forecast(self, roster: Roster) -> DrainForecast:
-        for index in range(len(roster.stages)):
-            self._observe_readiness(roster, index, self._context.readiness.find_overdue_time(index))
+        self.drain_probes.observe_overdue_probes(roster)
         return DrainForecast(roster, self._migrations, self._clock.step_period_s, self._context.manifest)
 
     def get_forecast(self) -> DrainForecast:
@@ -159,7 +160,7 @@ class Membership:
         for edit in self._edits:
             edit(roster, draft)
         self._apply_reports(roster)
-        self._probe_draining_stages(roster)
+        self.drain_probes.probe_stages(roster)
         self._apply_rules(roster, self._pass_time)
         self._assignments.request_departures(roster.departure_requests)
         members = tuple(server.member for server in roster.servers.values())
@@ -184,21 +185,6 @@ class Membership:
                 self._context.report_incident(
                     "quarantine", f"{member.name} computed a wrong result for step {step}"
                 )
-
-    def _probe_draining_stages(self, roster: Roster) -> None:
-        previous_probes, self._drain_probes = self._drain_probes, {}
-        for index, stage in enumerate(roster.stages):
-            if names := {server.member.name for server in stage.holders if server.member.drain}:
-                previous_names, request_time = previous_probes.get(index, (set(), 0.0))
-                if not names <= previous_names:
-                    request_time = self._context.readiness.request_stage_probe(index)
-                self._drain_probes[index] = (names, request_time)
-                self._observe_readiness(roster, index, request_time)
-
-    def _observe_readiness(self, roster: Roster, index: int, request_time: float) -> None:
-        for worker in self._fleet.stages[index].holders + self._fleet.stages[index].learners:
-            problem = self._context.readiness.find_holder_problem(worker.report, request_time)
-            roster.servers[worker.member.name].is_ready = problem is None
 
     def _apply_reports(self, roster: Roster) -> None:
         """Start the drains that SIGTERM or a faulty vote asks for, and end failed migrations."""
@@ -250,7 +236,7 @@ class Membership:
         retirement.finish_retirements(roster)
         if self._can_place(now) or roster.recovering_stages:
             self._placement_time = now
-            _place_servers(roster)
+            _place_servers(roster, self._find_postponed_stages(roster, now))
         else:
             roster.growing_stages = set(range(len(roster.stages)))
         retirement.retire_leavers(roster, is_mid_step)
@@ -258,6 +244,21 @@ class Membership:
             can_exchange = now - self._exchange_time >= TIMEOUTS.trend_s
             self._exchange_time = now if can_exchange else self._exchange_time
             arrange_slots(roster, can_exchange)
+
+    def _find_postponed_stages(self, roster: Roster, now: float) -> set[int]:
+        """Return the stages in which a leaver's successor starts after the running step's commit."""
+        running_s, stages = self._clock.get_running_s(now), set[int]()
+        if running_s is None or roster.is_sharded or roster.extra_holders or self._fleet.get_short_stages():
+            return stages
+        for index, stage in enumerate(roster.stages):
+            leavers = [server for server in stage.get_live_holders() if server.member.drain]
+            if leavers and count_hosts(stage.get_staying_holders()) == QUORUM_SIZE - 1:
+                reports = (worker.report for worker in self._fleet.stages[index].get_live_holders())
+                compute_s = min((report.step_compute_s for report in reports if report), default=0.0)
+                time_left_s = min(map(roster.get_time_left, leavers))
+                if should_copy_after_commit(running_s, roster.step_time_s, compute_s, time_left_s):
+                    stages.add(index)
+        return stages
 
     def _can_place(self, now: float) -> bool:
         """Before the first commit, placement waits for more registrations, to have a choice of zones."""
@@ -277,12 +278,12 @@ class Membership:
         )
 
 
-def _place_servers(roster: Roster) -> None:
+def _place_servers(roster: Roster, postponed_stages: set[int]) -> None:
     """Another stage deletes a server's files, so a member retires first."""
     for name, stage in plan_assignments(roster).items():
         server = roster.servers[name]
         roster.growing_stages.add(stage)
-        if not can_start_learner(roster, stage):
+        if stage in postponed_stages or not can_start_learner(roster, stage):
             continue
         if server.member.stage in (None, stage) or not roster.has_state_to_keep(roster.get_stage(server)):
             roster.assign_stage(server, stage, "learner_added")

@@ -11,6 +11,11 @@ def list_adjacent_stages(fleet: Fleet, stage: int) -> list[int]:
     return [index for index in (stage - 1, stage + 1) if 0 <= index < len(fleet.stages)]
 
 
+def probe_adjacent_stages(fleet: Fleet, readiness: Readiness, stage: int) -> None:
+    for index in list_adjacent_stages(fleet, stage):
+        readiness.request_stage_probe(index)
+
+
 def find_dependent_stage(
     fleet: Fleet, readiness: Readiness, stage: int, leaving: Set[str], request_time: float
 ) -> int | None:

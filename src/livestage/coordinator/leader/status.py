@@ -203,9 +203,10 @@ def _end_offline_migration(leader: Leader, migration: MigrationStatus) -> Migrat
 
 
 def _list_drains_at_risk(leader: Leader, workers: tuple[WorkerStatus, ...]) -> tuple[DrainStatus, ...]:
-    """The forecast costs a placement, so it is made only while some stage would lack its quorum."""
+    """The forecast costs a placement, so it is made only while some stage would lack its quorum or links."""
     staying = ((w for w in stage.get_live_holders() if not w.member.drain) for stage in leader.fleet.stages)
     names = [worker.name for worker in workers if worker.is_draining and not worker.is_quarantined]
-    if not names or all(count_hosts(holders) >= QUORUM_SIZE for holders in staying):
+    has_quorums = all(count_hosts(holders) >= QUORUM_SIZE for holders in staying)
+    if not names or (has_quorums and not leader.membership.drain_probes.has_blocking_stage()):
         return ()
     return tuple(status for status in leader.membership.get_forecast().get_statuses(names) if status.risk)

@@ -91,10 +91,12 @@ def _can_finish_copy(learner: Server) -> bool:
 
 
 def _should_stay(leaver: Server, roster: Roster, is_step_running: bool) -> bool:
-    """Return whether to keep a holder that commits do not need."""
+    """Return whether to keep a holder whose votes commits do not need."""
     member, stage = leaver.member, roster.get_stage(leaver)
     if not leaver.is_live or member.drain is DrainKind.QUARANTINE:
         return False
+    if stage.dependent_stage is not None:
+        return True
     time_left_s, staying = roster.get_time_left(leaver), stage.get_staying_holders()
     if roster.is_sharded:
         # The two steps that views list must end before the deadline.

@@ -75,6 +75,8 @@ class StageServers:
     learners: list[Server] = field(default_factory=list)
     former_members: list[Server] = field(default_factory=list)
     """Retiring spares, and released workers that are expected back."""
+    dependent_stage: int | None = None
+    """An adjacent stage that may reach this one only through its draining holders."""
 
     def get_group(self, role: Role) -> list[Server]:
         return (
