@@ -419,6 +419,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [The client raised other libraries' exceptions](bugs/client-raises-other-exceptions.md)
 - [The copy in logrotate's olddir was fed as a new file](bugs/feed-olddir-copy.md)
 - [The corruption alert missed a new leader's count](bugs/corruption-alert-misses-new-leader.md)
+- [The country code `PT` was taken for a time zone](bugs/feed-country-code-read-as-zone.md)
 - [The cut row of a compressed part was trained on](bugs/feed-cut-row-of-compressed-file.md)
 - [The cut row of an interrupted pipe was trained on](bugs/feed-interrupted-pipe.md)
 - [The dashboard's header counted silent coordinators](bugs/dashboard-header-stale.md)

@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from livestage.feed import sources
+from livestage.feed.csv_reader.options import CsvOptions
 from livestage.forecasting.dataset import load_series
 from livestage.forecasting.forecast import iterate_forecasts
 from livestage.protocol.errors import InvalidInputError
@@ -287,6 +288,24 @@ def test_midnight_takes_no_other_clock_time(tmp_path, header, interval_s, expect
 def test_region_named_west_is_no_time_zone(tmp_path, zone, hour):
     path = write_times(tmp_path, "time,zone", [f"{format_time(index)},{zone}" for index in range(288)])
     assert_forecast_time(path, f"2024-06-{hour}:00:00Z", False)
+
+
+def test_country_codes_that_start_like_a_time_zone_are_ids(tmp_path):
+    cells = [f"{format_time(index)},{zone}" for zone in ("PT", "ES", "FR") for index in range(288)]
+    assert_three_series_or_id_error(write_times(tmp_path, "time,zone", cells), False)
+
+
+def test_only_country_code_that_may_be_a_time_zone_is_refused_until_it_is_declared(tmp_path):
+    path = write_times(tmp_path, "time,zone", [f"{format_time(index)},PT" for index in range(288)])
+    with pytest.raises(InvalidInputError, match=r"--ambiguous-zone.*--id-column zone.*--text-column zone"):
+        load_series(path)
+    for options, hour in (
+        (CsvOptions(ambiguous_zone="UTC-07:00"), 7),
+        (CsvOptions(id_columns=("zone",)), 0),
+        (CsvOptions(text_columns=("zone",)), 0),
+    ):
+        (row,) = iterate_forecasts(LAST_VALUE_FORECASTER, load_series(path, options))
+        assert row.time == f"2024-06-15T{hour:02}:00:00Z"
 
 
 def test_feed_of_dates_in_1970_restarts_repeatedly(tmp_path):

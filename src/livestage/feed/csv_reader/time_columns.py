@@ -25,6 +25,8 @@ CALENDAR_NAME = re.compile(
 _HOUR_NAME = re.compile(r"(id_|start_)?(hour|hr|hh)(_?(id|no|of_day))?")
 _MINUTE_NAME = re.compile(r"(id_|start_)?minute(_?(id|no|of_hour))?|min_id")
 _ZONE_NAME = re.compile(r"tz|(time_?)?zone|(utc|tz|gmt)_?offset")
+_REGION_CODE = re.compile(r"[CEMP]T")
+"""A country or a state, and also a North American time zone."""
 _CLOCK_NAME = re.compile(
     r"((local|utc)_?)?time(_(id|of_day|local|utc))?|clock|hhmm(ss)?|(.*_)?(start|begin|from)(_?time)?"
 )
@@ -60,6 +62,13 @@ def complete_time_column(
     indices = time.indices
     if not any(has_time_part(text, "zone") for text in map(time.join_cells or " ".join, records)):
         zones = _list_columns(samples, _ZONE_NAME, find_zone if header.is_legacy else _is_zone_cell)
+        if options.ambiguous_zone is None:
+            for column in [
+                c for c in zones if c.name == "zone" and all(map(_REGION_CODE.fullmatch, samples[c]))
+            ]:
+                zones.remove(column)
+                if not zones and column.name not in map(normalize_name, options.text_columns):
+                    time = replace(time, region_index=column.indices[0])
         indices += zones[0].indices if zones else ()
     return replace(time, kind=ColumnKind.TIME, indices=indices)
 
