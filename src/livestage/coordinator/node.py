@@ -172,6 +172,7 @@ class Node:
             first_log_step=self.log.first_step,
             last_batch_step=self._local_log.last_batch_step,
             spooled_steps=self._local_log.get_spooled_steps(),
+            spool_ranges=self._local_log.list_spool_ranges(),
             status=self._local_log.get_status(),
             compute_version=COMPUTE_VERSION,
             requested_probe=context.readiness.coordinator_probe,
@@ -290,8 +291,8 @@ class Node:
         return None
 
     def find_unavailable_step(self) -> int | None:
-        """Return the first archived step that is in the log of no live coordinator."""
-        last_step = self._local_log.get_longest_log_step()
+        """Return the first archived step that is in the log or spool of no live coordinator."""
+        last_step = self._local_log.find_last_available_step()
         return last_step + 1 if last_step < self.copy.get_state().archived_step else None
 
     def check_invariants(self) -> None:
@@ -388,7 +389,12 @@ class Node:
             self._foreign_peers.add(sender)
             status = replace(heartbeat.status, last_log_step=0, is_refilling=True)
             heartbeat = replace(
-                heartbeat, first_log_step=1, spooled_steps=(0, 0), status=status, worker_count=0
+                heartbeat,
+                first_log_step=1,
+                spooled_steps=(0, 0),
+                spool_ranges=(),
+                status=status,
+                worker_count=0,
             )
         self.peers.handle_heartbeat(sender, heartbeat)
         self.election.handle_heartbeat(sender, heartbeat)

@@ -49,6 +49,8 @@ class CoordinatorHeartbeat(Message, frozen=True, kw_only=True):
     """A half-open range of committed steps that the sender has on disk, although its log ends before them."""
     redirected_producers: tuple[str, ...] = ()
     """They keep returning to the sender, which could lead. See `handover.py`."""
+    spool_ranges: tuple[tuple[int, int], ...] = ()
+    """The half-open ranges of all steps in the sender's spool, also those from before its restart."""
 
 
 class TrimRequest(Message, frozen=True):

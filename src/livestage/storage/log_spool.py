@@ -5,11 +5,17 @@ Each file has consecutive entries in the log's encoding, and is named by its fir
 
 import contextlib
 import re
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from livestage.protocol.environment import FileSystem
 from livestage.storage.files import read_small_file, write_file_atomically
-from livestage.storage.log_format import LogEntry, decode_intact_entries, encode_entry
+from livestage.storage.log_format import (
+    HEADER_SIZE,
+    LogEntry,
+    decode_header,
+    decode_intact_entries,
+    encode_entry,
+)
 
 SPOOL_DIRECTORY = "log-spool"
 _FILE_NAME = re.compile(r"([0-9]{12})-([0-9]{12})\.entries")
@@ -40,6 +46,29 @@ def write_spool_file(file_system: FileSystem, entries: Sequence[LogEntry]) -> ra
 def read_spool_file(file_system: FileSystem, steps: range) -> list[LogEntry]:
     """Return the entries that precede the first damaged one."""
     return decode_intact_entries(read_small_file(file_system, _get_path(steps)), steps.start)
+
+
+def locate_spooled_entries(
+    file_system: FileSystem, steps: range, first_step: int, size_limit: int
+) -> tuple[str, range]:
+    """Return the file of `steps`, and the offsets from `first_step` to the entry at `size_limit` bytes."""
+    path, first_offset, end_offset = _get_path(steps), 0, 0
+    for step in steps:
+        end_offset += decode_header(file_system.read(path, end_offset, HEADER_SIZE), step).entry_size
+        if step < first_step:
+            first_offset = end_offset
+        elif end_offset - first_offset >= size_limit:
+            break
+    return path, range(first_offset, end_offset)
+
+
+def find_last_consecutive_step(last_log_step: int, spool_ranges: Iterable[tuple[int, int]]) -> int:
+    """Return the step up to which the half-open `spool_ranges` continue a log without a gap."""
+    step = last_log_step
+    for start, stop in sorted(spool_ranges):
+        if start <= step + 1 < stop:
+            step = stop - 1
+    return step
 
 
 def delete_spool_files(file_system: FileSystem, last_step: int) -> None:

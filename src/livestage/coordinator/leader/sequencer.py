@@ -33,6 +33,7 @@ from livestage.protocol.records import EMPTY_BATCH, BatchRecord, CommitRecord
 from livestage.protocol.replication import BatchStored, FetchBatch, StoreBatch
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.storage.log import LogEntry
+from livestage.storage.log_spool import find_last_consecutive_step
 
 MAX_PENDING_BYTES = 512 << 20
 MAX_PRODUCER_COUNT = 4096
@@ -220,10 +221,11 @@ class Sequencer:
         heartbeats, previous_step = self._peers.get_live_coordinators(), self._state.archived_step
         last_steps = {name: heartbeat.status.last_log_step for name, heartbeat in heartbeats.items()}
         last_steps[self._context.name] = self._log.last_step
-        longest_log_step = max(last_steps.values())
+        spool_ranges = (item for heartbeat in heartbeats.values() for item in heartbeat.spool_ranges)
+        available_step = find_last_consecutive_step(max(last_steps.values()), spool_ranges)
         for name, heartbeat in heartbeats.items():
             if previous_step + 1 in (steps := range(*heartbeat.spooled_steps)):
-                last_steps[name] = max(last_steps[name], min(steps[-1], longest_log_step))
+                last_steps[name] = max(last_steps[name], min(steps[-1], available_step))
         voters = self._context.coordinator_set.voters
         majority_step = statistics.median_low(last_steps.get(name, 0) for name in voters)
         step = min(majority_step, self._state.head, previous_step + MAX_ARCHIVED_PER_TRANSACTION)

@@ -24,7 +24,7 @@ from livestage.protocol.replication import FetchBatch, StoreBatch
 from livestage.protocol.status import CoordinatorStatus
 from livestage.storage.log import LogWriter
 from livestage.storage.log_pending import load_pending_batches
-from livestage.storage.log_spool import list_spool_files
+from livestage.storage.log_spool import find_last_consecutive_step, list_spool_files
 from livestage.transfer.reader import RangeReader
 
 MAX_NORMAL_LAG_S = 5.0
@@ -76,9 +76,9 @@ class LocalLog:
         self.pending = PendingBatches(context, file_system)
         self.pending.add_loaded(contents.pending_batches, contents.damaged_batch_keys)
         self.base_snapshot = BaseSnapshot(context, file_system, self.access, self._reader, verify_snapshot)
-        self.verifier = LogVerifier(context, peers, copy, self.access, self.pending)
         self._mirror_keeper = MirrorKeeper(context, file_system, self.access)
         self._spool = LogSpool(context, file_system, self.access, self.pending, contents.spool_files)
+        self.verifier = LogVerifier(context, peers, copy, self.access, self.pending, self._spool)
         self.replica = LogReplica(
             context,
             self.verifier,
@@ -119,6 +119,14 @@ class LocalLog:
     def get_spooled_steps(self) -> tuple[int, int]:
         steps = range(0) if self.verifier.is_log_forked() else self._spool.newest_steps
         return steps.start, steps.stop
+
+    def list_spool_ranges(self) -> tuple[tuple[int, int], ...]:
+        return () if self.verifier.is_log_forked() else self._spool.list_ranges()
+
+    def find_last_available_step(self) -> int:
+        """Return the step up to which the live coordinators' logs and spools have no gap."""
+        ranges = [steps for peer in self._peers.get_live_peers().values() for steps in peer.spool_ranges]
+        return find_last_consecutive_step(self.get_longest_log_step(), [*self.list_spool_ranges(), *ranges])
 
     def get_longest_log_step(self) -> int:
         """Return the last step that a live coordinator has in its log."""

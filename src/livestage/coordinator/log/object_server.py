@@ -24,6 +24,7 @@ from livestage.protocol.records import CommitRecord
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.storage import log_format
 from livestage.storage.log import LOG_DIRECTORY, LogWriter
+from livestage.storage.log_spool import list_spool_files, locate_spooled_entries
 from livestage.transfer.window import MAX_REQUEST_SIZE
 
 MAX_CACHED_OBJECTS = 4
@@ -124,6 +125,11 @@ class ObjectServer:
             extent = range(request.version * PART_BYTES, self._file_system.get_size(BASE_SNAPSHOT_PATH))
             return BASE_SNAPSHOT_PATH, extent[: PART_BYTES + 1]
         step, segments = request.version, writer.segments
+        if request.kind is ObjectKind.LOG_ENTRIES and step > writer.last_step:
+            files = [steps for steps in list_spool_files(self._file_system) if step in steps]
+            if files:
+                steps = max(files, key=lambda item: (item.start, item.stop))
+                return locate_spooled_entries(self._file_system, steps, step, PART_BYTES)
         if not writer.first_step <= step <= writer.last_step:
             raise InvalidInputError(f"step {step} is not in the log")
         path = log_format.get_segment_path(LOG_DIRECTORY, step)

@@ -119,12 +119,18 @@ class LogReplica:
             elif (spooled_steps := self._spool.find_file(next_step)) is not None:
                 self._is_writing = True
                 self._log.run_operation(partial(self._spool.append_file, spooled_steps), self._finish_write)
+            elif spool_sources := self._find_spool_sources(next_step):
+                self._download_entries(next_step, choose(spool_sources), is_source_complete=False)
+                return
         if steps and (sources := self._find_sources(step := choose(steps))):
             source = choose(sources)
             is_source_complete = self._verifier.is_source_complete(self._verifier.get_sources()[source])
-            on_complete = partial(self._store_entries, step, is_source_complete)
-            self._download = ObjectDownload(self._reader, ObjectKind.LOG_ENTRIES, step, on_complete)
-            self._download.add_source(source)
+            self._download_entries(step, source, is_source_complete)
+
+    def _download_entries(self, first_step: int, source: str, is_source_complete: bool) -> None:
+        on_complete = partial(self._store_entries, first_step, is_source_complete)
+        self._download = ObjectDownload(self._reader, ObjectKind.LOG_ENTRIES, first_step, on_complete)
+        self._download.add_source(source)
 
     def _store_entries(self, first_step: int, is_source_complete: bool, data: memoryview) -> None:
         is_repair = first_step in self._log.damaged_steps
@@ -206,6 +212,10 @@ class LogReplica:
         return [
             name for name, peer in peers.items() if peer.first_log_step <= step <= peer.status.last_log_step
         ]
+
+    def _find_spool_sources(self, step: int) -> list[str]:
+        peers = self._verifier.get_sources()
+        return [name for name in peers if any(step in range(*steps) for steps in peers[name].spool_ranges)]
 
     def _repair_header(self, step: int) -> None:
         def handle_result(result: bool | LivestageError) -> None:

@@ -15,6 +15,7 @@ from livestage.storage.log import LogDamageError, LogEntry, LogWriter
 FILE_STEP_COUNT = 64
 FILE_BATCH_BYTES = 128 << 20
 """Unarchived entries are written once they reach either limit, well before commits or submissions wait."""
+MAX_REPORTED_RANGES = 64
 
 
 class LogSpool:
@@ -51,6 +52,16 @@ class LogSpool:
             self._log.run_operation(
                 lambda _: log_spool.write_spool_file(self._file_system, entries), self._finish_write
             )
+
+    def list_ranges(self) -> tuple[tuple[int, int], ...]:
+        """Return the lowest half-open ranges of spooled steps, with consecutive files merged."""
+        ranges: list[tuple[int, int]] = []
+        for start, stop in sorted((steps.start, steps.stop) for steps in self._files):
+            if ranges and start <= ranges[-1][1]:
+                ranges[-1] = (ranges[-1][0], max(ranges[-1][1], stop))
+            else:
+                ranges.append((start, stop))
+        return tuple(ranges[:MAX_REPORTED_RANGES])
 
     def find_file(self, step: int) -> range | None:
         files = [steps for steps in self._files if step in steps]

@@ -5,7 +5,9 @@ from livestage.coordinator.consensus.store_copy import StoreCopy
 from livestage.coordinator.context import Context
 from livestage.coordinator.log.access import LogAccess
 from livestage.coordinator.log.pending_batches import PendingBatches
+from livestage.coordinator.log.spool import LogSpool
 from livestage.protocol.replication import CoordinatorHeartbeat
+from livestage.storage.log_spool import find_last_consecutive_step
 
 
 class LogVerifier:
@@ -16,12 +18,14 @@ class LogVerifier:
         copy: StoreCopy,
         log: LogAccess,
         pending: PendingBatches,
+        spool: LogSpool,
     ) -> None:
         self._context = context
         self._peers = peers
         self._copy = copy
         self._log = log
         self._pending = pending
+        self._spool = spool
         self._is_forked = False
         self._compared: object = None
 
@@ -66,6 +70,8 @@ class LogVerifier:
         """
         state, sources = self._copy.get_state(), self.get_sources().values()
         step = max([self._log.last_step, *(peer.status.last_log_step for peer in sources)])
+        peer_ranges = (steps for peer in sources for steps in peer.spool_ranges)
+        step = find_last_consecutive_step(step, [*self._spool.list_ranges(), *peer_ranges])
         if step < state.archived_step:
             return step + 1
         step = max([step, *(peer.last_batch_step for peer in sources)])
