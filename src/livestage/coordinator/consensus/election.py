@@ -9,6 +9,7 @@ A candidate first brings its copy up to the store's contents. It then writes tha
 also rebuilds a store that was lost, damaged or rolled back.
 """
 
+from collections import Counter
 from collections.abc import Callable
 from functools import partial
 
@@ -22,7 +23,9 @@ from livestage.coordinator.consensus.takeover import take_over_store
 from livestage.coordinator.context import Context
 from livestage.coordinator.schema import Leadership, decode_value, encode_value
 from livestage.protocol.errors import check_invariant
+from livestage.protocol.messages import Role
 from livestage.protocol.metadata import MetadataStore, Transaction, TransactionResult
+from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.protocol.replication import CoordinatorHeartbeat
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.protocol.witness import Position
@@ -33,6 +36,8 @@ TAKEOVER_TIMEOUT_S = (0.8, 1.0)
 STORE_TIMEOUT_S = 2.5
 """A leader that the store has not confirmed for this long stops claiming the term."""
 MAX_CANDIDATE_LOG_LAG = 256
+RANK_DELAY_S = TIMEOUTS.demotion_s + TIMEOUTS.silence_s
+"""Exceeds a deferred candidate's delay, since a leader that hears too few holders commits nothing."""
 
 
 class Election:
@@ -273,7 +278,17 @@ class Election:
             name for name, item in self._peers.get_live_coordinators().items() if item.redirected_producers
         ]
         is_deferred = self._is_deferred() or (names and self._context.name not in names)
-        return TIMEOUTS.demotion_s if is_deferred and self.term > 0 else 0.0
+        delay_s = (TIMEOUTS.demotion_s if is_deferred else 0.0) + RANK_DELAY_S * self._get_connectivity_rank()
+        return delay_s if self.term > 0 else 0.0
+
+    def _get_connectivity_rank(self) -> int:
+        """Return 0 if this coordinator hears a quorum of each stage, or else how many peers hear more."""
+        workers, members = set(self._peers.list_workers()), self._copy.get_state().members
+        counts = Counter(item.stage for item in members if item.role is Role.HOLDER and item.name in workers)
+        if all(counts[stage] >= QUORUM_SIZE for stage in range(self._context.job.stage_count)):
+            return 0
+        peer_counts = {peer.worker_count for peer in self._peers.get_live_peers().values()}
+        return sum(count > len(workers) for count in peer_counts)  # Peers with equal counts share a rank.
 
     def _is_deferred(self) -> bool:
         return (
