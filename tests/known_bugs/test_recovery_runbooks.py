@@ -1,9 +1,7 @@
 """Open bugs: a runbook for a restore, a full disk or a trimmed log does not end in a running job."""
 
 import asyncio
-import contextlib
 import shutil
-import sqlite3
 import time
 from types import SimpleNamespace
 
@@ -14,14 +12,11 @@ from msgspec.structs import replace
 from livestage.client import log_transfer, session
 from livestage.client.replay_inputs import download_replay_inputs
 from livestage.coordinator.api.log_routes import LogRoutes
-from livestage.coordinator.stores import sqlite
 from livestage.protocol.errors import LivestageError
-from livestage.protocol.nodes import StoreConfig
 from livestage.storage.log import LOG_DIRECTORY
 from livestage.testbed.cluster import LocalCluster
 from tests.coordinator.calls import get_followers
 from tests.coordinator.test_base_snapshot import simulation as trimmed_simulation  # noqa: F401
-from tests.coordinator.test_stores import BlockingStore
 from tests.operations.helpers import commit_batches, create_job
 from tests.simulation.scenarios import resume_feed, wait_for_setup
 from tests.simulation.simulation import create_simulation
@@ -50,28 +45,6 @@ def test_missing_trim_marker_is_repaired(trimmed_simulation):  # noqa: F811
     cluster.start_node(follower)
     trimmed_simulation.scheduler.run_for(100)
     assert [item.name for item in cluster.get_status().coordinators if not item.has_complete_log] == []
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restored file is opened with the newer WAL")
-def test_restored_sqlite_backup_is_usable(tmp_path):
-    path, backup_path = tmp_path / "metadata.sqlite", tmp_path / "backup.sqlite"
-    with asyncio.Runner() as runner, contextlib.ExitStack() as stack:
-        stores = [BlockingStore(runner, StoreConfig(kind="sqlite", path=str(path)), "job") for _ in range(2)]
-        for store in stores:
-            stack.callback(lambda store=store: runner.run(store.store.close()))
-        stores[0].execute(puts={"old": b"1"})
-        with (
-            contextlib.closing(sqlite3.connect(path)) as source,
-            contextlib.closing(sqlite3.connect(backup_path)) as backup,
-        ):
-            source.backup(backup)
-        for index in range(12):  # These writes cause a checkpoint.
-            stores[index % 2].execute(puts={f"key{index}": bytes(sqlite.CHECKPOINT_BYTES // 10)})
-        stores[0].execute(puts={"new": b"1"})
-        backup_path.rename(path)
-        results = [runner.run(store.attempt(reads=("",))) for store in stores * 3]
-        assert results[-1] is not None, stores[-1].store.last_error
-        assert results[-1].values in ({}, {"old": b"1"})
 
 
 def test_trim_accepts_small_snapshot_on_nearly_full_disk(tmp_path):

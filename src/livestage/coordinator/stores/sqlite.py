@@ -4,23 +4,28 @@ A process that is frozen while it holds SQLite's write lock blocks all the other
 sync under the lock (`synchronous=NORMAL`). Instead every transaction, a read too, syncs the write-ahead log
 after its commit and before its answer. No caller learns of a value that a power loss could undo.
 
+If a process freezes under the lock nevertheless, another one fences it and continues in a copy. A transaction
+is answered only if its files are still current after its commit, so that copy has every answered one.
+
 SQLite before 3.51.3 can lose a commit that races with another connection's checkpoint (the "WAL-reset bug").
 So automatic checkpoints are off, and each checkpoint runs under the write lock.
 """
 
 import contextlib
-import os
 import sqlite3
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from livestage.coordinator.stores.base import AsyncioStore, StoreUnavailableError
+from livestage.coordinator.stores.sqlite_files import SqliteFiles, sync_path
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.metadata import Transaction, TransactionResult
 from livestage.protocol.nodes import StoreConfig
 
 FORMAT_VERSION = 1
 BUSY_TIMEOUT_S = 1.0
+MAX_BUSY_TIMEOUTS = 8
+"""After this many with no commit by any process in between, the write lock's owner is taken to be frozen."""
 CHECKPOINT_BYTES = 4 << 20
 
 
@@ -30,16 +35,16 @@ class SqliteStore(AsyncioStore):
         if config.path is None:
             raise InvalidInputError("store.path is missing: kind = 'sqlite' needs the path of its file")
         self._path = Path(config.path).resolve()
-        self._wal_path = Path(f"{self._path}-wal")
+        self._files = SqliteFiles(self._path)
         self._connection: sqlite3.Connection | None = None
-        self._inode: int | None = None
-        self._wal_inode: int | None = None
+        self._busy_count = 0
+        self._busy_data_version: int | None = None
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="sqlite")
         try:
             self._executor.submit(self._open_connection).result()
         except (sqlite3.Error, OSError) as error:
             # Coordinators start together. One that finds the file locked opens it on its first attempt.
-            if getattr(error, "sqlite_errorcode", 0) & 0xFF != sqlite3.SQLITE_BUSY:
+            if _get_result_code(error) != sqlite3.SQLITE_BUSY and not isinstance(error, BlockingIOError):
                 raise InvalidInputError(f"store.path = {config.path!r}: {error}") from None
 
     async def close(self) -> None:
@@ -54,32 +59,26 @@ class SqliteStore(AsyncioStore):
             raise StoreUnavailableError(f"{self._path}: {error}") from None
 
     def _open_connection(self) -> sqlite3.Connection:
-        self._path.parent.mkdir(parents=True, exist_ok=True)
-        with contextlib.suppress(FileExistsError):
-            self._path.touch(0o600, exist_ok=False)  # SQLite gives its other files the same mode.
-        self._inode = _read_inode(self._path)
-        connection = sqlite3.connect(self._path, timeout=BUSY_TIMEOUT_S, isolation_level=None)
         with contextlib.ExitStack() as cleanup:
-            cleanup.callback(connection.close)
-            (version,) = connection.execute("PRAGMA user_version").fetchone()
-            if version not in (0, FORMAT_VERSION):
-                raise InvalidInputError(
-                    f"{self._path}: format version = {version}: expected {FORMAT_VERSION}"
-                )
-            connection.execute("PRAGMA journal_mode=WAL")
-            connection.execute("PRAGMA synchronous=NORMAL")
-            connection.execute("PRAGMA wal_autocheckpoint=0")
-            connection.execute(f"PRAGMA journal_size_limit={CHECKPOINT_BYTES}")
-            connection.execute(
-                "CREATE TABLE IF NOT EXISTS entries (key BLOB PRIMARY KEY, value BLOB NOT NULL)"
-            )
-            if version == 0:
-                connection.execute(f"PRAGMA user_version={FORMAT_VERSION}")
-            self._wal_inode = _read_inode(self._wal_path)
-            _sync_path(self._path.parent)
+            with self._files.track_opening():
+                connection = sqlite3.connect(self._path, timeout=BUSY_TIMEOUT_S, isolation_level=None)
+                cleanup.callback(connection.close)
+                self._configure_connection(connection)
             cleanup.pop_all()
-        self._connection = connection
+        self._connection, self._busy_count = connection, 0
         return connection
+
+    def _configure_connection(self, connection: sqlite3.Connection) -> None:
+        (version,) = connection.execute("PRAGMA user_version").fetchone()
+        if version not in (0, FORMAT_VERSION):
+            raise InvalidInputError(f"{self._path}: format version = {version}: expected {FORMAT_VERSION}")
+        connection.execute("PRAGMA journal_mode=WAL")
+        connection.execute("PRAGMA synchronous=NORMAL")
+        connection.execute("PRAGMA wal_autocheckpoint=0")
+        connection.execute(f"PRAGMA journal_size_limit={CHECKPOINT_BYTES}")
+        connection.execute("CREATE TABLE IF NOT EXISTS entries (key BLOB PRIMARY KEY, value BLOB NOT NULL)")
+        if version == 0:
+            connection.execute(f"PRAGMA user_version={FORMAT_VERSION}")
 
     def _close_connection(self) -> None:
         if self._connection is not None:
@@ -87,13 +86,40 @@ class SqliteStore(AsyncioStore):
             self._connection = None
 
     def _run_transaction(self, transaction: Transaction) -> TransactionResult:
-        if (_read_inode(self._path), _read_inode(self._wal_path)) != (self._inode, self._wal_inode):
-            self._close_connection()  # A coordinator that starts now would use another file.
-        connection = self._connection or self._open_connection()
+        try:
+            if self._connection is not None and not self._files.are_current():
+                self._files.retire_files(self._connection)
+                self._close_connection()
+            result = self._apply_transaction(self._connection or self._open_connection(), transaction)
+        except sqlite3.Error as error:
+            if self._connection is not None:
+                self._handle_error(self._connection, error)
+            raise
+        sync_path(self._files.wal_path)
+        if not self._files.are_current():
+            raise StoreUnavailableError(f"{self._path}: its files were replaced during a transaction")
+        return result
+
+    def _handle_error(self, connection: sqlite3.Connection, error: sqlite3.Error) -> None:
+        if _get_result_code(error) in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB):
+            self._files.rename_damaged_files()  # The next leader rebuilds the contents.
+            self._close_connection()
+        elif _get_result_code(error) == sqlite3.SQLITE_BUSY:
+            (data_version,) = connection.execute("PRAGMA data_version").fetchone()
+            self._busy_count = self._busy_count + 1 if data_version == self._busy_data_version else 1
+            self._busy_data_version = data_version
+            if self._busy_count >= MAX_BUSY_TIMEOUTS:
+                self._files.fence_connections()
+
+    def _apply_transaction(
+        self, connection: sqlite3.Connection, transaction: Transaction
+    ) -> TransactionResult:
         is_write = bool(transaction.puts or transaction.deletes)
-        if is_write and self._wal_path.stat().st_size > CHECKPOINT_BYTES:
+        if is_write and self._files.wal_path.stat().st_size > CHECKPOINT_BYTES:
             self._run_checkpoint(connection)
         connection.execute("BEGIN IMMEDIATE" if is_write else "BEGIN")
+        if is_write:
+            self._busy_count = 0
         with connection:
             is_applied = all(
                 connection.execute(
@@ -116,7 +142,6 @@ class SqliteStore(AsyncioStore):
                     self._get_key_range(key_prefix),
                 )
             }
-        _sync_path(self._wal_path)
         return TransactionResult(is_applied, values)
 
     def _run_checkpoint(self, connection: sqlite3.Connection) -> None:
@@ -126,17 +151,6 @@ class SqliteStore(AsyncioStore):
             other.execute("PRAGMA wal_checkpoint(PASSIVE)").fetchone()
 
 
-def _read_inode(path: Path) -> int | None:
-    try:
-        return path.stat().st_ino
-    except FileNotFoundError:
-        return None
-
-
-def _sync_path(path: Path) -> None:
-    """SQLite locks the database and its `-shm` file only, so closing this descriptor releases no lock."""
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fdatasync(descriptor)
-    finally:
-        os.close(descriptor)
+def _get_result_code(error: Exception) -> int:
+    """Return SQLite's primary result code, or 0 for an error of another origin."""
+    return getattr(error, "sqlite_errorcode", 0) & 0xFF
