@@ -129,7 +129,7 @@ def test_deleted_sqlite_file_is_rebuilt_while_running_and_after_a_restart(tmp_pa
             assert client.submit_batch(create_batch(sequence), "test", sequence) == sequence
             cluster.kill_nodes([name] if is_restarted else [])
             for path in tmp_path.glob("metadata.sqlite*"):
-                path.unlink()
+                path.unlink(missing_ok=True)  # A running coordinator also deletes the remaining files.
         cluster.start_node(name)
         assert (client.get_status().state.value, client.get_last_sequence("test")) == ("paused", 4)
         client.resume_training()
