@@ -136,6 +136,7 @@ the code at the time that it was written. [The manual](../README.md#manual) desc
 One file for each: who found it, how it showed, its cause, its fix and its test.
 
 - [24-Jun-14 was always read with the day first](bugs/feed-two-digit-year-before-a-month-name-is-no-day.md)
+- [A leader with a full disk kept its term](bugs/full-leader-disk.md)
 - [A Total row was trained on](bugs/feed-total-row-is-not-trained-on.md)
 - [A `--steps` run that outlasted an update could not be resumed](bugs/feed-steps-across-update.md)
 - [A `learning-rate` during a cancelled rollback overrode a later one](bugs/earlier-learning-rate-overrides-later.md)
@@ -381,6 +382,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Mostly missed polls doubled the interval](bugs/feed-mostly-missed-polls.md)
 - [No coordinator led after SQLite's `-wal` file was deleted](bugs/sqlite-wal-deleted-later.md)
 - [No coordinator led after all workers and the leader crashed](bugs/no-leader-after-power-outage.md)
+- [No coordinator led while the newest steps were only spooled](bugs/election-ignores-spool.md)
 - [Obsolete batch writes queued on a slow follower's disk](bugs/slow-disk-write-backlog.md)
 - [Obsolete batches queued on the link to a slow follower](bugs/slow-link-push-backlog.md)
 - [One NaN from a worker broke status, export and log copy](bugs/non-finite-worker-counter.md)
@@ -443,9 +445,12 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [The rotated parts of an idle port were not fed](bugs/feed-idle-parts-lost.md)
 - [The scheduler ran before the native Adam's update](bugs/scheduler-runs-before-adam-update.md)
 - [The smoothed loss rose before the loss](bugs/smoothed-loss-rises-early.md)
+- [The SQLite store stopped answering after a restore, a deleted `-wal` file or a frozen writer](bugs/sqlite-files-mismatch.md)
 - [The trial's step refused a job with an unused parameter](bugs/update-trial-refuses-unused-parameter.md)
 - [Three resets stopped the feed](bugs/feed-repeated-counter-reset-is-fed.md)
 - [TorchScript's bits depended on the age of the process](bugs/torchscript-bits-depend-on-process-age.md)
+- [Two cut-off coordinators passed the term to each other](bugs/election-skips-connected-coordinator.md)
+- [Two etcd members that are created beside an old one exit (open)](bugs/etcd-members-created-beside-old-one.md)
 - [Two outages hid a dead feed](bugs/two-outages-hide-dead-feed.md)
 - [Two parameters' gradients shared memory](bugs/parameter-gradients-share-memory.md)
 - [Two rotations with `extension` hung the feed](bugs/feed-extension-hang.md)
