@@ -86,6 +86,8 @@ class StatefulLayer(Dense):
         self.register_buffer("average", torch.zeros(()))
         self.embedding = nn.Embedding(2, WIDTH, sparse=True)
         self.half_bias = nn.Parameter(torch.zeros((), dtype=torch.float16))
+        if action == "minimum":
+            self.register_buffer("minimum", torch.tensor(torch.inf))
         if action == "hook":
             self.linear.bias.register_hook(torch.sign)
 
@@ -105,6 +107,18 @@ class StatefulLayer(Dense):
                 self.average.lerp_(values.mean().detach(), 0.5)
             case "maximum":
                 self.total = torch.maximum(self.total, values.max().detach())
+            case "count_outliers":
+                self.total = self.total + (values >= self.threshold).sum()
+            case "minimum":
+                self.minimum = torch.minimum(self.minimum, values.detach().min())
+            case "slow_average":
+                self.total.lerp_(values.mean().detach(), 1e-4)
+            case "count_calls":
+                self.total += 1
+            case "store_mean":
+                self.total.copy_(values.mean().detach())
+            case "initialize":
+                self.total = values.mean().detach() if self.total == 0 else self.total
             case "overflow":
                 self.total += torch.inf
             case "clamp":
@@ -132,6 +146,13 @@ class Stateful(Composed):
         if self.action == "sparse":
             return torch.optim.SparseAdam(module[0].embedding.parameters())
         return super().create_optimizer(module)
+
+
+class TiedAverages(Composed):
+    def build_unsplit(self):
+        layers = [StatefulLayer("count_and_average", 0.0) for _ in range(3)]
+        layers[2].linear.weight = layers[0].linear.weight
+        return nn.Sequential(*(nn.Sequential(layer, nn.Dropout()) for layer in layers))
 
 
 class WeightedAbsoluteLoss(Composed):

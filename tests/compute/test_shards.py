@@ -1,5 +1,6 @@
 """Sharded steps equal the unsplit model or are refused, and their bits do not depend on the holder."""
 
+import contextlib
 import math
 import random
 
@@ -26,6 +27,7 @@ from tests.compute.sharded import (
     ProcessModule,
     Regressor,
     Stateful,
+    TiedAverages,
     Triggered,
     WeightedAbsoluteLoss,
     create_job,
@@ -247,18 +249,44 @@ def create_rising_batch():
     return batch
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a buffer keeps shard 0's value")
-@pytest.mark.parametrize("action", ["sum_rows", "maximum"])
-def test_buffer_that_only_a_later_batch_changes_has_the_rows_of_all_shards(tmp_path, action):
-    batch = create_rising_batch()
-    assert train_total(tmp_path, action, 3, batch) == pytest.approx(train_total(tmp_path, action, 1, batch))
+@pytest.mark.parametrize("rows", [slice(None), slice(-1, None)], ids=["all_shards", "last_row"])
+@pytest.mark.parametrize("action", ["sum_rows", "maximum", "minimum", "count_outliers"])
+def test_accumulating_buffer_that_only_a_later_batch_changes_is_refused(tmp_path, action, rows):
+    batch = create_batch(0, 9)
+    batch["features"][rows] = create_rising_batch()["features"][rows]
+    with pytest.raises(
+        InvalidInputError, match=r"buffer '0\.(total|minimum)' of stage 0 depends on the rows"
+    ):
+        train_total(tmp_path, action, 3, batch)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the count of an average")
+def test_count_of_rare_calls_has_all_shards_or_is_refused(tmp_path):
+    batch = create_batch(0, 9)
+    batch["features"][-1, 0, 0] = TRIGGER_VALUE
+    with contextlib.suppress(InvalidInputError):
+        assert train_total(tmp_path, "count_calls", 3, batch) == 1
+
+
+@pytest.mark.parametrize("boundary_bits", [32, 8])
+def test_search_for_accumulators_changes_no_bit(boundary_bits):
+    job = create_job(TiedAverages, boundary_bits=boundary_bits)
+    searching, replaying = LocalPipeline(job), LocalPipeline(job)
+    for executor in replaying.executors:
+        executor.is_replaying = True
+    for batch in BATCHES[:2]:
+        searching.run_step(batch)
+        replaying.run_step(batch)
+        assert searching.results == replaying.results
 
 
 def test_loss_keeps_its_weights_in_a_stage_with_a_buffer(tmp_path):
     assert_equals_unsplit(LocalPipeline(create_job(WeightedAbsoluteLoss)), BATCHES, tmp_path)
 
 
-@pytest.mark.parametrize("action", ["average", "count_and_average"])
+@pytest.mark.parametrize(
+    "action", ["average", "slow_average", "count_and_average", "count_calls", "store_mean", "initialize"]
+)
 def test_average_and_its_count_are_those_of_shard_0(tmp_path, action):
     batch = create_rising_batch()
     first_rows = {name: array[:3] for name, array in batch.items()}

@@ -58,7 +58,6 @@ def create_job(model=models.Split, microbatch_count=1, shard_count=1, split_poin
         pytest.param(
             create_job(models.WeightedSplit, 2, 2, module_class="WithFirst", layer="OutlierCounter"),
             id="sharded_counter",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it keeps shard 0's value"),
         ),
     ],
 )

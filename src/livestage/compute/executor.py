@@ -38,19 +38,30 @@ from livestage.compute.state.resplit import create_resplit_image, has_moved_attr
 from livestage.compute.state.revision_merge import NewBuild, RevisionContext
 from livestage.compute.state.stage_state import StageState
 from livestage.compute.state.successor import create_successor_image
+from livestage.compute.step.accumulators import (
+    Buffers,
+    convert_buffer,
+    find_accumulator,
+    find_first_changes,
+    list_tested_buffers,
+)
 from livestage.compute.step.dense_block import is_built_in_forecaster
 from livestage.compute.step.gradient_slices import GradientSlices
 from livestage.compute.step.gradients import StageGradients
 from livestage.compute.step.passes import MODEL_CODE_LOCK, BuiltStage, Phase, StepPasses, derive_seed
 from livestage.compute.step.recurrence import fuse_recurrent_layers
-from livestage.compute.step.shard_limits import check_no_repetition_needed, check_parameters
+from livestage.compute.step.shard_limits import (
+    check_no_repetition_needed,
+    check_parameters,
+    create_shard_dependence_error,
+)
 from livestage.compute.training_mode import set_training_mode
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvalidInputError, InvariantError, check_invariant
 from livestage.protocol.job import JobConfig, LegacyRevision
 from livestage.protocol.records import LossMode, Reduction, StepSpec
 from livestage.protocol.releases import Release, get_release
-from livestage.protocol.schedule import iterate_passes
+from livestage.protocol.schedule import get_shard_microbatches, iterate_passes
 from livestage.protocol.state import StateImage
 from livestage.storage.snapshots import SnapshotReader
 
@@ -173,6 +184,7 @@ class TorchStageExecutor:
         if config.data_parallel_size > 1:
             state.attributes.enable_write_tracking()
         self.built = BuiltStage(config, self._stage, self._model, module, state, gradients, flags)
+        self._tested_buffers = list_tested_buffers(self.built)
         self._is_built, self._has_version = True, False
 
     def _build_variant(self, config: JobConfig) -> NewBuild:
@@ -318,8 +330,9 @@ class TorchStageExecutor:
         return self._record_pass(gradient, self.passes.backward(index, gradient))
 
     def _record_pass(self, received: Buffer, output: Buffer) -> Buffer:
-        if self._slices is None:  # A sharded step is never repeated.
+        if self._slices is None or self._tested_buffers:
             self._transcript.inputs.append(bytes(received))  # The caller may reuse its buffer.
+        if self._slices is None:
             self._transcript.outputs.append(output)
         return output
 
@@ -346,8 +359,42 @@ class TorchStageExecutor:
             check_parameters(self.built.state, self.built.gradients, passes.guard.writes)
             if not self.is_replaying:
                 check_no_repetition_needed(self.built.state, self.list_host_reads())
+                if self._tested_buffers and not self.built.state.has_overflowed_buffer():
+                    self._check_no_accumulator(passes.shard)
         self._piece_count += 1
         return slices.compute_piece(passes.shard, slice_index, passes.loss)
+
+    def _check_no_accumulator(self, shard: int) -> None:
+        """Called after the passes of `shard`. Unless it raises, their results stay."""
+        old, new = find_first_changes(self.built, self._tested_buffers)
+        if not old:
+            return
+        transcript, module_state = self._transcript, self.built.state.module_state
+        has_microbatch_seeds = self.passes.has_microbatch_seeds
+
+        def repeat_shard(inputs: StepTranscript, buffers: Buffers) -> None:
+            self._switch_shard(shard, inputs.batch)
+            self.passes.has_microbatch_seeds = has_microbatch_seeds
+            if buffers:
+                module_state.set_buffers(module_state.get_buffers() | buffers)
+            with suppress_output():
+                self._run_passes(inputs, shard)
+
+        def try_variant(input_scale: int, buffers: Buffers) -> Buffers | None:
+            try:
+                repeat_shard(transcript.scale_inputs(input_scale), buffers)
+                values = module_state.get_buffers()
+            except (MemoryError, InvariantError):
+                raise
+            except Exception:  # The model may reject the variant.
+                return None
+            return {entry: convert_buffer(values[entry]) for entry in old}
+
+        entry = find_accumulator(old, new, len(get_shard_microbatches(transcript.spec, shard)), try_variant)
+        if entry is not None:
+            raise create_shard_dependence_error(f"buffer {entry.name!r} of stage {self._stage}")
+        repeat_shard(transcript, {})
+        self.passes.check_passes()
 
     def sum_pieces(self, slice_index: int, pieces: Sequence[Buffer]) -> Buffer:
         return self._get_slices().sum_pieces(slice_index, pieces)
@@ -417,11 +464,14 @@ class TorchStageExecutor:
 
     def _repeat_passes(self, transcript: StepTranscript) -> None:
         self._begin_run(transcript.spec, 0, transcript.batch, reads_host=False)
+        self._run_passes(transcript, 0)
+        self.finish_backward()
+
+    def _run_passes(self, transcript: StepTranscript, shard: int) -> None:
         for (is_forward, index), payload in zip(
-            iterate_passes(transcript.spec), transcript.inputs, strict=True
+            iterate_passes(transcript.spec, shard), transcript.inputs, strict=True
         ):
             (self.forward if is_forward else self.backward)(index, payload)
-        self.finish_backward()
 
     def _repeat_step(
         self, transcript: StepTranscript, parent: StateImage, total: Reduction, refusal: InvalidInputError

@@ -3,7 +3,7 @@
 import contextlib
 import logging
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from typing import Self
 
@@ -19,6 +19,7 @@ from livestage.protocol.records import StepSpec
 _PERTURBATION = 2**-7
 """Changes a bfloat16 value, and is small enough that most inputs still take the same branches."""
 _MAX_REPORTED_CAUSES = 4
+_TensorMap = Callable[[torch.Tensor], torch.Tensor]
 
 
 @dataclass
@@ -33,25 +34,42 @@ class StepTranscript:
 
     def create_variant(self) -> Self:
         """Return the inputs of a step with the same shapes, but other seeds and values."""
+        spec = replace(self.spec, step=self.spec.step + 1)
+        return self._map_inputs(spec, lambda tensor: _perturb_tensor(tensor).roll(1, 0), _perturb_tensor)
+
+    def scale_inputs(self, scale: int) -> Self:
+        """Multiply the floating-point inputs. A `scale` of 0 also applies to the batch's other tensors."""
+
+        def scale_tensor(tensor: torch.Tensor) -> torch.Tensor:
+            return tensor * scale if tensor.is_floating_point() else tensor
+
+        def zero_tensor(tensor: torch.Tensor) -> torch.Tensor:
+            return torch.zeros_like(tensor) if tensor.is_floating_point() else tensor
+
+        if scale == 0:
+            return self._map_inputs(self.spec, torch.zeros_like, zero_tensor)
+        return self if scale == 1 else self._map_inputs(self.spec, scale_tensor, scale_tensor)
+
+    def _map_inputs(self, spec: StepSpec, map_batch: _TensorMap, map_payload: _TensorMap) -> Self:
         batch = self.batch
         if batch:
             tensors = safetensors.torch.load(batch)
-            batch = safetensors.torch.save(
-                {name: _perturb_tensor(item).roll(1, 0) for name, item in tensors.items()}
-            )
-        inputs = [_perturb_payload(payload) if payload else payload for payload in self.inputs]
-        return type(self)(replace(self.spec, step=self.spec.step + 1), batch, inputs)
+            batch = safetensors.torch.save({name: map_batch(item) for name, item in tensors.items()})
+        inputs = [_map_payload(payload, map_payload) if payload else payload for payload in self.inputs]
+        return type(self)(spec, batch, inputs)
 
 
 def _perturb_tensor(tensor: torch.Tensor) -> torch.Tensor:
     return tensor * (1 + _PERTURBATION) + _PERTURBATION**2 if tensor.is_floating_point() else tensor
 
 
-def _perturb_payload(payload: Buffer) -> bytes:
+def _map_payload(payload: Buffer, map_tensor: _TensorMap) -> bytes:
     tensors, layout = decode_arguments(payload)
     if "tied" in layout:
-        layout["tied"] = {name: memoryview(_perturb_payload(item)) for name, item in layout["tied"].items()}
-    return encode_payload([None if tensor is None else _perturb_tensor(tensor) for tensor in tensors], layout)
+        layout["tied"] = {
+            name: memoryview(_map_payload(item, map_tensor)) for name, item in layout["tied"].items()
+        }
+    return encode_payload([None if tensor is None else map_tensor(tensor) for tensor in tensors], layout)
 
 
 @contextlib.contextmanager

@@ -357,6 +357,9 @@ class StageState:
             self.module_state.has_overflowed_buffer(self._buffer) or self._assigned_buffers.has_overflowed()
         )
 
+    def get_stored_tensor(self, entry: TensorEntry) -> torch.Tensor:
+        return self._buffer.get_tensor(entry)
+
     def find_changed_buffers(self) -> dict[TensorEntry, torch.Tensor]:
         return {
             entry: value

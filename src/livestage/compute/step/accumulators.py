@@ -1,0 +1,84 @@
+"""Finds a buffer that accumulates rows, of which a sharded step would keep only those of shard 0.
+
+The test repeats a shard's passes with other inputs and other initial values of the buffers. It runs in the
+step that first changes a buffer. That is a function of the state, so a restart never refuses a committed
+step.
+"""
+
+from collections.abc import Callable
+
+import torch
+from torch.nn.modules.batchnorm import _NormBase
+
+from livestage.compute.state.baseline import compute_tensor_digest
+from livestage.compute.step.dense_block import is_built_in_forecaster
+from livestage.compute.step.passes import BuiltStage
+from livestage.storage.state_layout import TensorEntry
+
+Buffers = dict[TensorEntry, torch.Tensor]
+
+_SCALE = 1024
+_TOLERANCE = 1e-3
+"""A moving average differs from a sum if its momentum exceeds `_TOLERANCE / _SCALE`."""
+
+
+def list_tested_buffers(stage: BuiltStage) -> list[TensorEntry]:
+    """Omit the running statistics of PyTorch's normalization layers, which are averages."""
+    if not stage.config.has_compute_fixes or is_built_in_forecaster(stage.model):
+        return []
+    layers = (layer for layer in stage.module.modules() if isinstance(layer, _NormBase))
+    excluded_ids = {id(buffer) for layer in layers for buffer in layer.buffers(recurse=False)}
+    return [entry for entry, item in stage.state.module_state.buffers.items() if id(item) not in excluded_ids]
+
+
+def find_first_changes(stage: BuiltStage, entries: list[TensorEntry]) -> tuple[Buffers, Buffers]:
+    """Return the old and new values of the `entries` that the passes have changed from their built values."""
+    state, old, new = stage.state, {}, {}
+    digests = state.initial.create_baseline().buffers
+    for entry, value in state.find_changed_buffers().items():
+        previous = state.get_stored_tensor(entry)
+        if entry in entries and compute_tensor_digest(previous) == digests.get(entry.name):
+            old[entry], new[entry] = convert_buffer(previous), convert_buffer(value)
+    return old, new
+
+
+def convert_buffer(value: torch.Tensor) -> torch.Tensor:
+    return value.to(torch.float64, copy=True)
+
+
+def find_accumulator(
+    old: Buffers, new: Buffers, microbatch_count: int, repeat_passes: Callable[[int, Buffers], Buffers | None]
+) -> TensorEntry | None:
+    """Return a buffer that is a sum, a maximum or a minimum of values that depend on the inputs.
+
+    `repeat_passes(input_scale, initial_buffers)` returns the resulting buffers, or `None` if the model fails.
+    """
+    # An extremum can start at infinity.
+    starts = {entry: old[entry].where(old[entry].isfinite(), new[entry] + old[entry].sign()) for entry in old}
+    increments = {entry: (new[entry] - start).nan_to_num(0, 0, 0) for entry, start in starts.items()}
+    # A count of calls, such as that of an average, changes by at most 1 in each microbatch.
+    counters = {
+        entry
+        for entry, item in increments.items()
+        if item.numel() == 1 and item.item() in range(1, microbatch_count + 1)
+    }
+    entries = []
+    if counters and (result := repeat_passes(_SCALE, {})):
+        entries += [item for item in old if item in counters and result[item] - old[item] > microbatch_count]
+    if old.keys() - counters and (result := repeat_passes(0, {})):
+        entries += [item for item in old if item not in counters and not result[item].equal(new[item])]
+    distant = {entry: new[entry] + _SCALE * increments[entry] for entry in entries}
+    if not entries or not (result := repeat_passes(1, distant)):
+        return None
+    midpoints = {}
+    for entry in entries:
+        change, increment = (result[entry] - distant[entry]).nan_to_num(0), increments[entry]
+        limit = _TOLERANCE * increment.norm()
+        if (change - increment).norm() < limit:
+            return entry
+        if change.norm() < limit:
+            midpoints[entry] = new[entry] - increment / 2
+    # Unlike an extremum, a value that is initialized once stays at any other value.
+    if midpoints and (result := repeat_passes(1, new | midpoints)):
+        return next((entry for entry in midpoints if result[entry].equal(new[entry])), None)
+    return None
