@@ -75,11 +75,29 @@ def test_option_changes_a_constant_whose_draws_stay(tmp_path, kind, stage_count)
     assert torch.equal(new, 2 * old)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the image has no digest of the attribute")
 @pytest.mark.parametrize("case", ["number", "legacy"])
 def test_undescribed_random_attribute_continues_or_is_refused(tmp_path, case):
     job = create_job(ProjectionModel, 1, 1, kind="number" if case == "number" else "tensor")
     pipeline = LocalPipeline(replace(job, compute_version=UNSET) if case == "legacy" else job)
     job = replace(export_successor(pipeline, tmp_path / "full", 2), compute_version=job.compute_version)
+    with contextlib.suppress(InvalidInputError):
+        assert LocalPipeline(job).run_step(BATCHES[0]).loss == pipeline.run_step(BATCHES[0]).loss
+
+
+@pytest.mark.parametrize(
+    "is_legacy",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the export has no seed")
+        ),
+    ],
+)
+def test_random_number_continues_or_is_refused_with_another_seed(tmp_path, is_legacy):
+    job = create_job(ProjectionModel, 1, 1, kind="number")
+    pipeline = LocalPipeline(replace(job, compute_version=UNSET) if is_legacy else job)
+    job = replace(
+        export_successor(pipeline, tmp_path / "full", 1), compute_version=job.compute_version, seed=1
+    )
     with contextlib.suppress(InvalidInputError):
         assert LocalPipeline(job).run_step(BATCHES[0]).loss == pipeline.run_step(BATCHES[0]).loss

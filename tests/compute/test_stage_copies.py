@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import pprint
 from typing import ClassVar
 
 import pytest
@@ -336,6 +337,37 @@ class RareHook(models.Pair):
         return output
 
 
+class RareNodeHook(models.NodeHook):
+    threshold = 5
+
+
+class HarmlessHooks(models.Pair):
+    """The hooked tensor is used in one stage, or keeps its gradient."""
+
+    def forward(self, values):
+        hidden = self.first(values)
+        squared = hidden.square() / 4
+        output = self.second(hidden) + squared
+        if hidden.requires_grad:
+            hidden.register_hook(torch.nan_to_num)
+            squared.register_hook(lambda gradient: gradient / 10)
+        return output
+
+
+class RareIndirectLog(RareLog):
+    def forward(self, values):
+        output = models.Pair.forward(self, values)
+        if values.max() > 5:
+            level = self.first.average.detach().cpu().norm().item()
+            pprint.pprint({"level": level})
+        return output
+
+
+@pytest.mark.parametrize("module_class", ["HarmlessHooks", "RareIndirectLog"])
+def test_hook_or_log_without_an_effect_across_stages_is_accepted(tmp_path, module_class):
+    assert_equals_unsplit(start_pipeline(create_job(Model, module_class=module_class)), BATCHES, tmp_path)
+
+
 class RareNumber(Dense):
     scale = 1.0
 
@@ -354,8 +386,17 @@ class RareNumberRead(models.Pair):
         return super().forward(values) * (self.first.scale if values.max() > 5 else 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the example batch misses the branch")
-@pytest.mark.parametrize("module_class", ["RareHook", "RareNumberRead"])
+@pytest.mark.parametrize(
+    "module_class",
+    [
+        "RareHook",
+        "RareNumberRead",
+        pytest.param(
+            "RareNodeHook",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no mode sees the hook"),
+        ),
+    ],
+)
 def test_rare_branch_trains_as_unsplit_or_is_refused(tmp_path, module_class):
     with contextlib.suppress(InvalidInputError):
         assert_equals_unsplit(start_pipeline(create_job(Model, module_class=module_class)), BATCHES, tmp_path)

@@ -126,6 +126,19 @@ class LateHook(Pair):
         return output
 
 
+class NodeHook(Pair):
+    """Like `LateHook`, but only a comparison with the unsplit model shows its effect."""
+
+    threshold = -torch.inf
+
+    def forward(self, values):
+        hidden = self.first(values)
+        output = hidden.square() / 4 + self.second(hidden)
+        if hidden.requires_grad and values.max() > self.threshold:
+            hidden.grad_fn.register_prehook(lambda gradients: (gradients[0] / 10,))
+        return output
+
+
 class CheckpointedNoise(Pair):
     """The noise cancels."""
 

@@ -90,11 +90,7 @@ def test_model_trains_as_unsplit_or_is_refused(tmp_path, job):
             id="sharded_attribute",
         ),
         pytest.param(create_job(module_class="WeightedDistance", has_weight=False), id="plain_l1_loss"),
-        pytest.param(
-            create_job(module_class="WeightedDistance"),
-            id="weighted_l1_loss",
-            marks=pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="it loses `weight`"),
-        ),
+        pytest.param(create_job(module_class="WeightedDistance"), id="weighted_l1_loss"),
     ],
 )
 def test_model_trains_as_unsplit(tmp_path, job):

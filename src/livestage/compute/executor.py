@@ -34,6 +34,7 @@ from livestage.compute.numerics import activate_profile, get_core_count
 from livestage.compute.partition.stage import ModuleStage
 from livestage.compute.state.attributes import StoredAttributes
 from livestage.compute.state.images import ImagePool
+from livestage.compute.state.random_attributes import check_random_attributes
 from livestage.compute.state.resplit import create_resplit_image, has_moved_attributes
 from livestage.compute.state.revision_merge import NewBuild, RevisionContext
 from livestage.compute.state.stage_state import StageState
@@ -187,13 +188,16 @@ class TorchStageExecutor:
         self._tested_buffers = list_tested_buffers(self.built)
         self._is_built, self._has_version = True, False
 
-    def _build_variant(self, config: JobConfig) -> NewBuild:
+    def _build_variant(self, config: JobConfig, stage: int | None = None) -> NewBuild:
         variables = self.built.state.global_variables
         variables.accept_changes()
         try:
             with use_flags(read_flags()):
                 executor = TorchStageExecutor(
-                    config, self._stage, expects_pins=False, is_of_first_release=self._uses_import_seeds
+                    config,
+                    self._stage if stage is None else stage,
+                    expects_pins=False,
+                    is_of_first_release=self._uses_import_seeds,
                 )
                 executor._build()
         finally:
@@ -239,6 +243,7 @@ class TorchStageExecutor:
                 if reader.is_full_state and self._config.has_compute_fixes:
                     with MODEL_CODE_LOCK:
                         state.initialize_successor(self._read_successor_image(reader), reader.step or 0)
+                        check_random_attributes(state, self._config, self._stage, reader, self._build_variant)
                 elif reader.is_full_state:
                     self.load(self._read_successor_image(reader))
                 else:

@@ -116,6 +116,10 @@ class GlobalVariables:
     def objects(self) -> dict[str, Any]:
         return self._graph.objects
 
+    def mentions_any(self, names: Collection[str]) -> bool:
+        """Return whether the model's source has one of `names`."""
+        return any(map(self._get_source_index().mentions.get, names))
+
     def list_mutable_objects(self) -> list[Any]:
         return [node.target for node in self._graph.nodes.values()]
 

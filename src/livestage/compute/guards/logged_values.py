@@ -15,10 +15,13 @@ from livestage.compute.guards.source_index import SourceIndex, get_name
 _OUTPUT_FUNCTIONS = {
     *("print", "debug", "info", "warn", "warning", "error", "critical", "log", "getLogger"),
     *("write", "write_text", "writerow", "flush", "dump", "add_scalar", "sleep"),
+    *("pprint", "exception", "writelines", "writerows", "set_postfix", "set_description"),
+    *("add_scalars", "add_histogram", "add_image", "add_text", "log_metric", "log_metrics"),
 }
 _PURE_FUNCTIONS = {
     *("abs", "bool", "dict", "divmod", "float", "int", "len", "max", "min", "repr", "round", "str", "sum"),
     *("format", "join", "dumps", "hex", "get", "item", "mean", "tolist"),
+    *("detach", "cpu", "numpy", "clone", "double", "flatten", "norm", "std", "var", "median", "exp", "sqrt"),
     *("time", "monotonic", "perf_counter", "now", "isoformat", "strftime", "timestamp", "total_seconds"),
 }
 _INSERTING_METHODS = {"add", "append", "extend"}

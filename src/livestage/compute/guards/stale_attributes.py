@@ -10,11 +10,23 @@ from torch import nn
 from torch.utils._pytree import tree_leaves
 
 from livestage.compute.partition.stage import ModuleStage
-from livestage.compute.state.object_graph import ArrayNode, ContainerNode, NamespaceNode, Node
+from livestage.compute.state.object_graph import (
+    ArrayNode,
+    ContainerNode,
+    NamespaceNode,
+    Node,
+)
 from livestage.compute.state.stage_state import StageState
 from livestage.protocol.errors import InvalidInputError
 
 _MODULE_MEMBERS = frozenset(vars(nn.Module()))
+_HOST_VALUE_NAMES = frozenset(
+    {
+        *("time", "time_ns", "monotonic", "monotonic_ns", "perf_counter", "perf_counter_ns", "process_time"),
+        *("thread_time", "default_timer", "localtime", "gmtime", "strftime", "now", "utcnow", "today"),
+        *("getpid", "getppid", "gethostname", "platform", "environ", "getenv", "urandom", "secrets", "uuid4"),
+    }
+)
 
 
 def create_stale_read_error(name: str, writer: int, reader: int) -> InvalidInputError:
@@ -53,17 +65,21 @@ class StaleAttributes:
         """Return this stage's number, by the name of each attribute that it has changed.
 
         With `is_voted`, all holders must return the same. A clock can decide whether a step assigns a number,
-        so that counts only in the stage's own layers, and only once it is part of the state.
+        so that counts only in the stage's own layers, and with a clock only once it is part of the state.
         """
         graph = self._state.attributes.graph
+        changes = graph.find_changes()
         names = {
             # A later stage also runs the code outside the layers that follows this stage's part.
             self._find_name(change.node, change.name, is_layer_only=not is_forward)
-            for change in graph.find_changes()
+            for change in changes
             if not is_voted or any(map(torch.is_tensor, tree_leaves(change.value)))
         }
         for path, name, _ in self._state.stored_attributes.values if is_voted else ():
             names.add(self._find_name(graph.nodes[path], name, is_layer_only=True))
+        new_names = {self._find_name(item.node, item.name, is_layer_only=True) for item in changes} - names
+        if any(new_names) and not self._state.global_variables.mentions_any(_HOST_VALUE_NAMES):
+            names |= new_names
         return dict.fromkeys(sorted(filter(None, names)), self._stage)
 
     def check_reads(self, writers: Mapping[str, int]) -> None:

@@ -31,6 +31,7 @@ from torch.utils.hooks import RemovableHandle
 
 from livestage.compute.guards.generators import seed_python_generators
 from livestage.compute.partition.absent import METADATA_FUNCTIONS, AbsentTensor, AbsentValueError
+from livestage.compute.partition.partial_gradients import find_used_tensors, register_observing_hook
 from livestage.compute.partition.results import ResultTable, TensorRecord
 from livestage.protocol.errors import InvalidInputError
 
@@ -52,6 +53,8 @@ class _Header(Struct, array_like=True):
     inputs: Any
     calls: list[_CallRecord]
     tensors: list[TensorRecord]
+    used_indices: list[int] = []
+    """With `compute_version`, the `tensors` that also get a gradient within an earlier stage."""
 
 
 class _EndOfStage(BaseException):
@@ -108,6 +111,7 @@ class ForwardRun(TorchFunctionMode):
 
     def run_module(self, root: nn.Module) -> Any:
         _intercept_autograd_functions()
+        intercept_l1_loss()
         with self._contexts, _suspend_garbage_collection():
             self._synchronize_generators()
             token = _active_run.set(self)
@@ -132,7 +136,12 @@ class ForwardRun(TorchFunctionMode):
             if tensor._version != version:
                 record.written_tensor = self._table.encode_value(tensor)
         self._header.tensors, tensors = self._table.select_live_tensors(_list_model_frames())
-        return torch.frombuffer(bytearray(msgspec.msgpack.encode(self._header)), dtype=torch.uint8), *tensors
+        if self._rules.has_compute_fixes:
+            indices = (index for index, record in enumerate(self._header.tensors) if record.is_sent)
+            used_indices = find_used_tensors(dict(zip(indices, tensors, strict=True)))
+            self._header.used_indices = sorted(used_indices.union(self._header.used_indices))
+        fields = msgspec.structs.astuple(self._header)[: None if self._header.used_indices else -1]
+        return torch.frombuffer(bytearray(msgspec.msgpack.encode(fields)), dtype=torch.uint8), *tensors
 
     def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         if _active_run.get() is None or func in METADATA_FUNCTIONS or func is torch._C._set_grad_enabled:
@@ -152,7 +161,7 @@ class ForwardRun(TorchFunctionMode):
                 for frame in _list_model_frames()
                 for offsets in cache_code.get(frame.f_code, ())
             )
-            and not _is_random(name)
+            and not is_random_operator(name)
             and not any(
                 type(item) is not torch.Tensor or self._table.contains_tensor(item)
                 for item in tree_leaves(arguments)
@@ -181,6 +190,11 @@ class ForwardRun(TorchFunctionMode):
         try:
             if self._call_count <= len(self._header.calls):
                 return self._read_result(name, function, arguments)
+            if (
+                function is torch.Tensor.register_hook
+                and self._table.find_index(arguments[0]) in self._header.used_indices
+            ):
+                function = register_observing_hook
             if self._is_last:
                 return function(*arguments, **options)
             return (self._record_layer if is_layer else self._record_operator)(
@@ -260,7 +274,7 @@ def _is_later_write(name: str, arguments: Any) -> bool:
 
 
 @functools.cache
-def _is_random(operator_name: str) -> bool:
+def is_random_operator(operator_name: str) -> bool:
     packet = getattr(torch.ops.aten, operator_name, None)
     overloads: Iterable[str] = getattr(packet, "overloads", tuple)()
     return any(torch.Tag.nondeterministic_seeded in getattr(packet, name).tags for name in overloads)
@@ -335,3 +349,19 @@ def _intercept_autograd_functions() -> None:
         return run_layer(cls.__qualname__, super(_SingleLevelFunction, cls).apply, *arguments, **options)
 
     _SingleLevelFunction.apply = classmethod(apply_function)  # type: ignore[attr-defined]
+
+
+@functools.cache
+def intercept_l1_loss() -> None:
+    """PyTorch omits `weight` when it passes `l1_loss` to a mode or a tensor subclass."""
+    namespace = vars(nn.functional)
+    handle_function = namespace["handle_torch_function"]
+
+    def handle_with_weight(function: Any, tensors: Any, /, *arguments: Any, **options: Any) -> Any:
+        if function is nn.functional.l1_loss and len(tensors) == 3 and tensors[2] is not None:
+            rules = run_rules.get(None)
+            if rules is None or rules.has_compute_fixes or rules.is_validation:
+                options["weight"] = tensors[2]
+        return handle_function(function, tensors, *arguments, **options)
+
+    namespace["handle_torch_function"] = handle_with_weight

@@ -13,6 +13,7 @@ from torch.utils._pytree import tree_leaves, tree_map_only
 
 from livestage.compute.partition.absent import AbsentTensor
 from livestage.compute.partition.building import iterate_tensors, replace_tensor
+from livestage.compute.partition.forward_run import intercept_l1_loss
 from livestage.storage.files import allocate_buffer
 
 _PATTERN_LENGTH = 1021
@@ -101,6 +102,7 @@ class ModuleTrace:
 
     def record_forward(self, run_module: Callable[[nn.Module], object]) -> None:
         """Call this once."""
+        intercept_l1_loss()
         self._start_time = time.perf_counter()
         run_module(self.root)
         self.total_s = time.perf_counter() - self._start_time

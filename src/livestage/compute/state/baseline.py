@@ -4,6 +4,7 @@ The revision that wrote an image may no longer be installed, so the image carrie
 """
 
 import functools
+import json
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
@@ -12,6 +13,7 @@ import numpy as np
 import torch
 from msgspec import Struct
 from torch import nn
+from torch.utils._pytree import tree_leaves
 
 from livestage.compute.state.attribute_values import UnsupportedValueError, encode_attribute
 from livestage.compute.state.module_state import ModuleState
@@ -52,8 +54,9 @@ class Baseline(Struct, frozen=True):
     constants: dict[str, str] = {}
     """By path, the digests of the built arrays and lists of numbers. The image has them once they change."""
     seed: int = 0
-    """The job's, if there are `constants`."""
     build_version: int = 0
+    options: str = ""
+    """If there are `attributes`, the encoded result of `describe_options`."""
 
     @classmethod
     def decode(cls, text: str) -> "Baseline":
@@ -68,6 +71,22 @@ class Baseline(Struct, frozen=True):
 
 def compute_tensor_digest(tensor: torch.Tensor) -> str:
     return compute_digest(read_tensor_bytes(tensor)).hex()
+
+
+def describe_options(value: Any) -> Any:
+    """Replace each value that has more than numbers with `None`, because a string may be a credential."""
+    if isinstance(value, dict):
+        return {key: describe_options(value[key]) for key in sorted(value)}
+    if isinstance(value, list | tuple):
+        items = list(map(describe_options, value))
+        return None if None in tree_leaves(items) else items
+    return value if type(value) in (bool, int, float) else None
+
+
+def list_stored_prefixes(keys: Iterable[AttributeKey]) -> tuple[str, ...]:
+    """`PATH.` starts with one of these if `PATH` is part of one of the attributes `keys`."""
+    paths = (path if name is None else f"{path}.{name}" for path, name in keys)
+    return tuple(path + separator for path in paths for separator in ".[")
 
 
 def _is_portable_number(value: object) -> bool:
@@ -128,14 +147,47 @@ class InitialValues:
             },
             [],
             constants,
-            config.seed if constants else 0,
+            config.seed,
             config.build_version or 0,
         )
+        self.options = json.dumps(describe_options(config.options))
         self.describe_attribute = functools.cache(self._describe_attribute)
 
     def create_baseline(self, keys: Iterable[AttributeKey] = ()) -> Baseline:
         attributes = [(*key, self.describe_attribute(*key)) for key in keys if key[0] in self._graph.nodes]
-        return msgspec.structs.replace(self._baseline, attributes=attributes)
+        return msgspec.structs.replace(
+            self._baseline, attributes=attributes, options=self.options if attributes else ""
+        )
+
+    def describe_constants(self) -> dict[str, str]:
+        """Return `Baseline.constants` and the attributes that are numbers, which may depend on the host."""
+        return self._baseline.constants | {
+            f"{path}.{name}": repr(value)
+            for path, node in self._graph.nodes.items()
+            if isinstance(node, NamespaceNode) and not path.startswith(("optimizer", *SCHEDULE_ROOTS))
+            for name, value in node.initial.items()
+            if all(
+                isinstance(item, int | float | np.number)
+                for item in (value if type(value) is tuple else [value])
+            )
+        }
+
+    def has_other_setting(self, other: "InitialValues", path: str, name: str) -> bool:
+        """Return whether both builds have the object `path`, with different values of `name`."""
+        return path in other._graph.nodes and self._describe_setting(path, name) != other._describe_setting(
+            path, name
+        )
+
+    def _describe_setting(self, path: str, name: str) -> object:
+        buffers, value = self._graph.nodes.get(f"{path}._buffers"), self.get_value(path, name)
+        if isinstance(buffers, BufferNode) and name in buffers.built_buffers:
+            return self.describe_attribute(buffers.path, name)
+        node = self._graph.nodes.get(self._graph.paths.get(id(value), ""))
+        if isinstance(node, ArrayNode):
+            return node.initial_digest
+        # A configuration object is described by its attributes.
+        values = node.initial.values() if isinstance(node, NamespaceNode) else [value]
+        return [self._describe_value(item, _MAX_DESCRIBED_DEPTH) for item in values]
 
     def get_value(self, path: str, name: str | None) -> Any:
         """Return the object that the attribute initially referred to, or the initial content of its node."""

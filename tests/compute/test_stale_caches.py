@@ -1,0 +1,129 @@
+"""A change of an option refills the caches that were computed from it, and keeps all trained state."""
+
+import pytest
+import torch
+from torch import nn
+
+from livestage.protocol.job import LegacyRevision
+from tests.compute.components import LENGTH, WIDTH
+from tests.compute.pipeline import LocalPipeline
+from tests.compute.revisions import create_configured_job, update_pipeline
+from tests.compute.settings_models import Configured
+from tests.compute.test_revision_merge import FIRST_BATCHES, run_steps, start_successor
+
+INPUT = torch.ones(2, LENGTH, WIDTH)
+
+
+class LazyLayer(nn.Module):
+    def __init__(self, gain):
+        super().__init__()
+        self.gain, self.table, self.tables, self.length = gain, None, {}, 0
+        self.register_buffer("frequency", torch.full((WIDTH,), gain), persistent=False)
+
+    def forward(self, hidden):
+        return hidden * self.get_table(hidden)
+
+
+class RotaryCache(LazyLayer):
+    def _fill_cache(self, length, device):
+        self.length = length
+        angles = torch.outer(torch.arange(self.length, device=device), self.frequency)
+        self.register_buffer("cosines", angles.cos(), persistent=False)
+
+    def get_table(self, hidden):
+        _, count, _ = hidden.shape
+        if count > self.length:
+            self._fill_cache(count, hidden.device)
+        return self.cosines[:count]
+
+
+class KeyedCache(LazyLayer):
+    def get_table(self, hidden):
+        width = hidden.size(2)
+        if width in self.tables:
+            return self.tables[width]
+        self.tables[width] = torch.ones(width) * self.gain
+        return self.tables[width]
+
+
+def create_table(gain):
+    return torch.full((WIDTH,), gain)
+
+
+class FunctionCache(LazyLayer):
+    def get_table(self, hidden):
+        if self.table is None:
+            self.table = create_table(self.gain)
+        return self.table
+
+
+class FirstBatchMean(LazyLayer):
+    def get_table(self, hidden):
+        if self.table is None:
+            self.table = hidden.detach().mean() * self.gain
+        return self.table
+
+
+class RandomTable(LazyLayer):
+    def get_table(self, hidden):
+        if self.table is None:
+            self.table = torch.randn(hidden.shape[2]) * self.gain
+        return self.table
+
+
+class DecayingTable(LazyLayer):
+    def get_table(self, hidden):
+        if self.table is None:
+            self.table = torch.ones(hidden.shape[2]) * self.gain
+        return self.table.mul_(0.9).clone()
+
+
+class AliasedAverage(LazyLayer):
+    def get_table(self, hidden):
+        if self.table is None:
+            self.table = torch.ones(hidden.shape[2]) * self.gain
+        average = self.table
+        return average.lerp_(hidden.detach().mean((0, 1)), 0.1).clone()
+
+
+class LazyModel(Configured):
+    source_modules = (__name__, *Configured.source_modules)
+
+    def build_unsplit(self):
+        return super().build_unsplit().append(globals()[self.options["layer_class"]](self.options["gain"]))
+
+
+def start_pipeline(layer_class, is_legacy=False):
+    job = create_configured_job(LazyModel, is_legacy=is_legacy, layer_class=layer_class.__name__)
+    run_steps(FIRST_BATCHES, pipeline := LocalPipeline(job))
+    return pipeline
+
+
+def assert_gain(pipeline, gain):
+    layer = pipeline.executors[-1].module[-1]
+    assert torch.equal(layer(INPUT), type(layer)(gain)(INPUT))
+
+
+@pytest.mark.parametrize("change", ["update", "legacy_update", "successor"])
+@pytest.mark.parametrize("layer_class", [RotaryCache, KeyedCache])
+def test_cache_gets_the_new_option(tmp_path, layer_class, change):
+    pipeline = start_pipeline(layer_class, is_legacy=change == "legacy_update")
+    if change == "successor":
+        pipeline = start_successor(tmp_path, pipeline, model=LazyModel, gain=2.0)
+    else:
+        update_pipeline(pipeline, 1, LegacyRevision(0, {"gain": [1.0]}), gain=2.0)
+    assert_gain(pipeline, 2.0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the layer's methods are analyzed")
+def test_cache_that_a_function_fills_gets_the_new_option():
+    update_pipeline(pipeline := start_pipeline(FunctionCache), gain=2.0)
+    assert_gain(pipeline, 2.0)
+
+
+@pytest.mark.parametrize("layer_class", [FirstBatchMean, RandomTable, DecayingTable, AliasedAverage])
+def test_lazily_created_state_continues(layer_class):
+    pipeline = start_pipeline(layer_class)
+    expected = pipeline.executors[-1].module[-1].table.clone()
+    update_pipeline(pipeline, gain=2.0)
+    assert torch.equal(pipeline.executors[-1].module[-1].table, expected)
