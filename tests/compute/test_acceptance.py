@@ -173,3 +173,29 @@ class SparseAdamW(models.Sequence):
 @pytest.mark.parametrize("model", [BooleanBuffer, SparseAdamW])
 def test_boolean_buffer_and_sparse_gradient_are_accepted(model):
     assert len(build_manifest(create_job(model)).stages) == 2
+
+
+class NoisySGD(torch.optim.SGD):
+    def __init__(self, parameters, source):
+        super().__init__(parameters, 0.1)
+        self.source = source
+
+    def step(self):
+        super().step()
+        generator = {"numpy": np.random, "python": random}.get(self.source) or np.random.default_rng()
+        for parameter in self.param_groups[0]["params"]:
+            parameter.data += generator.uniform(0, 0.1)
+
+
+class NoisyUpdate(NoisySequence):
+    def __init__(self, source):
+        super().__init__()
+        self.source = source
+
+    def create_optimizer(self, module):
+        return NoisySGD(module.parameters(), self.source)
+
+
+@pytest.mark.parametrize("source", ["numpy", "python", "unseeded"])
+def test_optimizer_that_draws_noise_is_accepted(source):
+    assert len(build_manifest(create_job(NoisyUpdate, source=source)).stages) == 2

@@ -13,7 +13,7 @@ from livestage.compute.manifest import build_manifest
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.records import BatchRecord
 from livestage.protocol.schedule import plan_step
-from tests.compute.components import Dense
+from tests.compute.components import WIDTH, Dense
 from tests.compute.composed import assert_equals_unsplit, create_batch, start_pipeline
 from tests.compute.pipeline import LocalPipeline
 from tests.compute.test_validation import assert_loss_equals_unsplit, run_unsplit, train_and_validate
@@ -400,3 +400,24 @@ class RareNumberRead(models.Pair):
 def test_rare_branch_trains_as_unsplit_or_is_refused(tmp_path, module_class):
     with contextlib.suppress(InvalidInputError):
         assert_equals_unsplit(start_pipeline(create_job(Model, module_class=module_class)), BATCHES, tmp_path)
+
+
+class TracedLayer(models.Pair):
+    def __init__(self):
+        super().__init__()
+        self.first = nn.Sequential(self.first, torch.jit.trace(nn.Linear(WIDTH, WIDTH), torch.zeros(WIDTH)))
+
+
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")
+def test_module_with_a_traced_submodule_validates(tmp_path):
+    assert_loss_equals_unsplit(create_job(Model, module_class="TracedLayer"), BATCHES[:2], tmp_path)
+
+
+class WholeEncoder(models.Pair):
+    def __init__(self):
+        super().__init__()
+        self.first = models.PaddedEncoder()
+
+
+def test_padded_encoder_within_one_stage_validates(tmp_path):
+    assert_loss_equals_unsplit(create_job(Model, module_class="WholeEncoder"), BATCHES[:2], tmp_path)

@@ -219,10 +219,9 @@ class _Comparison:
         unsplit, prefix = self._unsplit, f"in step {example.spec.step} on the example batch,"
         initial_state = torch.get_rng_state()
         loss = unsplit.compute_loss(example.batch)
-        forward_state = torch.get_rng_state()
         unsplit.compute_gradients(loss)
         # The order of the draws is defined only in the forward pass.
-        has_random_gradients = not torch.equal(forward_state, torch.get_rng_state())
+        has_random_gradients = unsplit.has_drawn
         unsplit.global_variables.discard_changes()
         error_type = UnsplitModelError if example.spec.step == 1 else _DivergenceError
         if not loss.isfinite():
@@ -285,9 +284,8 @@ class _Comparison:
             for stage in self._stages
             for name, _, expected in self._iterate_tensors(stage)
         }
-        update_state = torch.get_rng_state()
         has_update = self._unsplit.apply_update(total.loss)
-        has_random_update = not torch.equal(update_state, torch.get_rng_state())
+        has_random_update = self._unsplit.has_drawn
         for stage in self._stages:
             with self._activate_stage(stage) as executor:
                 with report_model_errors(f"stage {stage}"):

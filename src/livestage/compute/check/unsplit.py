@@ -13,7 +13,7 @@ from torch.optim.lr_scheduler import ReduceLROnPlateau
 from torch.utils._pytree import tree_leaves
 
 from livestage.compute.executor import construct_model
-from livestage.compute.guards.generators import seed_generators
+from livestage.compute.guards.generators import has_drawn_since_restart, seed_generators
 from livestage.compute.guards.global_flags import Flags, read_flags, use_flags, write_flags
 from livestage.compute.guards.global_variables import GlobalVariables
 from livestage.compute.guards.torchscript import disable_script_optimization
@@ -65,6 +65,9 @@ def _merge_members(target: nn.Module, source: nn.Module) -> None:
 
 
 class UnsplitModel:
+    has_drawn = False
+    """Whether the last `compute_gradients` or `apply_update` drew a random number."""
+
     def __init__(self, config: JobConfig, chains_stages: bool) -> None:
         self._config, self._model = config, construct_model(config)
         self._flags = read_flags()
@@ -88,6 +91,13 @@ class UnsplitModel:
                 yield
         except Exception as error:
             raise UnsplitModelError(repr(error)) from error
+
+    @contextlib.contextmanager
+    def _detect_draws(self) -> Iterator[None]:
+        state = torch.get_rng_state()
+        yield
+        is_default_used = not torch.equal(state, torch.get_rng_state())
+        self.has_drawn = is_default_used or has_drawn_since_restart(self.global_variables.generators)
 
     def get_tensors(self) -> dict[str, torch.Tensor]:
         return dict(iterate_tensors(self.module))
@@ -139,7 +149,7 @@ class UnsplitModel:
             return self._model.compute_loss(output, tensors)
 
     def compute_gradients(self, loss: torch.Tensor) -> None:
-        with self._run_model_code(), zero_new_tensors():
+        with self._run_model_code(), zero_new_tensors(), self._detect_draws():
             if loss.requires_grad:
                 torch.autograd.backward(loss)
 
@@ -151,7 +161,7 @@ class UnsplitModel:
             for parameter in self.module.parameters():  # `BlockwiseAdam` accepts sparse gradients.
                 if parameter.grad is not None and parameter.grad.is_sparse:
                     parameter.grad = parameter.grad.to_dense()
-        with self._run_model_code(), zero_new_tensors():
+        with self._run_model_code(), zero_new_tensors(), self._detect_draws():
             self._optimizer.step()
             if isinstance(self._scheduler, ReduceLROnPlateau):
                 self._scheduler.step(loss)

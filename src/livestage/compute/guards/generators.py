@@ -11,6 +11,7 @@ from typing import Any
 import numpy as np
 import numpy.random.bit_generator
 import torch
+from torch.utils._pytree import tree_leaves
 
 from livestage.compute.guards.interception import intercept_function, set_type_attribute
 from livestage.protocol.digests import compute_digest
@@ -126,6 +127,19 @@ def align_draws(seed: int, global_generators: Sequence[tuple[str, Generator]]) -
             yield
         finally:
             _aligned_seed.reset(token)
+
+
+def has_drawn_since_restart(global_generators: Sequence[tuple[str, Generator]]) -> bool:
+    """Within `align_draws`, restart the generators other than PyTorch's default, and tell if one was used."""
+
+    def describe_states() -> list[object]:
+        states = tree_leaves([get_generator_state(item) for _, item in global_generators])
+        entropy = next(_entropy.get() or iter([0]))
+        return [get_python_generator_states(), entropy, *(np.asarray(item).tolist() for item in states)]
+
+    previous = describe_states()
+    with seed_generators(0, global_generators):
+        return describe_states() != previous
 
 
 @functools.cache

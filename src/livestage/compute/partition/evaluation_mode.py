@@ -19,7 +19,8 @@ def set_evaluation_mode(stage: nn.Module) -> None:
         root = stage.get_root()
         with UnsplitView(stage, root, lists_other_stages=True).activate_placeholders():
             root.eval()  # An override may write weights, as a LoRA layer does.
-        for encoder in root.modules():
+        # An encoder within the stage uses nested tensors, which a layer with a hook does not support.
+        for encoder in set(root.modules()) - set(stage.modules()):
             if isinstance(encoder, nn.TransformerEncoder) and encoder.layers:
                 encoder.layers[-1].register_forward_hook(_zero_padded_positions)
         return

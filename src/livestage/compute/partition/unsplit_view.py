@@ -32,7 +32,7 @@ class UnsplitView:
             # A tied parameter that an earlier stage stores is a plain attribute.
             tied = {name: item for name, item in vars(owner).items() if type(item) is nn.Parameter}
             for kind, tensors in (
-                ("_parameters", owner._parameters | tied),
+                ("_parameters", dict(owner._parameters.items()) | tied),
                 ("_buffers", owner._buffers),
                 (None, tied),
             ):
@@ -65,7 +65,7 @@ class UnsplitView:
             if isinstance(self._stage, ModuleStage):
                 stack.enter_context(self._stage.share_buffers())
             for (owner, kind, name), value in self._members.items():
-                members = vars(owner) if kind is None else vars(owner)[kind]
+                members = vars(owner) if kind is None else getattr(owner, kind)
                 if name in members:
                     stack.callback(members.__setitem__, name, members[name])
                 else:
