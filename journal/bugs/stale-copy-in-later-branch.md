@@ -6,6 +6,9 @@
 - **Fix:** the last payload of a step or validation batch names the changed attributes, and a stage that has read one refuses. A validation also names the trained tensors that the model object reaches. A hook that `forward` registers must store no tensor in its closure.
 - **Regression:** the independent test of the fix halted a model that printed such an attribute in every seventh call. Another logged through a temporary hook. A value that the source only logs is now allowed, as is a number that a hook stores.
 - **Rejected:** sending the values, because a stored attention map would cross every later boundary. Naming every changed number, because a clock can decide whether one is assigned, and holders would disagree.
-- **Not covered:** a gradient hook in such a branch, a number in the first step that assigns it, and a list outside the layers that every stage changes.
+- **A gradient hook in such a branch** got only its stage's part of the gradient. A stage now names the sent tensors that its own graph also uses, and a later stage refuses a hook that changes the gradient of one. That costs a walk of the graph if two sent tensors have gradients. Refusing every hook that returns a tensor would have halted a harmless `nan_to_num`.
+- **A number** is named in the first step that assigns it too, unless the model's source mentions a clock or another value of the host.
+- **Logging** through `detach().cpu()`, `pprint`, `add_histogram` and the like counted as a use, and no longer does.
+- **Not covered:** a hook on `grad_fn`, a clamp that only the whole gradient would reach, a newly assigned number in a model with a clock, and a list outside the layers that every stage changes.
 - **Test:** `tests/compute/test_stage_copies.py`, `test_model_trains_as_unsplit_or_is_refused[later_branch]`.
 - **Cost:** two more searches for changed attributes in each step. Their time was not measured.

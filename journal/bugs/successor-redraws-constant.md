@@ -6,4 +6,5 @@
 - **Fix:** the image's baseline has a digest of each built array and list of numbers. If the seed or the layers differ, one that differs is refused if a build with another seed shows that it is random. Storing the arrays would have enlarged every running job's state.
 - **Test:** `tests/compute/test_random_constants.py`.
 - **Cost:** the image's values grow. Such a model keeps its seed and its split. A buffer can move.
-- **Open:** an export without `compute_version` has no such digests, and a single random number has none.
+- **Numbers, and exports without `compute_version`,** have no digests. A number may be a start time, on which holders would disagree. So a successor with another seed or stage count builds its stage with a further seed, and if an attribute is random, builds the old stages and compares it. That costs at least one more build.
+- **Open:** an export without `compute_version` does not record its seed. No export records a `ModuleModel`'s split, on which its draws depend without `build_version`.
