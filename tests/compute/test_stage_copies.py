@@ -421,3 +421,14 @@ class WholeEncoder(models.Pair):
 
 def test_padded_encoder_within_one_stage_validates(tmp_path):
     assert_loss_equals_unsplit(create_job(Model, module_class="WholeEncoder"), BATCHES[:2], tmp_path)
+
+
+class ScriptedLayer(models.Pair):
+    def __init__(self):
+        super().__init__()
+        self.first = nn.Sequential(self.first, torch.jit.script(nn.Linear(WIDTH, WIDTH)))
+
+
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")
+def test_module_with_a_scripted_submodule_trains(tmp_path):
+    assert_equals_unsplit(start_pipeline(create_job(Model, module_class="ScriptedLayer")), BATCHES, tmp_path)

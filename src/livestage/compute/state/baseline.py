@@ -26,6 +26,7 @@ from livestage.compute.state.object_graph import (
     GeneratorNode,
     NamespaceNode,
     ObjectGraph,
+    get_user_package,
 )
 from livestage.compute.state.optimizer import StageOptimizer
 from livestage.compute.state.state_keys import MAX_INDEX
@@ -53,7 +54,8 @@ class Baseline(Struct, frozen=True):
     """Of the attributes that the image stores."""
     constants: dict[str, str] = {}
     """By path, the digests of the built arrays and lists of numbers. The image has them once they change."""
-    seed: int = 0
+    seed: int | None = None
+    """The job's, if there are `constants`, or if a layer of the user's has a number."""
     build_version: int = 0
     options: str = ""
     """If there are `attributes`, the encoded result of `describe_options`."""
@@ -91,6 +93,14 @@ def list_stored_prefixes(keys: Iterable[AttributeKey]) -> tuple[str, ...]:
 
 def _is_portable_number(value: object) -> bool:
     return type(value) is float or (type(value) is int and abs(value) < MAX_INDEX)
+
+
+def _has_user_number(owner: object) -> bool:
+    return (
+        isinstance(owner, nn.Module)
+        and get_user_package(type(owner)) is not None
+        and any(type(item) is int or isinstance(item, float | np.number) for item in vars(owner).values())
+    )
 
 
 def _iterate_constants(
@@ -147,7 +157,7 @@ class InitialValues:
             },
             [],
             constants,
-            config.seed,
+            config.seed if constants or any(map(_has_user_number, graph.objects.values())) else None,
             config.build_version or 0,
         )
         self.options = json.dumps(describe_options(config.options))

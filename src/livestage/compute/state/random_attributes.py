@@ -24,14 +24,15 @@ def check_random_attributes(
     build_stage: Callable[[JobConfig, int], NewBuild],
 ) -> None:
     """Call it once `state` has continued from the full-state export `reader`."""
-    values = decode_values(reader.get_trailer(0).values)
-    seed = Baseline.decode(values[BASELINE_KEY]).seed if BASELINE_KEY in values else config.seed
+    stored = [decode_values(reader.get_trailer(index).values) for index in range(reader.stage_count)]
+    seeds = (Baseline.decode(values[BASELINE_KEY]).seed for values in stored if BASELINE_KEY in values)
+    seed = next((item for item in seeds if item is not None), config.seed)
     # The export lacks the `stage_layers` of a `ModuleModel`.
     stage_count = config.stage_count if config.stage_layers else reader.stage_count
     old_config = replace(config, seed=seed, stage_count=stage_count)
     if (seed, stage_count) == (config.seed, config.stage_count):
         return
-    if values.get(BUILD_VERSION_KEY, 0) != (config.build_version or 0):
+    if stored[0].get(BUILD_VERSION_KEY, 0) != (config.build_version or 0):
         return
 
     def describe_build(variant: JobConfig, index: int = stage) -> dict[str, str]:
