@@ -146,6 +146,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A bad sector in the witness file ended the worker](bugs/unreadable-witness-file.md)
 - [A batch of the old schema ran with the new one](bugs/old-schema-batch-accepted.md)
 - [A buffer that was `None` was neither checked nor exported](bugs/assigned-buffer-unchecked-and-unexported.md)
+- [A cache kept its values when an update changed its option](bugs/update-keeps-stale-cache.md)
 - [A cancelled rollback of an idle job left an empty step](bugs/cancelled-rollback-leaves-empty-step.md)
 - [A cancelled rollback turned off `spike_factor`](bugs/cancelled-rollback-disables-spike-limit.md)
 - [A cell and a site with equal ids were one series](bugs/feed-cell-and-site-with-equal-ids-are-two-series.md)
@@ -230,6 +231,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A reissue stopped a running feed that had its new key](bugs/reissue-stopped-running-feed.md)
 - [A released server returned to service without a later restart](bugs/drained-worker-returns-without-restart.md)
 - [A learner's backfill waited for a trimmed commit record](bugs/backfill-waits-for-trimmed-commit.md)
+- [A module with a traced layer failed every validation](bugs/traced-layer-fails-validation.md)
+- [A padded encoder within one stage failed every validation](bugs/whole-padded-encoder-fails-validation.md)
 - [A repeated carry-over trained on renumbered batches twice](bugs/repeated-carry-over-trains-twice.md)
 - [A repeated resubmit reported an omitted batch as accepted](bugs/repeated-resubmit-hides-omitted-batch.md)
 - [A repeated validation result was stored twice](bugs/repeated-validation-stored-twice.md)
@@ -280,6 +283,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A stray quote joined rows](bugs/feed-stray-quote.md)
 - [A subtotal beside an unusual date column was fed as data](bugs/feed-subtotal-fed-as-data.md)
 - [A successor kept its predecessor's `lr_scale`](bugs/successor-keeps-old-group-settings.md)
+- [A successor of an earlier release's export keeps the buffers of old options (open)](bugs/successor-of-legacy-export-keeps-buffers.md)
 - [A successor refused the repeat of a predecessor's batch](bugs/repeat-of-predecessor-batch-refused.md)
 - [A successor trained on a skipped spike](bugs/resubmit-trains-on-skipped-spike.md)
 - [A successor trained on queued batches that a rollback had skipped](bugs/resubmit-trains-on-batches-that-rollback-skipped.md)
@@ -446,6 +450,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [The scheduler ran before the native Adam's update](bugs/scheduler-runs-before-adam-update.md)
 - [The smoothed loss rose before the loss](bugs/smoothed-loss-rises-early.md)
 - [The SQLite store stopped answering after a restore, a deleted `-wal` file or a frozen writer](bugs/sqlite-files-mismatch.md)
+- [The acceptance test crashed on a boolean buffer](bugs/acceptance-test-fails-on-boolean-buffer.md)
+- [The acceptance test refused a sparse embedding with Adam](bugs/acceptance-test-refuses-sparse-adam.md)
+- [The acceptance test refused an optimizer with NumPy noise](bugs/acceptance-test-refuses-numpy-noise.md)
 - [The trial's step refused a job with an unused parameter](bugs/update-trial-refuses-unused-parameter.md)
 - [Three resets stopped the feed](bugs/feed-repeated-counter-reset-is-fed.md)
 - [TorchScript's bits depended on the age of the process](bugs/torchscript-bits-depend-on-process-age.md)
@@ -493,6 +500,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`init --update` ignored an edit in place](bugs/edited-fleet-file-ignored.md)
 - [`init` accepted unusable worker settings](bugs/unusable-worker-settings.md)
 - [`init` promised to revoke a key that it did not know](bugs/reissue-of-unrecorded-key.md)
+- [`l1_loss` lost its weight outside the layers](bugs/l1-loss-loses-weight.md)
 - [`log copy` saved nothing from an isolated leader](bugs/log-copy-needed-confirmed-status.md)
 - [`log resubmit` failed after a rollback of an idle job](bugs/resubmit-fails-after-idle-rollback.md)
 - [`log resubmit` lost a producer of a trimmed log of version 0.1](bugs/resubmit-loses-producer-of-trimmed-old-log.md)

@@ -6,3 +6,4 @@
 - **Fix:** it uses only `getattr` and `items`.
 - **Test:** `test_module_with_a_traced_submodule_validates` in `tests/compute/test_stage_copies.py`.
 - **Cost:** none.
+- **Also:** a scripted layer crashed `check` in `5548648` too, because it accepts no hook. The trace now skips it (`test_module_with_a_scripted_submodule_trains`).
