@@ -79,7 +79,7 @@ class ModuleTrace:
             traced.read_values = functools.partial(self._record_use, self.first_names[names[0]], names)
             self._placeholders |= dict.fromkeys(names, traced)
         for module in root.modules():
-            if not isinstance(module, torch.jit.RecursiveScriptModule):  # It accepts no hooks.
+            if not isinstance(module, torch.jit._script.RecursiveScriptModule):  # It accepts no hooks.
                 module.register_forward_pre_hook(self._record_call, prepend=True)
         self._insert_placeholders()
 
