@@ -9,6 +9,8 @@ from livestage.protocol.environment import is_operator
 from livestage.protocol.errors import CorruptDataError, check_invariant
 from livestage.protocol.job import MAX_SHARD_COUNT
 from livestage.protocol.messages import MAIN_STREAM, NO_VERSION, CopyProgress, Direction, Message, View, Vote
+from livestage.protocol.records import StageCommit
+from livestage.protocol.releases import list_releases
 from livestage.protocol.state import StateImage
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.storage.worker_disk import StageFiles, get_checkpoint_path
@@ -306,10 +308,19 @@ class StageSession:
 
     def _settle_step(self, run: StepRun) -> None:
         is_durable = self._keeper.records.store_record(run.record)
-        if is_durable and self.view.is_holder:
+        commit = self._commits.fetch_commit(self.view, run.step)
+        if is_durable and self.view.is_holder and not self._may_differ_by_release(run, commit):
             self._send_vote(run)
-        if (commit := self._commits.fetch_commit(self.view, run.step)) is not None:
+        if commit is not None:
             self.stepper.settle_step(run, commit, is_durable)
+
+    def _may_differ_by_release(self, run: StepRun, commit: StageCommit | None) -> bool:
+        """The leader would quarantine a holder whose vote for a committed step has another release's bits."""
+        return (
+            run.step <= self.view.head
+            and len(list_releases(self._context.manifest, run.spec)) > 1
+            and (commit is None or run.result != commit.get_voted_result())
+        )
 
     def _send_vote(self, run: StepRun) -> None:
         """Repeat it for a new leader, and in case it is lost."""
