@@ -362,6 +362,38 @@ def test_rollback_does_not_wait_for_the_running_call_of_a_slow_model() -> None:
         assert command.result.step == step
 
 
+def test_plan_counts_the_steps_that_rollbacks_discarded(simulation: Simulation) -> None:
+    """The second rollback skips a queue. The third restores a step that the second discarded."""
+    history = simulation.history
+
+    def restore_version(version: int) -> None:
+        command = RollbackCommand(simulation.cluster, version)
+        wait_until(simulation, lambda: command.result)
+
+    def train_steps() -> None:
+        last_step = get_state(simulation).tail + 3
+        wait_until(simulation, lambda: history.head >= last_step)
+
+    restore_version(10)
+    train_steps()
+    version = history.head
+    send_request(simulation, "pause")
+    wait_until(simulation, lambda: get_state(simulation).tail > history.head + 4)
+    restore_version(2)
+    send_request(simulation, "resume")
+    train_steps()
+    restore_version(version)
+    train_steps()
+    update_counts = [0]
+    for step in range(1, history.head + 1):
+        spec = history.commits[step].spec
+        if not spec.is_skipped:
+            assert step - 1 - spec.full_plan.discarded_step_count == update_counts[-1]
+        update_counts.append(
+            update_counts[spec.rollback.version if spec.rollback else -1] + (not spec.is_skipped)
+        )
+
+
 def delay_rollback_records(simulation: Simulation, monkeypatch: pytest.MonkeyPatch, delay_s: float) -> None:
     """Make the write of a rollback's step record, which is a whole state, take `delay_s`."""
     write_record = record_store._WriteRecord.run

@@ -154,6 +154,8 @@ class Progress(Struct, frozen=True):
     last_spike_step: int | None = None
     spike_baselines: tuple[SpikeBaseline, SpikeBaseline] = (SpikeBaseline(), SpikeBaseline())
     """For the next two steps. The first lacks the head, since views listed that step before the commit."""
+    last_skipped_steps: dict[int, int] = {}
+    """By a committed rollback's step. Earlier releases stored none."""
 
 
 def encode_value(value: object) -> bytes:

@@ -101,6 +101,8 @@ class StepPlan(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tr
     revision: Revision | None = None
     rollback: Rollback | None = None
     spike_limit: Reduction | None = None
+    discarded_step_count: int = msgspec.field(default=0, name="discarded")
+    """Earlier steps that rollbacks undid or skipped. 0 in a skipped step, or without `compute_version`."""
 
 
 class StepSpec(Struct, frozen=True, array_like=True):

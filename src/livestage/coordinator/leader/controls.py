@@ -15,6 +15,7 @@ from livestage.coordinator.context import Context
 from livestage.coordinator.errors import BackpressureError, ConflictError, ResultCallback
 from livestage.coordinator.leader.commands import CommandRequest, add_command_once, add_settings
 from livestage.coordinator.leader.fleet import Fleet
+from livestage.coordinator.leader.progress import add_rollback, count_discarded_steps
 from livestage.coordinator.schema import StoredState
 from livestage.coordinator.transactions import Draft
 from livestage.protocol.errors import InvalidInputError, LivestageError
@@ -70,6 +71,13 @@ def create_step_spec(state: StoredState, step: int, manifest: JobManifest) -> St
         rollback=rollback.target if rollback is not None and rollback.step == step else None,
         spike_limit=None if rollback else baseline.get_limit(manifest.config.spike_factor),
     )
+    if manifest.config.has_compute_fixes and not spec.is_skipped:
+        progress = state.progress
+        if rollback is not None:  # The commit of the rollback must not change a listed step.
+            progress = add_rollback(
+                progress, rollback.target.version, rollback.step, rollback.last_skipped_step
+            )
+        plan = replace(plan, discarded_step_count=count_discarded_steps(progress, step))
     return replace(spec, plan=plan)
 
 

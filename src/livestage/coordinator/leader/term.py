@@ -306,7 +306,9 @@ class Leader:
             return False
         if (record := self.committer.propose_commit()) is not None:
             progress = replace(state.progress, retention_floor=self._compute_retention_floor())
-            progress = add_commit(progress, record, self.context.job.spike_factor)
+            progress = add_commit(
+                progress, record, self.context.job.spike_factor, state.settings.last_skipped_step
+            )
             draft.counters[schema.HEAD_KEY] = record.step
             draft.puts[get_step_key(schema.COMMIT_PREFIX, record.step)] = encode_value(record)
             self.sequencer.add_commit(draft, record)
