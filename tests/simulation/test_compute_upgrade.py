@@ -52,7 +52,10 @@ def test_revision_waits_for_old_nodes_and_changes_nothing_else(monkeypatch, modu
         initial = simulation.cluster.manifest
         revised = apply_revision(initial, get_last_revision(simulation))
         assert (revised.revision, revised.legacy_revision) == (1, LegacyRevision(0, {}))
-        assert describe_changes(initial, revised) == [f"config.compute_version: null -> {COMPUTE_VERSION}"]
+        assert describe_changes(initial, revised) == [
+            f"config.compute_version: null -> {COMPUTE_VERSION}",
+            "config.uses_import_seeds: null -> true",  # The manifest is like those of version 0.1.
+        ]
         simulation.finish()
 
 

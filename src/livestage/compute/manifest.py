@@ -26,7 +26,7 @@ from livestage.compute.state.initial_weights import resolve_build_version
 from livestage.compute.step.losses import UnsplittableError
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.job import COMPUTE_VERSION, JobConfig, JobManifest
-from livestage.protocol.releases import is_of_first_release
+from livestage.protocol.releases import is_of_first_release, resolve_import_seeds
 from livestage.protocol.revisions import FIXED_JOB_KEYS, check_fixed_values, describe_legacy_revision
 from livestage.protocol.state import StageExecutor, StateImage
 from livestage.storage.snapshots import SnapshotReader
@@ -113,7 +113,7 @@ def build_revised_manifest(
     config = replace(
         config, **{key: getattr(old, key) for key in (*inherited, "initial_snapshot", "build_version")}
     )
-    config = replace(config, compute_version=COMPUTE_VERSION)
+    config = replace(config, compute_version=COMPUTE_VERSION, uses_import_seeds=resolve_import_seeds(current))
     check_fixed_values(old, config, FIXED_JOB_KEYS)
     trial_config = replace(config, initial_snapshot=None, training_mode=config.training_mode is True)
     manifest = _build_tested_manifest(trial_config, on_stage)

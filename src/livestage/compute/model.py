@@ -6,6 +6,7 @@ import contextlib
 import functools
 import importlib
 import inspect
+import sys
 import weakref
 from collections import OrderedDict
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -20,6 +21,7 @@ from livestage.compute.columns import convert_column
 from livestage.compute.guards.generators import (
     get_python_generator_states,
     seed_generators,
+    seed_python_generators,
     set_python_generator_states,
 )
 from livestage.compute.guards.global_flags import lock_profile, read_flags, write_flags
@@ -227,7 +229,7 @@ def build_seeded_stage(model: PipelineModel, config: JobConfig, stage: int, firs
 @contextlib.contextmanager
 def seed_build(config: JobConfig, seed: int, uses_import_seeds: bool = False) -> Iterator[None]:
     with seed_generators(seed), isolate_from_host(config.model, seed):
-        if uses_import_seeds:
+        if uses_import_seeds or config.uses_import_seeds:
             set_python_generator_states(generator_states_after_import[config.model.partition(":")[0]])
         load_model(config)  # A constructor that seeds NumPy or `random` determines what the build draws.
         torch.default_generator.manual_seed(seed)
@@ -296,7 +298,10 @@ def import_model_class(model_name: str) -> type[PipelineModel]:
 
 def load_model(config: JobConfig) -> PipelineModel:
     """Import the class that `config.model` names, and construct it with `config.options`."""
-    model_class = import_model_class(config.model)
+    # A build continues from the import's generators, so they must be equal in every process.
+    is_seeded = config.uses_import_seeds and config.model.partition(":")[0] not in sys.modules
+    with seed_python_generators(0) if is_seeded else contextlib.nullcontext():
+        model_class = import_model_class(config.model)
     try:
         with isolate_from_host(config.model, config.seed):
             model = model_class(**config.options)

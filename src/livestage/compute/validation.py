@@ -33,6 +33,7 @@ from livestage.protocol.digests import Buffer, compute_digest
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobManifest
 from livestage.protocol.records import StepSpec
+from livestage.protocol.releases import resolve_import_seeds
 from livestage.protocol.state import StateImage
 from livestage.protocol.validation import LOSS_NAME, MAX_METRIC_COUNT, METRIC_NAME_PATTERN, MetricSums
 from livestage.storage.state_layout import TensorKind
@@ -42,7 +43,9 @@ class ValidationExecutor(TorchStageExecutor):
     """A step is one batch's forward passes. In the last stage, each returns encoded `MetricSums`."""
 
     def __init__(self, manifest: JobManifest, stage: int) -> None:
-        config = msgspec.structs.replace(manifest.config, matmul_precision="float32")
+        config = msgspec.structs.replace(
+            manifest.config, matmul_precision="float32", uses_import_seeds=resolve_import_seeds(manifest)
+        )
         super().__init__(
             config, stage, revision_number=manifest.revision or 0, legacy_revision=manifest.legacy_revision
         )

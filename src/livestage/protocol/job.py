@@ -61,6 +61,11 @@ class JobConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 
     A job that an earlier release started has none, nor do its successors, so they keep their constants.
     """
+    uses_import_seeds: bool | UnsetType = UNSET
+    """Whether a build draws from NumPy's and Python's generators as the model's import left them.
+
+    Version 0.1 did. The revisions and successors of its jobs get this key, so they keep their constants.
+    """
     holders_per_stage: Annotated[int, Meta(ge=2, le=MAX_HOLDER_COUNT)] = 5
     max_lag_steps: Annotated[int, Meta(ge=1, le=64)] = 4
     max_gradient_norm: Annotated[float, Meta(gt=0)] | None = None

@@ -8,7 +8,7 @@ whoever repeats such a step tries the releases that can have committed it.
 import enum
 
 import msgspec
-from msgspec import UNSET
+from msgspec import UNSET, UnsetType
 
 from livestage.protocol.job import JobManifest
 from livestage.protocol.records import LossMode, StepSpec
@@ -43,6 +43,11 @@ def get_release(spec: StepSpec) -> Release:
 
 def is_of_first_release(manifest: JobManifest) -> bool:
     return manifest.microbatch_count is UNSET
+
+
+def resolve_import_seeds(manifest: JobManifest) -> bool | UnsetType:
+    """Return the `uses_import_seeds` that gives a job the build of `manifest`."""
+    return is_of_first_release(manifest) or manifest.config.uses_import_seeds
 
 
 def list_releases(initial: JobManifest, spec: StepSpec) -> list[Release]:

@@ -14,7 +14,7 @@ from livestage.compute.numerics import get_core_count
 from livestage.executor.handle import ExecutorProcess, ProcessExecutor
 from livestage.executor.template import ExecutorTemplate, find_other_interpreter
 from livestage.protocol.job import JobManifest
-from livestage.protocol.releases import is_of_first_release
+from livestage.protocol.releases import resolve_import_seeds
 
 
 def uses_own_interpreter(manifest: JobManifest) -> bool:
@@ -40,7 +40,7 @@ class ReplayExecutors:
         if (number := manifest.revision or 0) not in self._templates:
             # Version 0.1 built a stage with the random generators as the model's import left them.
             is_imported = (
-                is_of_first_release(manifest) and manifest.config.model.partition(":")[0] in sys.modules
+                resolve_import_seeds(manifest) and manifest.config.model.partition(":")[0] in sys.modules
             )
             # A later fork would keep the images of the other stages in memory.
             self._templates[number] = ExecutorTemplate(

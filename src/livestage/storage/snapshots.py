@@ -28,6 +28,7 @@ from livestage.storage.files import TEMPORARY_SUFFIX, LocalFileSystem, allocate_
 from livestage.storage.state_layout import (
     BUILD_VERSION_KEY,
     DTYPE_SIZES,
+    IMPORT_SEEDS_KEY,
     StateLayout,
     StateTrailer,
     TensorEntry,
@@ -81,8 +82,9 @@ def plan_snapshot(
 ) -> tuple[bytes, list[tuple[int, slice]]]:
     """Return the start of the file, and each following tensor as its stage and its range in that image."""
     metadata = {"format": "pt", "step": str(step), _VERSION_KEY: str(SNAPSHOT_FORMAT_VERSION)}
-    if trailers and (build_version := trailers[0].find_build_version()):
-        metadata[BUILD_VERSION_KEY] = build_version
+    for key in (BUILD_VERSION_KEY, IMPORT_SEEDS_KEY):
+        if trailers and (value := trailers[0].find_integer(key)):
+            metadata[key] = value
     if full_state:
         stages = [
             _StageMetadata(trailer.layout.entries, trailer.values, digest.hex())
@@ -178,6 +180,7 @@ class SnapshotReader:
             """`None` for a file that another program wrote."""
             self.has_legacy_build = self.step is not None and BUILD_VERSION_KEY not in metadata
             """Whether it is an export of a job without `build_version`."""
+            self.uses_import_seeds = IMPORT_SEEDS_KEY in metadata
             version = metadata.get(_VERSION_KEY, str(SNAPSHOT_FORMAT_VERSION))
             if version != str(SNAPSHOT_FORMAT_VERSION):
                 raise ValueError(f"format version is {version}, expected {SNAPSHOT_FORMAT_VERSION}")

@@ -25,6 +25,8 @@ from livestage.protocol.errors import CorruptDataError
 STATE_FORMAT_VERSION = 1
 BUILD_VERSION_KEY = "livestage_build_version"
 """In an image's values and a snapshot's metadata, if the job has a `build_version`."""
+IMPORT_SEEDS_KEY = "livestage_import_seeds"
+"""Likewise, with the value 1, if the job has `uses_import_seeds`."""
 TENSOR_ALIGNMENT = 64
 DTYPE_SIZES = {
     **dict.fromkeys(["F64", "I64", "U64"], 8),
@@ -102,8 +104,8 @@ class StateTrailer:
     values: str
     """JSON of the state that is not tensors: parameter groups, the scheduler and changed attributes."""
 
-    def find_build_version(self) -> str | None:
-        match = re.search(rf'\["{BUILD_VERSION_KEY}",(\d+)]', self.values)
+    def find_integer(self, key: str) -> str | None:
+        match = re.search(rf'\["{key}",(\d+)]', self.values)
         return None if match is None else match[1]
 
 

@@ -5,6 +5,7 @@ from collections.abc import Collection, Mapping
 from pathlib import Path
 
 import torch
+from msgspec import UNSET
 from msgspec.structs import replace
 from torch import nn
 
@@ -24,8 +25,8 @@ def resolve_build_version(config: JobConfig, snapshot: Path | str | None) -> Job
     if snapshot is not None:
         with SnapshotReader(Path(snapshot)) as reader:
             if reader.has_legacy_build:
-                return config
-    return replace(config, build_version=BUILD_VERSION)
+                return replace(config, uses_import_seeds=reader.uses_import_seeds or config.uses_import_seeds)
+    return replace(config, build_version=BUILD_VERSION, uses_import_seeds=UNSET)
 
 
 def read_weights(

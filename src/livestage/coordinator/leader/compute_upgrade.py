@@ -16,6 +16,7 @@ from livestage.coordinator.schema import StoredState
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import COMPUTE_VERSION
 from livestage.protocol.quorum import QUORUM_SIZE
+from livestage.protocol.releases import resolve_import_seeds
 from livestage.protocol.revisions import describe_legacy_revision
 from livestage.protocol.text import format_names
 
@@ -72,7 +73,9 @@ class ComputeUpgrade:
         context, manifest = self._context, self._context.manifest
         if is_new or self._attempt_id is None:
             self._attempt_id = context.environment.random.getrandbits(62)
-        config = replace(manifest.config, compute_version=COMPUTE_VERSION)
+        config = replace(
+            manifest.config, compute_version=COMPUTE_VERSION, uses_import_seeds=resolve_import_seeds(manifest)
+        )
         revised = replace(
             manifest,
             config=config,

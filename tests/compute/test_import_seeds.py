@@ -1,0 +1,91 @@
+"""A job of version 0.1 keeps the constants that it drew from a generator which its import had seeded."""
+
+import numpy
+import pytest
+import torch
+from msgspec import UNSET
+from msgspec.structs import replace
+from torch import nn
+
+from livestage.compute.executor import TorchStageExecutor
+from livestage.compute.guards.generators import get_python_generator_states
+from livestage.compute.manifest import build_manifest, build_revised_manifest
+from livestage.compute.model import generator_states_after_import, split_sequential
+from livestage.compute.validation import ValidationExecutor
+from livestage.protocol.errors import InvalidInputError
+from tests.compute.components import WIDTH
+from tests.compute.composed import Composed, create_job
+from tests.compute.pipeline import LocalPipeline
+
+EXPECTED_MATRIX = torch.from_numpy(numpy.random.RandomState(0).randn(WIDTH, WIDTH)).float()
+
+
+class RandomFeatures(nn.Linear):
+    def __init__(self):
+        super().__init__(WIDTH, WIDTH)
+        self.matrix = torch.from_numpy(numpy.random.randn(WIDTH, WIDTH)).float()
+
+    def forward(self, hidden):
+        return super().forward(hidden) @ self.matrix
+
+
+class FeatureModel(Composed):
+    def build_stage(self, stage, stage_count):
+        return split_sequential([RandomFeatures, RandomFeatures], stage, stage_count)
+
+
+JOB = replace(create_job(FeatureModel, 1, 1), compute_version=UNSET, build_version=UNSET)
+
+
+@pytest.fixture
+def manifest(monkeypatch):
+    numpy.random.seed(0)
+    monkeypatch.setitem(generator_states_after_import, __name__, get_python_generator_states())
+    return replace(build_manifest(JOB), config=JOB, microbatch_count=UNSET)
+
+
+def has_expected_matrix(executor):
+    executor.prepare()
+    return torch.equal(executor.module[0].matrix, EXPECTED_MATRIX)
+
+
+def test_updates_and_validations_keep_the_constant(manifest):
+    assert has_expected_matrix(ValidationExecutor(manifest, 0))
+    for retention_steps in (100, 200):
+        manifest = build_revised_manifest(manifest, replace(JOB, log_retention_steps=retention_steps))
+        assert has_expected_matrix(TorchStageExecutor(manifest.config, 0))
+        assert has_expected_matrix(ValidationExecutor(manifest, 0))
+
+
+@pytest.mark.parametrize("full_state", [False, True])
+def test_successors_keep_the_constant(tmp_path, manifest, full_state):
+    config = build_revised_manifest(manifest, JOB).config
+    for name in ("first", "second"):
+        snapshot = LocalPipeline(config).export(tmp_path / name, full_state=full_state)
+        config = build_manifest(replace(JOB, initial_snapshot=str(snapshot))).config
+        assert has_expected_matrix(TorchStageExecutor(config, 0))
+
+
+def test_successor_whose_split_changes_the_draws_is_refused(tmp_path, manifest):
+    pipeline = LocalPipeline(build_revised_manifest(manifest, JOB).config)
+    snapshot = pipeline.export(tmp_path / "full", full_state=True)
+    with pytest.raises(InvalidInputError, match="matrix is drawn at random"):
+        build_manifest(replace(JOB, initial_snapshot=str(snapshot), stage_count=2))
+
+
+@pytest.mark.parametrize(
+    "uses_import_seeds",
+    [
+        True,
+        pytest.param(
+            UNSET,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the export does not name its release"
+            ),
+        ),
+    ],
+)
+def test_successor_of_an_unmarked_export_keeps_the_constant(tmp_path, manifest, uses_import_seeds):
+    snapshot = LocalPipeline(manifest.config).export(tmp_path / "full", full_state=True)
+    job = replace(JOB, initial_snapshot=str(snapshot), uses_import_seeds=uses_import_seeds)
+    assert has_expected_matrix(TorchStageExecutor(build_manifest(job).config, 0))
