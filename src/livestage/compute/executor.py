@@ -285,7 +285,7 @@ class TorchStageExecutor:
         self._select_build(self._is_of_first_release and get_release(spec) is Release.CURRENT)
         state = self.built.state
         with MODEL_CODE_LOCK:
-            state.assume_update_count(spec.step)
+            state.assume_update_count(spec.step - spec.full_plan.discarded_step_count)
         if not (self._has_new_cache_entries or self.is_replaying):
             state.global_variables.accept_changes()
         if self._host_attributes is not None:

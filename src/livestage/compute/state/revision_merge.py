@@ -215,7 +215,7 @@ class RevisionMerge:
         if is_legacy and legacy is not None:
             config = replace(config, options=apply_patch(config.options, legacy.options_patch))
         else:
-            config = replace(config, seed=config.seed + 1)
+            config = replace(config, seed=config.seed + 1, uses_import_seeds=False)
         return self._context.build_variant(config).initial.create_baseline(keys)
 
     def _build_buffers(self, names: frozenset[str]) -> dict[TensorEntry, torch.Tensor]:

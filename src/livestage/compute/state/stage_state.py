@@ -56,6 +56,7 @@ from livestage.protocol.state import StateImage
 from livestage.storage.snapshots import SnapshotReader
 from livestage.storage.state_layout import (
     BUILD_VERSION_KEY,
+    IMPORT_SEEDS_KEY,
     StateLayout,
     TensorEntry,
     TensorKind,
@@ -315,7 +316,7 @@ class StageState:
         self.load(target.publish({}))
 
     def assume_update_count(self, step: int) -> None:
-        """Called before `step`. If a legacy image has no count, every earlier step counts as an update."""
+        """If the image has no count, each step before `step` is an update. `step` omits discarded ones."""
         if self._has_assumed_update_count:
             self._continue_image(self.image, is_successor=False, step=step - 1)
 
@@ -545,6 +546,8 @@ class StageState:
             )
         if self._config.has_build_fixes:
             values[BUILD_VERSION_KEY] = self._config.build_version
+        if self._config.uses_import_seeds:
+            values[IMPORT_SEEDS_KEY] = 1
         if self._revision_number:
             values[_REVISION_KEY] = self._revision_number
         return self._layout.encode_trailer(encode_values(values))
