@@ -387,6 +387,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Midnight timestamps took the clock time of an attribute](bugs/feed-midnight-took-attribute.md)
 - [Monthly forecasts had wrong times](bugs/feed-monthly-series-continues-with-the-next-month.md)
 - [Mostly missed polls doubled the interval](bugs/feed-mostly-missed-polls.md)
+- [New CSV rules dropped a category and refused SQL dates](bugs/feed-regressions-of-csv-rules.md)
 - [No coordinator led after SQLite's `-wal` file was deleted](bugs/sqlite-wal-deleted-later.md)
 - [No coordinator led after all workers and the leader crashed](bugs/no-leader-after-power-outage.md)
 - [No coordinator led while the newest steps were only spooled](bugs/election-ignores-spool.md)

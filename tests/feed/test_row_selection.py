@@ -3,6 +3,7 @@
 import os
 
 import pytest
+from msgspec import structs
 
 from livestage.feed import sources
 from livestage.feed.csv_reader.options import CsvOptions
@@ -103,10 +104,31 @@ def test_quoted_cell_whose_lines_have_the_field_count_of_rows_is_read(cell):
 
 
 @pytest.mark.parametrize("cell", ["a,1\n4,a", "a,\n4,a", "a,1\n4,a,offline\n5,a"])
-def test_quoted_cell_whose_lines_are_rows_is_refused_until_it_is_declared(cell):
-    with pytest.raises(InvalidInputError, match=r"line 5.*no closing quote.*--text-column text"):
-        read_first_cells(QUOTED_CELL_TABLE.format(cell))
-    assert read_first_cells(QUOTED_CELL_TABLE.format(cell), text_columns=("text",)) == list("0123")
+@pytest.mark.parametrize("text_columns", [(), ("text",)])
+def test_quoted_cell_whose_lines_are_rows_is_refused(cell, text_columns):
+    with pytest.raises(InvalidInputError, match=r"line 5.*no closing quote.*one row, join them"):
+        read_first_cells(QUOTED_CELL_TABLE.format(cell), text_columns=text_columns)
+
+
+def test_label_of_an_earlier_data_row_is_no_subtotal():
+    row = "Fibre,2024-06-01,1\n"
+    text = f"plan,renewed_on,load\n{3 * row}Fibre Total,2024-06-01,1\n{row}Fibre Total,,1\n"
+    assert len(read_first_cells(text)) == 6
+
+
+def test_subtotal_after_any_row_without_a_date_is_refused():
+    row = "Fibre,2024-06-01,1\n"
+    with pytest.raises(InvalidInputError, match=r"line 7.*summary or a category"):
+        read_first_cells(f"plan,renewed_on,load\n{3 * row}Fibre,,1\n{row}Fibre Total,,1\n")
+
+
+def test_subtotal_whose_preceding_row_is_unknown_is_refused():
+    reader = RecordReader("a.csv", CsvOptions(), Notices(), None, lambda: None)
+    reader.read_records(b"site,Period start,load\n" + b"LEEDS,2024-06-01,1\n" * 4)
+    legacy_state = structs.replace(reader.get_state(), previous_cells=[])
+    reader = RecordReader("a.csv", CsvOptions(), Notices(), legacy_state, lambda: None)
+    with pytest.raises(InvalidInputError, match=r"line 6.*summary or a category"):
+        reader.read_records(b"LEEDS Total,,4\n")
 
 
 def test_late_total_without_other_evidence_is_refused_until_it_is_declared():

@@ -68,3 +68,17 @@ def test_merged_rows_without_file_labels_are_not_drawn_again(run_feed, monkeypat
         for _ in range(2):
             run_feed(id_columns=("interface",))
     assert run_feed(id_columns=FILE_IDS) == (3 * 288 // 27, [])
+
+
+def test_file_id_is_refused_if_no_dated_file_has_enough_rows(tmp_path, run_feed):
+    for path in list(tmp_path.glob("*.csv")):
+        header, *lines = path.read_text().splitlines(keepends=True)
+        path.unlink()
+        for hour in range(24):
+            text = "".join([header, *lines[12 * hour :][:12]])
+            path.with_name(f"{path.stem}_20240614_{hour:02}00.csv").write_text(text)
+    with pytest.raises(InvalidInputError, match="several files"):
+        run_feed()
+    with pytest.raises(InvalidInputError, match="makes a series of each dated file"):
+        run_feed(id_columns=FILE_IDS)
+    assert run_feed(id_columns=("interface",), merge_files=True)[0] == 3 * 288 // 27

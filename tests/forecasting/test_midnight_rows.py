@@ -72,18 +72,35 @@ def test_later_timestamp_among_sql_dates_changes_no_other_row(tmp_path):
         ("timestamp,cell,hour", "%H"),
     ],
 )
-def test_timestamps_take_no_clock_time_from_an_attribute(tmp_path, header, pattern, interval_s):
+@pytest.mark.parametrize("cells", ["ab", "abc"])
+def test_timestamps_take_no_clock_time_from_an_attribute(tmp_path, header, pattern, interval_s, cells):
     rows = [
         (format_time(index, interval_s), cell, format_time(offset + index // 2, 3600, pattern), 5 + index % 7)
         for index in range(200)
-        for offset, cell in enumerate("abc")
+        for offset, cell in enumerate(cells)
     ]
     path = write_table(tmp_path / "a.csv", f"{header},load", rows)
     all_series = load_series(path, CsvOptions(value_columns=("load",)))
-    assert [(s.interval_s, s.slots.tolist()) for s in all_series] == [(interval_s, list(range(200)))] * 3
+    assert [(s.interval_s, s.slots.tolist()) for s in all_series] == [(interval_s, list(range(200)))] * len(
+        cells
+    )
 
 
 def test_values_with_units_do_not_make_the_hour_of_sql_dates_an_attribute(tmp_path):
     rows = [(format_time(i // 24, 86_400), i % 24, f"{compute_traffic(i)} kb/s") for i in range(72)]
     (series,) = load_series(write_table(tmp_path / "a.csv", "time,hour,load", rows))
     assert (series.interval_s, len(series.slots)) == (3600, 72)
+
+
+@pytest.mark.parametrize(
+    ("header", "pattern", "cells", "first_hour"),
+    [("date,rop_start", "%H:%M", "a", 5), ("date,rop_start", "%H:%M", "abc", 0), ("time,hour", "%H", "a", 0)],
+)
+def test_sql_date_takes_the_clock_time_of_its_row(tmp_path, header, pattern, cells, first_hour):
+    rows = [
+        (i, format_time(i // 24, 86_400), format_time(i, 3600, pattern), cell, compute_traffic(i))
+        for i in range(first_hour, 72)
+        for cell in cells
+    ]
+    path = write_table(tmp_path / "a.csv", f"record_id,{header},cell,load", rows)
+    assert {series.interval_s for series in load_series(path, CsvOptions(id_columns=("cell",)))} == {3600}

@@ -6,6 +6,7 @@ import itertools
 import operator
 import re
 import zlib
+from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
@@ -330,7 +331,9 @@ def split_observations(
     stored: Iterable[StoredObservations], file_names: Iterable[str], notices: Notices
 ) -> Iterator[StoredObservations]:
     """Divide the series whose keys have no file stem by the file of each observation."""
-    stems = {_compute_file_label(stem): stem for stem in map(get_stem, file_names)}
+    labels_by_stem = {stem: _compute_file_label(stem) for stem in map(get_stem, file_names)}
+    stems = {label: stem for stem, label in labels_by_stem.items()}
+    stem_counts, rows_per_file = Counter(labels_by_stem.values()), []
     parts: dict[SeriesKey, list[tuple[StoredObservations, bytes, bytes, bytes]]] = {}
     for item in stored:
         labels = np.frombuffer(zlib.decompress(item.file_labels), np.float32)
@@ -339,6 +342,8 @@ def split_observations(
             if has_stem or label in stems:
                 arrays = np.frombuffer(item.times), np.frombuffer(item.values), labels
                 times, values, label_data = (data[labels == label].tobytes() for data in arrays)
+                if stem_counts[label] > 1:
+                    rows_per_file.append(np.count_nonzero(labels == label) / stem_counts[label])
                 key = item.key if has_stem else (stems[label], *item.key)
                 parts.setdefault(key, []).append((item, times, values, label_data))
             elif item.role == Role.VALUE:
@@ -346,6 +351,12 @@ def split_observations(
                     "series whose fed rows are no longer drawn, since the read log lacks their file",
                     ["/".join(item.key)],
                 )
+    if rows_per_file and max(rows_per_file) < MIN_OBSERVATION_COUNT:
+        raise InvalidInputError(
+            f"--id-column {FILE_COLUMN} makes a series of each dated file, but these have fewer than "
+            f"{MIN_OBSERVATION_COUNT} rows per id. Give a new --producer the unfed rows, with their device "
+            "in an id column"
+        )
     for key, key_parts in parts.items():
         items, *columns = zip(*key_parts, strict=True)
         times, values, label_data = map(b"".join, columns)

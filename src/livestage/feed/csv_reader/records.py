@@ -15,7 +15,7 @@ from livestage.feed.csv_reader import influx
 from livestage.feed.csv_reader.cells import is_missing
 from livestage.feed.csv_reader.numbers import is_number
 from livestage.feed.csv_reader.options import CsvOptions, normalize_name, normalize_percent_name
-from livestage.feed.csv_reader.summaries import SUMMARY_LABEL, SummaryFinder, is_row_count
+from livestage.feed.csv_reader.summaries import SUMMARY_LABEL, RowHistory, SummaryFinder, is_row_count
 from livestage.feed.csv_reader.times import is_date
 from livestage.feed.notices import Notices
 from livestage.protocol.errors import InvalidInputError
@@ -69,6 +69,7 @@ class RecordReaderState(Struct, frozen=True, array_like=True):
     lines: list[str]
     partial_line: str
     previous_cells: list[str] = []
+    row_history: RowHistory = RowHistory()
 
 
 class RecordReader:
@@ -103,6 +104,7 @@ class RecordReader:
         self._was_last_line_unterminated = False
         self._previous_cells = state.previous_cells if state else []
         """Of the last data record."""
+        self._row_history = state.row_history if state else RowHistory()
         if state is not None:
             self.header, self._block_titles = state.header, state.block_titles
             self._decoder.setstate(state.decoder_state)
@@ -121,6 +123,7 @@ class RecordReader:
             list(self._lines),
             self._partial_line,
             self._previous_cells,
+            self._row_history,
         )
 
     def read_records(self, data: bytes, is_end: bool = False) -> list[Record]:
@@ -145,12 +148,14 @@ class RecordReader:
             ):
                 data_records.append(record)
                 self._previous_cells = record.cells
+                if may_be_summary:
+                    self._row_history = summaries.extend_history(self._row_history, record.cells)
         self._legacy_row_count -= len(data_records)
         return data_records
 
     def _find_summary_label(self, summaries: SummaryFinder, record: Record) -> str | None:
         try:
-            return summaries.find_label(record.cells, self._previous_cells)
+            return summaries.find_label(record.cells, self._previous_cells, self._row_history)
         except InvalidInputError as error:
             raise self._create_error(record.line_number, str(error)) from None
 
@@ -285,9 +290,7 @@ class RecordReader:
                     break
                 line_number = self._consumed_line_count + line_count + 1
                 if reader.line_num > line_count + 1:
-                    self._check_quotes(
-                        Record(line_number, cells), self._lines[line_count : reader.line_num], delimiter
-                    )
+                    self._check_quotes(line_number, self._lines[line_count : reader.line_num], delimiter)
                 records.append(Record(line_number, list(map(str.strip, cells))))
                 line_count = reader.line_num
         except csv.Error as error:
@@ -298,11 +301,11 @@ class RecordReader:
             raise self._create_error(self._consumed_line_count + 1, "a quoted cell has no closing quote")
         return records
 
-    def _check_quotes(self, record: Record, lines: list[str], delimiter: str) -> None:
+    def _check_quotes(self, line_number: int, lines: list[str], delimiter: str) -> None:
         """Refuse a record of several lines if a stray quote may have joined separate rows."""
         assert self.header is not None
         reason = (
-            f"a quoted cell has no closing quote, or it ends in line {record.line_number + len(lines) - 1}. "
+            f"a quoted cell has no closing quote, or it ends in line {line_number + len(lines) - 1}. "
             'Close or remove the quote, and write a quote within a quoted cell as ""'
         )
         # Without `strict`, the quote that opens a later cell closes this one.
@@ -310,13 +313,9 @@ class RecordReader:
         try:
             list(csv.reader(io.StringIO(text), delimiter=delimiter, skipinitialspace=True, strict=True))
         except csv.Error:
-            raise self._create_error(record.line_number, reason) from None
-        names = {name for name, cell in zip(self.header.names, record.cells, strict=False) if "\n" in cell}
-        is_declared = bool(names) and names <= set(map(normalize_name, self._options.text_columns))
-        if not is_declared and _are_separate_rows([line.split(delimiter) for line in lines], self.header):
-            options = " ".join(f"--text-column {name}" for name in sorted(names) if name)
-            remedy = f"join them, or feed them with {options}" if options else "join them"
-            raise self._create_error(record.line_number, f"{reason}. If these lines are one row, {remedy}")
+            raise self._create_error(line_number, reason) from None
+        if _are_separate_rows([line.split(delimiter) for line in lines], self.header):
+            raise self._create_error(line_number, f"{reason}. If these lines are one row, join them")
 
     def _is_text_row(self, record: Record, header: Header, line: str) -> bool:
         """Whether a record that starts like a comment is a row. `line` is its first line."""

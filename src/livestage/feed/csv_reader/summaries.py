@@ -2,12 +2,14 @@
 
 import re
 from collections.abc import Collection, Sequence
+from typing import NamedTuple
 
 from livestage.feed.csv_reader.cells import is_missing
 from livestage.feed.csv_reader.numbers import is_number
 from livestage.feed.csv_reader.times import TIME_NAME, is_date
 from livestage.protocol.errors import InvalidInputError
 
+MAX_HISTORY_LABEL_COUNT = 64
 SUMMARY_LABEL = re.compile(r"(grand |sub)?(totals?|sums?|averages?|mean)( \(.*\))?:?", re.IGNORECASE)
 
 _TOTAL_LABEL = re.compile(r"(grand |sub)?totals?:?", re.IGNORECASE)
@@ -22,6 +24,15 @@ _ROW_COUNT = re.compile(
 def is_row_count(cells: Sequence[str]) -> bool:
     """Whether `cells` are a footer such as `(96 rows)`."""
     return bool(cells) and not any(cells[1:]) and _ROW_COUNT.fullmatch(cells[0]) is not None
+
+
+class RowHistory(NamedTuple):
+    """What the earlier data rows show, in a table without a required time."""
+
+    labels: tuple[str, ...] = ()
+    """Their cells that look like the total of a group."""
+    has_optional_text: bool = False
+    """One had at most one cell with a date or text, as a summary does."""
 
 
 class SummaryFinder:
@@ -58,7 +69,19 @@ class SummaryFinder:
         } | {index for index, name in enumerate(names) if name in text_names and not self._is_time_required}
         self._sample = sample
 
-    def find_label(self, cells: Sequence[str], previous_cells: Sequence[str]) -> str | None:
+    def extend_history(self, history: RowHistory, cells: Sequence[str]) -> RowHistory:
+        if self._is_time_required or len(self._text_indices) < 2:
+            return history
+        texts = [cells[index] for index in self._text_indices if cells[index]]
+        if len(texts) < 2 or len(history.labels) == MAX_HISTORY_LABEL_COUNT:
+            return RowHistory(history.labels, True)
+        if texts[0] not in history.labels and _GROUP_TOTAL_LABEL.fullmatch(texts[0]):
+            return history._replace(labels=(*history.labels, texts[0]))
+        return history
+
+    def find_label(
+        self, cells: Sequence[str], previous_cells: Sequence[str], history: RowHistory
+    ) -> str | None:
         """Return the cell that marks `cells` as a summary. Raise `InvalidInputError` if they may be a row.
 
         `previous_cells` are those of the last data row, whose group a subtotal names.
@@ -80,10 +103,12 @@ class SummaryFinder:
                 is_summary = (
                     text == first_cell
                     and len(texts) == 1
+                    and text not in history.labels
                     and (is_total or _is_group_total(text, index, previous_cells))
                 )
             if is_summary and index not in self._category_indices:
-                if not self._has_evidence(index, previous_cells):
+                is_group_unknown = not (previous_cells or is_total or self._is_time_required)
+                if is_group_unknown or history.has_optional_text or not self._has_evidence(index):
                     raise InvalidInputError(
                         f"{text!r} marks either a summary or a category. Delete the line if it is a summary, "
                         f"and otherwise pass --text-column {self._names[index]}"
@@ -91,18 +116,21 @@ class SummaryFinder:
                 return text
         return None
 
-    def _has_evidence(self, label_index: int, previous_cells: Sequence[str]) -> bool:
+    def _has_evidence(self, label_index: int) -> bool:
         """Whether a summary differs from a row by more than its label, as it lacks a time or other text."""
         return self._is_time_required or all(
             any(cells[index] for index in self._text_indices if label_index != index < len(cells))
-            for cells in (*self._sample, previous_cells)
+            for cells in self._sample
             if label_index < len(cells) and not _is_label(cells[label_index])
         )
 
 
 def _is_group_total(cell: str, index: int, previous_cells: Sequence[str]) -> bool:
+    """`previous_cells` is empty if the preceding row is unknown, and may then be of any group."""
     match = _GROUP_TOTAL_LABEL.fullmatch(cell)
-    return match is not None and (match[1] or match[2]) in previous_cells[index : index + 1]
+    return match is not None and (
+        not previous_cells or (match[1] or match[2]) in previous_cells[index : index + 1]
+    )
 
 
 def _is_label(cell: str) -> bool:

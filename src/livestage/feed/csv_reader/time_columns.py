@@ -33,7 +33,8 @@ _CLOCK_NAME = re.compile(
 _OTHER_START_NAME = re.compile(
     r"(?!(period|interval|slot|bucket|time|hour|local|utc)_).*_(start|begin|from)(_?time)?"
 )
-"""The start of something other than the row's period, such as a peak or a maintenance."""
+"""It may be the start of a peak. That of a row's period varies within a series and day, or is 00:00."""
+_ROW_ID_NAME = re.compile(r"(row|record|sample)_?id")
 _DURATION_NAME = re.compile(
     r"duration|elapsed|(^|_)(avg|average|mean|total|dur|length|delay|latency|(up|down|hold|wait|talk)_?time)(_|$)"
 )
@@ -57,7 +58,13 @@ def complete_time_column(
         return replace(time, join_cells=_complete_month)
     stated_names = set(map(normalize_name, options.id_columns + options.value_columns))
     samples = {c: get_sample_cells(header, c.indices[0]) for c in columns if c.name not in stated_names}
-    time = _add_clock_columns(time, dates, samples, header.is_legacy, _has_distinct_ids(header, columns))
+    id_names = options.get_id_names()
+    id_columns = [
+        c for c in columns if c.name in id_names or not (id_names or _ROW_ID_NAME.fullmatch(c.name))
+    ]
+    time = _add_clock_columns(
+        time, dates, samples, header.is_legacy, _has_distinct_ids(header, id_columns, dates)
+    )
     records = zip(*map(header.list_sample_cells, time.indices), strict=False)
     indices = time.indices
     if not any(has_time_part(text, "zone") for text in map(time.join_cells or " ".join, records)):
@@ -73,10 +80,11 @@ def complete_time_column(
     return replace(time, kind=ColumnKind.TIME, indices=indices)
 
 
-def _has_distinct_ids(header: Header, columns: Sequence[Column]) -> bool:
-    """Whether each of the first rows may be of another series."""
+def _has_distinct_ids(header: Header, columns: Sequence[Column], dates: list[str]) -> bool:
+    """Whether each sampled row with the first date may be of another series."""
+    row_count = dates.count(dates[0]) if dates else 1
     return any(
-        len(set(cells := header.list_sample_cells(column.indices[0]))) == len(header.sample)
+        len(set(cells := header.list_sample_cells(column.indices[0])[:row_count])) == row_count
         and not (
             is_clock_time(cells[0], header.is_legacy)
             or (column.kind is ColumnKind.TEXT and are_quantities(cells))
@@ -114,7 +122,11 @@ def _add_clock_columns(
             for column, cells in samples.items()
             if any(name.fullmatch(column.name) for name in (_CLOCK_NAME, _HOUR_NAME, _MINUTE_NAME))
             and (is_date_name or "local" not in column.name)
-            and not _OTHER_START_NAME.fullmatch(column.name)
+            and (
+                not _OTHER_START_NAME.fullmatch(column.name)
+                or (len(set(dates)) < len(dates) and len(set(cells)) > 1 and not has_distinct_ids)
+                or (len(set(dates)) == 1 and not "".join(cells).strip("0:"))
+            )
         }
     clocks, width = _list_columns(samples, ANY_TEXT, partial(is_clock_time, is_legacy=is_legacy)), 0
     if not is_legacy:
