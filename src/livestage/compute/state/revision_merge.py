@@ -202,6 +202,9 @@ class RevisionMerge:
         is_unchanged = False
         if legacy is None or legacy.number != revision_number:
             baseline = estimate_baseline(baseline, self._optimizer, values)
+            if legacy is not None and legacy.options_patch and revision_number is not None:
+                # No legacy update replaced a buffer, so all legacy revisions have the last one's.
+                baseline = replace(baseline, buffers=self._describe_variant(keys, is_legacy=True).buffers)
         elif not (is_unchanged := not legacy.options_patch):
             baseline = self._describe_variant(keys, is_legacy=True)
         unscheduled_keys = (
