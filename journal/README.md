@@ -236,6 +236,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A stage without an update count kept its schedule position across a rollback](bugs/rollback-keeps-assumed-schedule-position.md)
 - [An update of a 0.1 job drew an import-seeded attribute again](bugs/update-redraws-import-seeded-attribute.md)
 - [An upgrade from ac6e081 quarantined a healthy holder](bugs/upgrade-quarantines-healthy-holders.md)
+- [Buffers stayed stale after an update under 5548648](bugs/legacy-update-leaves-stale-buffer.md)
 - [A repeated carry-over trained on renumbered batches twice](bugs/repeated-carry-over-trains-twice.md)
 - [A repeated resubmit reported an omitted batch as accepted](bugs/repeated-resubmit-hides-omitted-batch.md)
 - [A repeated validation result was stored twice](bugs/repeated-validation-stored-twice.md)
