@@ -136,6 +136,8 @@ the code at the time that it was written. [The manual](../README.md#manual) desc
 One file for each: who found it, how it showed, its cause, its fix and its test.
 
 - [24-Jun-14 was always read with the day first](bugs/feed-two-digit-year-before-a-month-name-is-no-day.md)
+- [A cut link within a sharded stage made the step time grow exponentially](bugs/cut-gradient-link-inflates-timeout.md)
+- [A drain stopped a sharded job in which a holder reached only the leaver](bugs/blocked-drain-stops-sharded-job.md)
 - [A leader with a full disk kept its term](bugs/full-leader-disk.md)
 - [A Total row was trained on](bugs/feed-total-row-is-not-trained-on.md)
 - [A `--steps` run that outlasted an update could not be resumed](bugs/feed-steps-across-update.md)
@@ -217,6 +219,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A longer file that reused an inode lost its first rows](bugs/feed-reused-inode-of-longer-file.md)
 - [A loss module's assigned buffer was in no state](bugs/loss-module-buffer-reset-by-migration.md)
 - [A lost `trim.json` was never repaired](bugs/missing-trim-marker.md)
+- [A lost stage kept the spare that a reclaimed stage needed](bugs/lost-stage-keeps-idle-spare.md)
 - [A microbatch of one row halted the job](bugs/microbatch-of-one-row-halts.md)
 - [A migration reset a counter in `__slots__`](bugs/slots-attribute-reset-by-migration.md)
 - [A migration reset a scheduler's closure](bugs/scheduler-closure-reset-by-migration.md)
@@ -417,6 +420,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Shards dropped a counter's increments](bugs/shards-drop-buffer-updates.md)
 - [Short gaps in all heartbeats caused failovers on saturated links](bugs/short-heartbeat-gaps-cause-failovers.md)
 - [Snapshots were deleted for one that could not be taken](bugs/snapshots-deleted-without-replacement.md)
+- [Spares that reached no holder delayed a healthy one](bugs/unreachable-spares-delay-recovery.md)
 - [Spares with full disks delayed a healthy one](bugs/full-spares-delay-recovery.md)
 - [Steps committed on one server after a holder moved](bugs/moved-holder-disables-two-servers.md)
 - [The API port had no handshake limits](bugs/api-port-handshake-limits.md)

@@ -11,7 +11,7 @@ from livestage.executor import installations as installations_module
 from livestage.protocol.digests import Buffer
 from livestage.protocol.messages import Role, View
 from livestage.protocol.records import Reduction, StepSpec
-from tests.known_bugs.stalls import assert_commits_resume
+from tests.known_bugs.stalls import assert_commits_resume, assert_no_stall, measure_normal_step
 from tests.simulation import cluster as cluster_module
 from tests.simulation.executor import HashExecutor, ModelShape
 from tests.simulation.network import LinkFault
@@ -161,6 +161,31 @@ def test_crash_with_three_full_spares() -> None:
         assert_commits_resume(simulation, fault_time)
 
 
+@pytest.mark.parametrize("fault", ["cut_links", "hung_disk"])
+def test_crash_with_three_spares_that_start_no_copy(fault: str) -> None:
+    with create_simulation(settings=replace(LONG_COPIES, server_count=8)) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        holders = cluster.get_holders(0) + cluster.get_holders(1)
+        spares = [node for node in cluster.workers if node not in holders]
+        cluster.kill_node(healthy_spare := spares.pop())
+        simulation.scheduler.run_for(5)
+        if fault == "cut_links":
+            cut_links(simulation, spares, [*holders, healthy_spare])
+        else:
+            for node in spares:
+                node.disk_slowdown = 1e6
+        fault_time = simulation.scheduler.now
+        cluster.kill_node(holders[0])
+        wait_for_setup(
+            simulation,
+            lambda: all(simulation.history.members[node.name].stage == 0 for node in spares),
+            "three learners",
+        )
+        cluster.start_node(healthy_spare)
+        assert_commits_resume(simulation, fault_time)
+
+
 def test_lagging_survivor_with_a_read_only_disk() -> None:
     settings = Settings(server_count=6, max_lag_steps=64, step_period_s=0.15, checkpoint_interval_steps=1000)
     with create_simulation(settings=settings) as simulation:
@@ -255,3 +280,52 @@ def test_holder_that_needs_relayed_inputs_is_replaced() -> None:
         simulation.scheduler.run_for(8)
         assert holder.name not in history.commits[history.head].voters[1]
         assert simulation.scheduler.run_until(lambda: holder not in cluster.get_holders(1), 15)
+
+
+def test_drain_of_the_only_holder_that_a_sharded_neighbor_reaches() -> None:
+    settings = Settings(server_count=5, holders_per_stage=3, data_parallel_size=2)
+    with create_simulation(settings=settings) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        leaver, *others = cluster.get_holders(0)
+        cut_links(simulation, others, cluster.get_holders(1)[:1])
+        simulation.scheduler.run_for(20)
+        normal_step_s = measure_normal_step(simulation)
+        simulation.operator.drain_workers([leaver.name], 30)
+        simulation.scheduler.run_for(120)
+        assert_no_stall(simulation, normal_step_s)
+
+
+@pytest.mark.parametrize("spare_count", [0, 2])
+def test_cut_link_between_the_holders_of_a_sharded_stage(spare_count: int) -> None:
+    settings = Settings(
+        server_count=4 + spare_count, holders_per_stage=2, data_parallel_size=2, computations_per_shard=1
+    )
+    with create_simulation(settings=settings) as simulation:
+        simulation.warm_up()
+        first, second = simulation.cluster.get_holders(0)
+        cut_links(simulation, [first], [second])
+        simulation.scheduler.run_for(60)
+        step_s = measure_normal_step(simulation)
+        assert step_s < (1.0 if spare_count else 5.0)
+        assert ({first, second} <= set(simulation.cluster.get_holders(0))) == (spare_count == 0)
+
+
+@pytest.mark.parametrize("copy_s", [0, 4])
+def test_reclaimed_stage_takes_the_stateless_learner_of_a_lost_stage(copy_s: float) -> None:
+    with create_simulation(settings=replace(TWO_SPARES, server_count=5)) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        crashed, leavers = cluster.get_holders(0), cluster.get_holders(1)
+        learner = crash_holder(simulation)
+        simulation.scheduler.run_for(copy_s)
+        for node in crashed:
+            cluster.kill_node(node)
+        simulation.scheduler.run_for(5)
+        simulation.operator.drain_workers([node.name for node in leavers], 70)
+        simulation.scheduler.run_for(70)
+        assert learner in cluster.get_holders(1)
+        for node in leavers:
+            cluster.replace_disk(node)
+        cluster.start_stopped_nodes()
+        simulation.require_progress("the_return")

@@ -170,6 +170,8 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     """That of the revocation list on the worker's disk. `None` from earlier releases."""
     is_lease_requested: bool = False
     """Asks the leader to repeat the last view, which shows that its revocation list is current."""
+    has_silent_gradient_source: bool = False
+    """A member of the stage from which this worker awaits a piece or a sum does not answer its polls."""
 
 
 class ReportRevocations(Message, frozen=True):

@@ -43,10 +43,13 @@ class LinkProbes:
             self._longest_delay_s = max(delay_s, self._longest_delay_s)
         self.answer_times[name] = now
 
-    def is_answer_overdue(self, name: str, now: float) -> bool:
+    def is_answer_overdue(self, name: str, now: float, min_timeout_s: float = PROBE_INTERVAL_S / 2) -> bool:
         """An answer can be queued behind payloads, so each payload restarts the timeout."""
         start_time = max(self._request_times.get(name, now), self._payload_times.get(name, -math.inf))
-        return now - start_time > max(PROBE_INTERVAL_S / 2, 2 * self._longest_delay_s)
+        return now - start_time > max(min_timeout_s, 2 * self._longest_delay_s)
+
+    def is_silent(self, name: str, now: float) -> bool:
+        return self.is_answer_overdue(name, now, TIMEOUTS.silence_s)
 
     def is_delivering(self, name: str, now: float) -> bool:
         """Return whether payloads of `name` are arriving, or can still be queued ahead of its answer."""

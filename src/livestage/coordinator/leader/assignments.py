@@ -44,6 +44,8 @@ class Assignments:
         committer: Committer,
         health: Health,
     ) -> None:
+        self.partly_reached_stages: set[int] = set()
+        """Each of their holders serves every shard, since an adjacent stage reaches only some of them."""
         self._context = context
         self._state = state
         self._fleet = fleet
@@ -206,6 +208,8 @@ class Assignments:
                 work.is_overdue = True
             for shard, undecided_count in self._committer.undecided_counts.get(index, {}).items():
                 counts[shard] = max(counts[shard], QUORUM_SIZE + undecided_count)
+        if is_partly_reached := index in self.partly_reached_stages:
+            counts = [max(count, count_hosts(holders)) for count in counts]
         connected = [w for w in holders if w.member.name not in work.cut_off_holders]
         names = [worker.member.name for worker in _prefer_holders(holders, connected)]
         # A fault in an earlier step must not keep a holder from work that this step lacks holders for.
@@ -214,13 +218,13 @@ class Assignments:
             names = preferred
         retained = {w.member.name for w in stage.holders if not w.is_responsive or w in holders}
         planned = work.planned
-        is_usual = max(counts) == job.computations_per_shard and not work.is_overdue
+        is_usual = max(counts) == job.computations_per_shard and not (work.is_overdue or is_partly_reached)
         if is_usual and _is_complete(planned, set(names), max(counts), hosts):
             work.current = planned
         else:
             current = shard_layout.retain_holders(work.current, retained)
             work.current = shard_layout.repair_assignment(current, names, counts, hosts)
-            if is_next_step and self._overdue_count:
+            if is_partly_reached or (is_next_step and self._overdue_count):
                 work.current = shard_layout.promote_checkers(work.current)
 
     def _update_overdue_count(self) -> None:

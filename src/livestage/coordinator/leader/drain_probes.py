@@ -19,6 +19,8 @@ class _StageProbe:
     adjacent_request_time: float = 0.0
     blocking_stage: int | None = None
     """An adjacent stage that has had `PROBE_OVERDUE_S` to reach `sources`, and still needs `leavers`."""
+    has_all_answers: bool = False
+    """The holders of `blocking_stage` have passed their probe, so they lack links, and are not just slow."""
 
 
 class DrainProbes:
@@ -29,6 +31,14 @@ class DrainProbes:
 
     def has_blocking_stage(self) -> bool:
         return any(probe.blocking_stage is not None for probe in self._probes.values())
+
+    def find_partly_reached_stages(self) -> set[int]:
+        """Return the stages on both sides of each boundary whose links block a drain."""
+        stages: set[int] = set()
+        for index, probe in self._probes.items():
+            if probe.blocking_stage is not None and probe.has_all_answers:
+                stages |= {index, probe.blocking_stage}
+        return stages
 
     def probe_stages(self, roster: Roster) -> None:
         """Request the probes that are due, and record in `roster` which evidence is missing."""
@@ -58,6 +68,11 @@ class DrainProbes:
             probe.blocking_stage, probe.sources = None, set()
         elif has_new_source or now - probe.adjacent_request_time >= PROBE_OVERDUE_S:
             probe.blocking_stage = None if has_new_source else dependent
+            holders = [] if dependent is None else fleet.stages[dependent].get_live_holders()
+            probe.has_all_answers = not any(
+                readiness.find_holder_problem(worker.report, probe.adjacent_request_time)
+                for worker in holders
+            )
             probe.sources, probe.adjacent_request_time = sources, now
             probe_adjacent_stages(fleet, readiness, index)
         return dependent

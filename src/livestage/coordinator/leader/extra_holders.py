@@ -38,6 +38,8 @@ class ExtraHolders:
     ) -> None:
         self.counts: dict[int, int] = {}
         """Stage to its holders beyond `holders_per_stage`. The last stage needed one most recently."""
+        self.disconnected_holders: set[str] = set()
+        """Those that lacked a link within their stage since `counts` was empty. They retire first."""
         self._context = context
         self._state = state
         self._fleet = fleet
@@ -134,10 +136,11 @@ class ExtraHolders:
                 self._add_holder(stuck_stage, MAX_EXTRA_HOLDERS, cause)
         self._check_stages_without_redundancy(counted, cause)
         self._check_relaying_stages()
+        self._check_gradient_links()
         if self._state.head < self._added_step or any(map(self._has_new_learner, self.counts)):
             self._needed_time = now
         elif now - self._needed_time > TIMEOUTS.trend_s:
-            self.counts = {}
+            self.counts, self.disconnected_holders = {}, set()
 
     def _check_stages_without_redundancy(self, counted: StepVotes, cause: str) -> None:
         """Once every stage has a vote, all inputs exist, so a missing vote is the fault of its own stage."""
@@ -171,6 +174,19 @@ class ExtraHolders:
                 limit = min(MAX_EXTRA_HOLDERS, max(1, len(holders) + 1 - job.target_holder_count))
                 if self.counts.get(index, 0) < limit:
                     self._add_holder(index, limit, "has only one holder that reaches the adjacent stages")
+
+    def _check_gradient_links(self) -> None:
+        """Holders without a link to each other commit each step only once it is overdue."""
+        now = self._context.get_time()
+        for index, stage in enumerate(self._fleet.stages if self._health.get_stuck_time() else ()):
+            holders = stage.get_live_holders()
+            if names := {w.member.name for w in holders if w.report and w.report.has_silent_gradient_source}:
+                self._clock.record_outage(now)
+                if count_hosts(holders) == QUORUM_SIZE:
+                    self.disconnected_holders |= names
+                    self._needed_time = now
+                    if index not in self.counts:
+                        self._add_holder(index, 1, "has holders that do not reach each other")
 
     def _record_copies(self, counted: StepVotes) -> None:
         now, is_awaited = self._context.get_time(), False

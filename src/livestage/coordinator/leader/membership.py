@@ -131,6 +131,7 @@ class Membership:
                 server.version = self._fleet.get_durable_version(worker)
                 server.usual_busy_s = worker.usual_busy_s
                 server.is_head_voter, server.is_late = worker.member.name in voters, worker in late_holders
+                server.is_late |= worker.member.name in self._extra_holders.disconnected_holders
             if roster.is_sharded:
                 observation.observe_shards(roster, index, stage.holders, self._assignments)
             for worker in stage.learners:
@@ -163,6 +164,7 @@ class Membership:
         self.drain_probes.probe_stages(roster)
         self._apply_rules(roster, self._pass_time)
         self._assignments.request_departures(roster.departure_requests)
+        self._assignments.partly_reached_stages = self.drain_probes.find_partly_reached_stages()
         members = tuple(server.member for server in roster.servers.values())
         changed = [m for m in members if m.name not in workers or workers[m.name].member is not m]
         removed = [name for name in workers if name not in roster.servers]
@@ -285,7 +287,11 @@ def _place_servers(roster: Roster, postponed_stages: set[int]) -> None:
         roster.growing_stages.add(stage)
         if stage in postponed_stages or not can_start_learner(roster, stage):
             continue
-        if server.member.stage in (None, stage) or not roster.has_state_to_keep(roster.get_stage(server)):
+        if (
+            server.member.stage in (None, stage)
+            or roster.is_unusable_learner(server)
+            or not roster.has_state_to_keep(roster.get_stage(server))
+        ):
             roster.assign_stage(server, stage, "learner_added")
         elif not server.member.is_retiring and roster.request_departure(server):
             roster.retire_member(server, "member_moving")

@@ -30,6 +30,7 @@ def observe_worker(worker: WorkerState, migrations: Migrations, stage_count: int
         server.has_state = member.role is Role.HOLDER or worker.needed_version != NO_VERSION or not heartbeat
         server.has_lost_state = worker.has_lost_state
         server.is_stalled = migrations.is_alternative_needed(member.name)
+        server.has_received_data = migrations.has_received_data(member.name)
         server.membership_version = 0 if report is None else report.membership_version
         server.has_reached_neighbors = report is not None and report.has_reached_neighbors
     return server
@@ -38,6 +39,7 @@ def observe_worker(worker: WorkerState, migrations: Migrations, stage_count: int
 def observe_learner(server: Server, report: Heartbeat, stage: int, committer: Committer, term: int) -> None:
     if report.progress is not None and report.progress.estimate.copy_s > 0:
         server.copy_sources = report.progress.sources
+        server.lacks_copy_source = not server.copy_sources and report.disk_stage is None
     if report.durable_version != NO_VERSION:
         server.version, server.base_version = report.durable_version, report.base_version
         # A new leader presumes workers live, also one that can send but not receive.

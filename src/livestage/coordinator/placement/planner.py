@@ -39,6 +39,8 @@ class _StagePlan:
         if roster.is_sharded:
             self.essential_count = QUORUM_SIZE + min(2, roster.extra_holders.get(index, 0))
         self.awaited_count = len(find_replacement_delays(roster, stage))
+        self.can_take_members = True
+        """If false, only spares become learners, so that the other stages keep their holders."""
         self.copy_capacity = math.inf
         if roster.head > 0:
             # One copy for each source. A recovery's source is a client.
@@ -46,9 +48,20 @@ class _StagePlan:
             if index in roster.recovering_stages:
                 limit = QUORUM_SIZE
             # The only holder defers the copies of learners with disk errors, so those cost it nothing.
-            live_learner_count = sum(
-                s.is_live and not s.member.drain and not (s.has_disk_error and self.source_count == 1)
+            live_learners = [
+                s
                 for s in stage.learners
+                if s.is_live and not s.member.drain and not (s.has_disk_error and self.source_count == 1)
+            ]
+            # Nor do those that receive nothing. If they reach other workers, the holder can be the cause.
+            idle_learners = [
+                s
+                for s in live_learners
+                if s.is_stalled and not s.has_received_data and len(self.source_hosts) == 1
+            ]
+            live_learner_count = len(live_learners) - len(idle_learners)
+            self.can_take_members = (
+                sum(s.has_reached_neighbors for s in idle_learners) <= MAX_STALLED_LEARNERS
             )
             self.copy_capacity = limit - len(self.learners)
             if index not in roster.recovering_stages:
@@ -228,8 +241,10 @@ def plan_assignments(roster: Roster) -> dict[str, int]:
             for server, owner in reservations.items()
             if plan.is_short and not owner.is_short and server.member.name not in assignments
         }
-        chosen = _choose_spare(plan, returning, spares | surplus) or _take_from_largest_stage(
-            plan, plans, roster
+        chosen = (
+            _choose_spare(plan, returning, spares | surplus)
+            or _take_from_lost_stage(plan, plans, roster)
+            or _take_from_largest_stage(plan, plans, roster)
         )
         if chosen is not None:
             spares.pop(chosen.member.name, None)
@@ -275,7 +290,19 @@ def _choose_spare(plan: _StagePlan, returning: list[Server], spares: dict[str, S
     return best
 
 
+def _take_from_lost_stage(plan: _StagePlan, plans: list[_StagePlan], roster: Roster) -> Server | None:
+    """Return a learner that has nothing to copy, for a stage that could otherwise be lost too."""
+    for source in plans if plan.is_short and not plan.is_lost else ():
+        for server in () if source.index in roster.recovering_stages else source.learners:
+            if roster.is_unusable_learner(server) and plan.accepts_server(server):
+                source.remove_member(server)
+                return server
+    return None
+
+
 def _take_from_largest_stage(plan: _StagePlan, plans: list[_StagePlan], roster: Roster) -> Server | None:
+    if not plan.can_take_members:
+        return None
     # One at a time, or two stuck stages would take each other's learners in turn.
     # With shards, a holder that is cut off from an adjacent stage gets no inputs from its own.
     is_cut_off = roster.is_sharded and sum(s.has_reached_neighbors for s in plan.holders) == 1

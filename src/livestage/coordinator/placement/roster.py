@@ -56,6 +56,10 @@ class Server:
     is_cooling_down: bool = False
     is_stalled: bool = False
     """A learner has made no progress for so long that the stage needs another."""
+    lacks_copy_source: bool = False
+    """This learner has no checkpoint, and no peer offers the rest of its copy."""
+    has_received_data: bool = True
+    """False for a learner that has cost its sources nothing so far."""
     host: str = ""
     """Workers with equal values count as one copy. `Roster.add_server` sets it."""
 
@@ -186,6 +190,13 @@ class Roster:
 
     def is_stage_lost(self, stage: StageServers) -> bool:
         return self.head > 0 and not stage.get_live_holders()
+
+    def is_unusable_learner(self, server: Server) -> bool:
+        """Return whether `server` is a learner from which its lost stage cannot continue."""
+        has_no_copy = server.lacks_copy_source and not server.member.has_unconfirmed_exit
+        return (
+            has_no_copy and server.member.role is Role.LEARNER and self.is_stage_lost(self.get_stage(server))
+        )
 
     def is_replaying_for_proposal(self, server: Server) -> bool:
         """Return whether `server`, even if it refuses the job, must show that it can rebuild a lost stage."""
