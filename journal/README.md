@@ -480,6 +480,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`--reissue` left a key valid whose certificate was gone](bugs/reissue-kept-unrecorded-key.md)
 - [`--replace-etcd` could not replace a learner](bugs/replace-etcd-ignores-learner.md)
 - [`--steps` guessed the earlier batch sizes without its state directory](bugs/feed-steps-sizes-lost.md)
+- [`--steps` refused another size after an update of an upgraded job](bugs/feed-steps-refused-in-upgraded-job.md)
 - [`--steps` repeated or skipped rows after an upgrade](bugs/feed-steps-shift-after-upgrade.md)
 - [`--steps` skipped or repeated rows after a change of the batch size](bugs/feed-steps-batch-size.md)
 - [`--steps` was refused in a successor with other batches](bugs/feed-steps-in-successor.md)

@@ -13,6 +13,7 @@ from livestage.client.errors import UnavailableError
 from livestage.compute.sources import MODEL_CODE_PROBE, compute_code_digest, describe_library
 from livestage.protocol.batches import decode_batch
 from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.job import LegacyRevision
 from livestage.protocol.records import Revision
 from tests.feed.receivers import HEADER, JOB, FakeCluster, ValueModel, format_rows
 
@@ -270,3 +271,18 @@ def test_steps_of_an_unconfirmed_size_stop_until_it_is_stated(run_feed, tmp_path
     for step_count in (3, 4):
         client.feed_steps(step_count, 5, "--earlier-batches", "2x2")
     assert client.list_values() == [*range(1000, 1004), *range(2004, 2014)]
+
+
+def test_steps_change_their_size_after_a_settings_update_of_an_upgraded_job(run_feed):
+    def update_settings():
+        client.update_job(job)
+        client.get_current_manifest().legacy_revision = LegacyRevision(0, {})
+
+    client = FakeClient(job := create_offset_job(0))
+    run_feed(client, "--steps", "2", "--rows-per-batch", "2")
+    update_settings()  # The automatic revision.
+    with pytest.raises(InvalidInputError, match="batch 2 is not the one"):
+        run_feed(client, "--steps", "3", "--rows-per-batch", "5")
+    update_settings()
+    run_feed(client, "--steps", "3", "--rows-per-batch", "5")
+    assert client.list_values() == list(range(1000, 1009))
