@@ -86,6 +86,19 @@ class AliasedAverage(LazyLayer):
         return average.lerp_(hidden.detach().mean((0, 1)), 0.1).clone()
 
 
+def update_average(average, hidden):
+    average.lerp_(hidden.detach().mean((0, 1)), 0.1)
+
+
+class HelperAverage(LazyLayer):
+    def get_table(self, hidden):
+        if self.table is None:
+            self.table = torch.ones(hidden.shape[2]) * self.gain
+        view = self.table[:]
+        update_average(view, hidden)
+        return view.clone()
+
+
 class LazyModel(Configured):
     source_modules = (__name__, *Configured.source_modules)
 
@@ -121,7 +134,9 @@ def test_cache_that_a_function_fills_gets_the_new_option():
     assert_gain(pipeline, 2.0)
 
 
-@pytest.mark.parametrize("layer_class", [FirstBatchMean, RandomTable, DecayingTable, AliasedAverage])
+@pytest.mark.parametrize(
+    "layer_class", [FirstBatchMean, RandomTable, DecayingTable, AliasedAverage, HelperAverage]
+)
 def test_lazily_created_state_continues(layer_class):
     pipeline = start_pipeline(layer_class)
     expected = pipeline.executors[-1].module[-1].table.clone()

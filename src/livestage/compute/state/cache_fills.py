@@ -18,6 +18,7 @@ from livestage.compute.state.object_graph import get_user_package
 _METADATA_NAMES = {"shape", "ndim", "dtype", "device", "size", "dim", "len"}
 _SIZED_FUNCTIONS = {"arange", "ones", "zeros", "eye", "range"}
 _MUTATING_METHODS = {"append", "extend", "insert", "pop", "update", "setdefault"}
+_READING_CALLEES = ("torch.", "F.", "nn.functional.", "getattr", "self.register_buffer")
 _CONSTANT_NAMES = {
     *("torch", "math", "np", "numpy", "device", "dtype"),
     *("abs", "float", "int", "max", "min", "range", "round", "tuple"),
@@ -29,6 +30,8 @@ class CacheFill(NamedTuple):
 
     outputs: set[str]
     inputs: set[str]
+    settings: set[str]
+    """The `inputs` that the block reads, and not only its condition."""
 
 
 def _get_attribute_name(node: ast.AST) -> str | None:
@@ -44,7 +47,7 @@ def _get_attribute_name(node: ast.AST) -> str | None:
 class _FillAnalysis:
     def __init__(self, methods: dict[str, ast.FunctionDef], size_names: set[str]) -> None:
         self._methods, self._size_names = methods, size_names
-        self.fill = CacheFill(set(), set())
+        self.fill = CacheFill(set(), set(), set())
         self.targets: set[ast.AST] = set()
 
     def find_constant_variables(self, method: ast.FunctionDef) -> set[str]:
@@ -182,19 +185,69 @@ def _list_written_attributes(nodes: Sequence[ast.AST]) -> set[str | None]:
     return set(map(_get_attribute_name, written))
 
 
-def _list_foreign_writes(owner_type: type) -> set[str]:
-    """Return the attributes that the module of `owner_type` writes in objects other than `self`."""
-    nodes = _iterate_written_nodes(SourceIndex([owner_type.__module__]).parents)
+def _list_foreign_writes(index: SourceIndex) -> set[str]:
+    """Return the attributes that the source writes in objects other than `self`."""
+    nodes = _iterate_written_nodes(index.parents)
     return {node.attr for node in nodes if isinstance(node, ast.Attribute) and not _get_attribute_name(node)}
+
+
+def _is_only_read(index: SourceIndex, names: set[str]) -> bool:
+    """Follow each alias of the attributes `names`. Any function of the user's may write its argument."""
+    written = set(_iterate_written_nodes(index.parents))
+    pending, visited = [node for name in names for node in index.mentions[name]], set()
+    written -= {item for item in pending if _get_attribute_name(item)}  # `list_cache_fills` checks those.
+    while pending:
+        if (node := pending.pop()) in visited or isinstance(getattr(node, "ctx", None), ast.Store):
+            continue
+        visited.add(node)
+        function = next(index.iterate_functions(node), None)
+        match parent := index.parents[node]:
+            case _ if node in written:
+                return False
+            case (
+                ast.BinOp()
+                | ast.UnaryOp()
+                | ast.Compare()
+                | ast.If()
+                | ast.Expr()
+                | ast.Assert()
+                | ast.FormattedValue()
+            ):
+                pass
+            case ast.Attribute(attr=name) | ast.Call(func=ast.Name(id=name)) if name in {
+                *_METADATA_NAMES,
+                "hasattr",
+            }:
+                pass
+            case ast.Attribute() | ast.Subscript() | ast.Tuple() | ast.List() | ast.BoolOp() | ast.keyword():
+                pending.append(parent)
+            case ast.Call(func=callee) if callee is node or ast.unparse(callee).startswith(_READING_CALLEES):
+                pending.append(parent)
+            case ast.Return() if function is not None:
+                pending += index.mentions[function.name] if function.name != "forward" else []
+            case ast.Assign(targets=[target]) if function is not None:
+                variables = getattr(target, "elts", [target])
+                if not all(isinstance(item, ast.Name) for item in variables):
+                    return False
+                aliases = {item.id for item in variables}
+                pending += [
+                    item for item in ast.walk(function) if isinstance(item, ast.Name) and item.id in aliases
+                ]
+            case _:
+                return False
+    return True
 
 
 @functools.cache
 def list_cache_fills(owner_type: type) -> list[CacheFill]:
     """Return the blocks whose condition tests one of their outputs, which no other code writes."""
     methods, fills = _list_methods(owner_type), []
+    module_names = {base.__module__ for base in filter(get_user_package, owner_type.__mro__)}
+    get_index = functools.cache(functools.partial(SourceIndex, module_names))
     nodes = [node for method in methods for node in ast.walk(method)]
-    calls = (node for node in nodes if isinstance(node, ast.Call) and get_name(node.func) in _SIZED_FUNCTIONS)
+    calls = [node for node in nodes if isinstance(node, ast.Call) and get_name(node.func) in _SIZED_FUNCTIONS]
     size_names = {item.id for call in calls for item in call.args if isinstance(item, ast.Name)}
+    size_attributes = {_get_attribute_name(item) for call in calls for item in call.args}  # Immutable.
     for method in methods:
         for condition, block in _iterate_conditional_blocks(method):
             analysis, guard = (
@@ -210,6 +263,8 @@ def list_cache_fills(owner_type: type) -> list[CacheFill]:
                     written = _list_written_attributes(
                         [node for node in nodes if node not in analysis.targets]
                     )
-                    if (outputs | inputs).isdisjoint(written | _list_foreign_writes(owner_type)):
-                        fills.append(CacheFill(outputs, inputs))
+                    if (outputs | inputs).isdisjoint(
+                        written | _list_foreign_writes(get_index())
+                    ) and _is_only_read(get_index(), outputs - size_attributes):
+                        fills.append(CacheFill(outputs, inputs, analysis.fill.inputs))
     return fills

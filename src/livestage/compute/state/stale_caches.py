@@ -45,7 +45,7 @@ def find_stale_caches(
         if not isinstance(node := graph.nodes.get(path), NamespaceNode):
             continue
         owner_type: type = type(node.target)
-        for outputs, inputs in list_cache_fills(owner_type):
+        for outputs, inputs, settings in list_cache_fills(owner_type):
             members = node.initial | node.namespace.get("_buffers", {})
             if (
                 inputs <= members.keys()
@@ -55,7 +55,7 @@ def find_stale_caches(
                     for leaf in tree_leaves([members[name] for name in inputs])
                 )
                 and (old := get_old()) is not None
-                and any(new.has_other_setting(old, path, name) for name in inputs)
+                and any(new.has_other_setting(old, path, name) for name in settings)
             ):
                 stale_keys |= _list_keys(path, outputs)
     return stale_keys.intersection(keys)
