@@ -113,6 +113,10 @@ class StatefulLayer(Dense):
                 self.minimum = torch.minimum(self.minimum, values.detach().min())
             case "slow_average":
                 self.total.lerp_(values.mean().detach(), 1e-4)
+            case "exit_on_variant":
+                self.total.lerp_(values.mean().detach(), 0.5)
+                if values.max() > 100 * self.threshold:
+                    raise SystemExit("the values are out of range")
             case "count_calls":
                 self.total += 1
             case "store_mean":

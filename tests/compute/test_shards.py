@@ -285,7 +285,16 @@ def test_loss_keeps_its_weights_in_a_stage_with_a_buffer(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "action", ["average", "slow_average", "count_and_average", "count_calls", "store_mean", "initialize"]
+    "action",
+    [
+        "average",
+        "slow_average",
+        "exit_on_variant",
+        "count_and_average",
+        "count_calls",
+        "store_mean",
+        "initialize",
+    ],
 )
 def test_average_and_its_count_are_those_of_shard_0(tmp_path, action):
     batch = create_rising_batch()

@@ -432,3 +432,36 @@ class ScriptedLayer(models.Pair):
 @pytest.mark.filterwarnings("ignore::DeprecationWarning")
 def test_module_with_a_scripted_submodule_trains(tmp_path):
     assert_equals_unsplit(start_pipeline(create_job(Model, module_class="ScriptedLayer")), BATCHES, tmp_path)
+
+
+class RareEarlierHook(models.Pair):
+    def forward(self, values):
+        hidden = self.first(values)
+        output = self.second(hidden.tanh())
+        if hidden.requires_grad and values.max() > 5:
+            hidden.register_hook(lambda gradient: gradient / 10)
+        return output
+
+
+class HookBesideLog(models.Pair):
+    def forward(self, values):
+        hidden = self.first(values)
+        norm = hidden.norm()
+        output = self.second(hidden)
+        print(norm.item())
+        if hidden.requires_grad:
+            hidden.register_hook(lambda gradient: gradient / 10)
+        return output
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hook never runs")
+def test_rare_hook_on_an_earlier_activation_trains_or_is_refused(tmp_path):
+    with contextlib.suppress(InvalidInputError):
+        assert_equals_unsplit(
+            start_pipeline(create_job(Model, module_class="RareEarlierHook")), BATCHES, tmp_path
+        )
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="the logged norm counts as a use")
+def test_hook_beside_a_logged_statistic_trains(tmp_path):
+    assert_equals_unsplit(start_pipeline(create_job(Model, module_class="HookBesideLog")), BATCHES, tmp_path)

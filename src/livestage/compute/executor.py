@@ -391,7 +391,7 @@ class TorchStageExecutor:
                 values = module_state.get_buffers()
             except (MemoryError, InvariantError):
                 raise
-            except Exception:  # The model may reject the variant.
+            except (Exception, SystemExit):  # The model may reject the variant.
                 return None
             return {entry: convert_buffer(values[entry]) for entry in old}
 

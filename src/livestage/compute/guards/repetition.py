@@ -38,16 +38,11 @@ class StepTranscript:
         return self._map_inputs(spec, lambda tensor: _perturb_tensor(tensor).roll(1, 0), _perturb_tensor)
 
     def scale_inputs(self, scale: int) -> Self:
-        """Multiply the floating-point inputs. A `scale` of 0 also applies to the batch's other tensors."""
+        """Multiply the floating-point inputs."""
 
         def scale_tensor(tensor: torch.Tensor) -> torch.Tensor:
             return tensor * scale if tensor.is_floating_point() else tensor
 
-        def zero_tensor(tensor: torch.Tensor) -> torch.Tensor:
-            return torch.zeros_like(tensor) if tensor.is_floating_point() else tensor
-
-        if scale == 0:
-            return self._map_inputs(self.spec, torch.zeros_like, zero_tensor)
         return self if scale == 1 else self._map_inputs(self.spec, scale_tensor, scale_tensor)
 
     def _map_inputs(self, spec: StepSpec, map_batch: _TensorMap, map_payload: _TensorMap) -> Self:

@@ -62,11 +62,10 @@ def find_accumulator(
         for entry, item in increments.items()
         if item.numel() == 1 and item.item() in range(1, microbatch_count + 1)
     }
-    entries = []
-    if counters and (result := repeat_passes(_SCALE, {})):
-        entries += [item for item in old if item in counters and result[item] - old[item] > microbatch_count]
-    if old.keys() - counters and (result := repeat_passes(0, {})):
-        entries += [item for item in old if item not in counters and not result[item].equal(new[item])]
+    if not (result := repeat_passes(_SCALE, {})):
+        return None
+    entries = [item for item in old if item in counters and result[item] - old[item] > microbatch_count]
+    entries += [item for item in old if item not in counters and not result[item].equal(new[item])]
     distant = {entry: new[entry] + _SCALE * increments[entry] for entry in entries}
     if not entries or not (result := repeat_passes(1, distant)):
         return None
