@@ -3,6 +3,7 @@
 - **Found by** the independent test of the core.
 - **Showed as** the loss of a second stage after 70 s of notice, while the only spare was a learner of the lost stage.
 - **Cause:** nothing freed a learner whose sources had all gone.
-- **Fix:** a stage with fewer than two staying servers takes a lost stage's learner that has no checkpoint, an incomplete copy and no source.
+- **Fix:** while a stage has no staying member, it can take a learner that has no checkpoint and no source from a stage whose copies have all been silent for 10 s.
+- **Failed attempt:** at first, any stage with fewer than two staying servers took it at once. The independent test showed that a survivor's pause of 2 s then stopped training indefinitely (`test_paused_survivor_keeps_its_learner`).
 - **Test:** `test_reclaimed_stage_takes_the_stateless_learner_of_a_lost_stage`.
 - **Cost:** that learner's partial copy is discarded.

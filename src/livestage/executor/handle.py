@@ -1,5 +1,6 @@
 """The worker's implementation of `SupervisedExecutor`."""
 
+import contextlib
 import os
 import select
 import signal
@@ -53,7 +54,10 @@ class ProcessExecutor:
         self._get_process().call_method("prepare")
 
     def ping_process(self) -> None:
-        self._get_process().call_method("ping")
+        # A job's `python` can have an earlier release, which exits on an unknown method.
+        # Every release rejects `begin_step` without a `spec` in a reply, and changes no state.
+        with contextlib.suppress(InvariantError):
+            self._get_process().call_method("begin_step")
 
     def initialize(self) -> bytes:
         self._get_process(should_restart=True).call_method("initialize")

@@ -11,7 +11,6 @@ from livestage.protocol.releases import ReleaseSpec
 from livestage.protocol.state import StateDescriptor
 
 Method = Literal[
-    "ping",
     "prepare",
     "prepare_validation",
     "initialize",

@@ -148,8 +148,6 @@ class _StageServer:
                 activate_profile(core_count=1)
                 self._executor = ValidationExecutor(self._manifest, self._stage)
                 self._executor.prepare()
-            case "ping":
-                pass
             case "abort_step":
                 self._executor.abort_step()
             case _:

@@ -4,7 +4,11 @@ from dataclasses import dataclass, field
 
 from livestage.coordinator.context import Context
 from livestage.coordinator.leader.fleet import Fleet
-from livestage.coordinator.leader.neighbor_links import find_dependent_stage, probe_adjacent_stages
+from livestage.coordinator.leader.neighbor_links import (
+    find_dependent_stage,
+    list_adjacent_stages,
+    probe_adjacent_stages,
+)
 from livestage.coordinator.placement.roster import Roster
 from livestage.coordinator.readiness import PROBE_OVERDUE_S
 
@@ -63,6 +67,10 @@ class DrainProbes:
         fleet, readiness, now = self._fleet, self._context.readiness, self._context.get_time()
         sources = {worker.member.name for worker in fleet.stages[index].get_live_holders()} - probe.leavers
         dependent = find_dependent_stage(fleet, readiness, index, probe.leavers, probe.request_time)
+        if dependent is None:  # The adjacent stages must keep their links without their own leavers too.
+            neighbors = (w for i in list_adjacent_stages(fleet, index) for w in fleet.stages[i].holders)
+            all_leavers = probe.leavers | {worker.member.name for worker in neighbors if worker.member.drain}
+            dependent = find_dependent_stage(fleet, readiness, index, all_leavers, probe.request_time)
         has_new_source = not sources <= probe.sources
         if dependent is None or not sources:
             probe.blocking_stage, probe.sources = None, set()

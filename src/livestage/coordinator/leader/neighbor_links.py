@@ -22,10 +22,12 @@ def find_dependent_stage(
     """Return an adjacent stage whose commits may need `leaving`. It must have a probe from `request_time`."""
     sources = {worker.member.name for worker in fleet.stages[stage].get_live_holders()} - leaving
     for index in list_adjacent_stages(fleet, stage):
+        overdue_time = readiness.find_overdue_time(index)  # No link helps a holder that fails its probe.
         working = [
             worker
             for worker in fleet.stages[index].get_live_holders()
-            if worker.member.name not in leaving and readiness.find_holder_problem(worker.report, 0.0) is None
+            if worker.member.name not in leaving
+            and readiness.find_holder_problem(worker.report, overdue_time) is None
         ]
         linked = [
             worker

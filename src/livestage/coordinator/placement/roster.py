@@ -14,6 +14,7 @@ from livestage.coordinator.members import Member
 from livestage.protocol.errors import InvariantError
 from livestage.protocol.messages import NO_VERSION, Role
 from livestage.protocol.quorum import QUORUM_SIZE, get_host
+from livestage.protocol.timeouts import TIMEOUTS
 
 
 @dataclass(slots=True, eq=False)
@@ -192,10 +193,19 @@ class Roster:
         return self.head > 0 and not stage.get_live_holders()
 
     def is_unusable_learner(self, server: Server) -> bool:
-        """Return whether `server` is a learner from which its lost stage cannot continue."""
-        has_no_copy = server.lacks_copy_source and not server.member.has_unconfirmed_exit
+        """Return whether `server` cannot help its lost stage, while another stage is losing all its members.
+
+        A stage whose holder is only paused, or reads its disk, soon needs `server` itself.
+        """
+        member = server.member
+        if not server.lacks_copy_source or member.has_unconfirmed_exit or member.role is not Role.LEARNER:
+            return False
+        stage = self.get_stage(server)
+        copies = stage.holders + [other for other in stage.learners if other.disk_stage == member.stage]
         return (
-            has_no_copy and server.member.role is Role.LEARNER and self.is_stage_lost(self.get_stage(server))
+            self.is_stage_lost(stage)
+            and all(other.silent_s >= TIMEOUTS.trend_s for other in copies)
+            and any(other.get_live_holders() and not other.list_staying_members() for other in self.stages)
         )
 
     def is_replaying_for_proposal(self, server: Server) -> bool:

@@ -1,0 +1,52 @@
+"""A drain and a fault in another stage neither block nor harm each other."""
+
+from dataclasses import replace
+
+import pytest
+
+from tests.known_bugs.stalls import assert_commits_resume
+from tests.simulation.scenarios import stop_feed
+from tests.simulation.settings import Settings
+from tests.simulation.simulation import create_simulation
+from tests.simulation.test_planned_changes import are_released, assert_drain_ends
+from tests.simulation.test_worker_outages import TWO_SPARES, cut_links
+
+
+@pytest.mark.parametrize(("leaver_count", "pause_s"), [(1, 2), (1, 15), (2, 2)])
+def test_paused_survivor_keeps_its_learner(leaver_count: int, pause_s: float) -> None:
+    with create_simulation(settings=replace(TWO_SPARES, server_count=5)) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        crashed, survivor = cluster.get_holders(0)
+        cluster.kill_node(crashed)
+        simulation.scheduler.run_for(4)
+        simulation.operator.drain_workers([node.name for node in cluster.get_holders(1)[:leaver_count]], 200)
+        simulation.scheduler.run_for(2)
+        assert survivor.process is not None
+        survivor.process.pause()
+        simulation.scheduler.run_for(pause_s)
+        survivor.process.resume()
+        assert_commits_resume(simulation)
+
+
+def test_frozen_executor_in_an_adjacent_stage_blocks_no_drain() -> None:
+    with create_simulation(settings=Settings(server_count=5, holders_per_stage=2)) as simulation:
+        simulation.warm_up()
+        stop_feed(simulation)
+        simulation.cluster.executors[simulation.cluster.get_holders(1)[0].name].should_hang = True
+        assert_drain_ends(simulation, deadline_s=15, timeout_s=10)
+
+
+@pytest.mark.parametrize("is_cut", [False, True])
+def test_drains_in_adjacent_stages_do_not_count_each_other(is_cut: bool) -> None:
+    settings = Settings(server_count=6, holders_per_stage=3, data_parallel_size=2)
+    with create_simulation(settings=settings) as simulation:
+        simulation.warm_up()
+        first, second = map(simulation.cluster.get_holders, (0, 1))
+        if is_cut:
+            cut_links(simulation, first[1:], second[1:2])
+        leavers = [first[0], second[0]]
+        simulation.operator.drain_workers([node.name for node in leavers], 60)
+        simulation.scheduler.run_for(10)
+        assert are_released(simulation, leavers) != is_cut
+        assert_commits_resume(simulation)
