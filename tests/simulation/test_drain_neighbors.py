@@ -50,3 +50,31 @@ def test_drains_in_adjacent_stages_do_not_count_each_other(is_cut: bool) -> None
         simulation.scheduler.run_for(10)
         assert are_released(simulation, leavers) != is_cut
         assert_commits_resume(simulation)
+
+
+def test_drain_takes_the_learners_of_an_unreachable_survivor() -> None:
+    with create_simulation(settings=Settings(server_count=9, holders_per_stage=2)) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        (crashed, survivor), leavers = cluster.get_holders(0), cluster.get_holders(1)
+        cluster.kill_node(crashed)
+        cut_links(simulation, [survivor], [node for node in cluster.workers if node is not survivor])
+        simulation.scheduler.run_for(18)
+        simulation.operator.drain_workers([node.name for node in leavers], 30)
+        simulation.scheduler.run_for(5)
+        assert simulation.scheduler.coverage["copy_finished"] >= 2
+
+
+def test_copy_over_an_unmeasured_link_is_not_postponed() -> None:
+    with create_simulation(settings=replace(TWO_SPARES, server_count=4, max_pending_batches=4)) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        for node in cluster.get_holders(0):
+            node.compute_slowdown = 30 / TWO_SPARES.shape.step_compute_s
+        head = simulation.history.head + 5
+        simulation.wait_until(lambda: simulation.history.head >= head, 200, "scenario", "5 steps")
+        cluster.start_node(spare := cluster.add_worker())
+        simulation.scheduler.run_for(8)
+        simulation.operator.drain_workers([cluster.get_holders(0)[0].name], 60)
+        simulation.scheduler.run_for(2)
+        assert simulation.history.members[spare.name].stage == 0

@@ -16,6 +16,7 @@ from tests.simulation import node as node_module
 from tests.simulation.executor import ModelShape
 from tests.simulation.node import Node
 from tests.simulation.operations import Operations
+from tests.simulation.scheduler import Violation
 from tests.simulation.settings import SLOW_COPIES, Settings
 from tests.simulation.simulation import STALL_LIMIT_S, Simulation, create_simulation
 
@@ -77,8 +78,20 @@ def test_drain_during_a_long_step() -> None:
 
 @pytest.mark.parametrize(
     ("changes", "is_spare_stale"),
-    [({}, False), ({"retained_record_bytes": 10**6}, True)],
-    ids=["empty_spare", "stale_spare"],
+    [
+        ({}, False),
+        ({"retained_record_bytes": 10**6}, True),
+        pytest.param(
+            {"shape": replace(Settings().shape, chunk_count=220)},
+            False,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=(AssertionError, Violation),
+                reason="the successor copies at once and lags",
+            ),
+        ),
+    ],
+    ids=["empty_spare", "stale_spare", "unmeasured_link"],
 )
 def test_drain_with_a_notice_of_under_three_steps(changes: dict[str, Any], is_spare_stale: bool) -> None:
     """A step takes 25 s. The notice of 60 s arrives 2 s before a commit."""

@@ -28,6 +28,8 @@ from livestage.protocol.messages import Role
 from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.protocol.timeouts import TIMEOUTS
 
+MIN_LINK_MBPS = 1.0
+"""Until a link is measured, a copy is postponed only if it would meet its deadline at this rate."""
 PASS_COST_PER_WORKER_S = 1e-4
 """Requested passes are this far apart for each worker, which bounds their share of the CPU."""
 
@@ -236,6 +238,7 @@ class Membership:
                 retirement.trim_surplus(roster, is_mid_step)
         promotion.confirm_exits(roster)
         retirement.finish_retirements(roster)
+        retirement.free_empty_learners(roster)
         if self._can_place(now) or roster.recovering_stages:
             self._placement_time = now
             _place_servers(roster, self._find_postponed_stages(roster, now))
@@ -252,12 +255,17 @@ class Membership:
         running_s, stages = self._clock.get_running_s(now), set[int]()
         if running_s is None or roster.is_sharded or roster.extra_holders or self._fleet.get_short_stages():
             return stages
+        members = (server.member for server in roster.servers.values())
+        link_mbps = min(
+            (m.link_mbps for m in members if m.link_mbps and m.is_link_measured), default=MIN_LINK_MBPS
+        )
         for index, stage in enumerate(roster.stages):
             leavers = [server for server in stage.get_live_holders() if server.member.drain]
             if leavers and count_hosts(stage.get_staying_holders()) == QUORUM_SIZE - 1:
                 reports = (worker.report for worker in self._fleet.stages[index].get_live_holders())
                 compute_s = min((report.step_compute_s for report in reports if report), default=0.0)
-                time_left_s = min(map(roster.get_time_left, leavers))
+                copy_s = self._context.manifest.stages[index].state_bytes * 8e-6 / link_mbps
+                time_left_s = min(map(roster.get_time_left, leavers)) - copy_s
                 if should_copy_after_commit(running_s, roster.step_time_s, compute_s, time_left_s):
                     stages.add(index)
         return stages
