@@ -33,6 +33,7 @@ from livestage.protocol.records import CommitRecord
 from livestage.protocol.status import CoordinatorStatus
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.protocol.witness import NO_WITNESS, HistorySummary, Witness, describe_witness
+from livestage.storage.files import PROBE_FILE, delete_temporary_files
 from livestage.storage.store_copy_file import CopyContents, read_store_copy, rename_unreadable_copies
 
 
@@ -43,6 +44,7 @@ class DiskContents(NamedTuple):
 
 
 def open_disk(file_system: FileSystem, manifest: JobManifest) -> DiskContents:
+    delete_temporary_files(file_system, [PROBE_FILE])
     log, problems = open_log(file_system, manifest)
     problems += rename_unreadable_copies(file_system)
     store_copy, copy_problems = read_store_copy(file_system)

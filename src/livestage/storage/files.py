@@ -17,6 +17,7 @@ from livestage.protocol.environment import FileSystem
 from livestage.protocol.errors import CorruptDataError, InvalidInputError
 
 TEMPORARY_SUFFIX = ".tmp"
+PROBE_FILE = "probe"
 _BLOCK_SIZE = 4096
 _LARGE_SIZE = 1 << 20
 _DIRECT_WRITE_SIZE = 4 << 20
@@ -66,12 +67,21 @@ def write_file_atomically(file_system: FileSystem, path: str, parts: Sequence[Bu
 
 def sync_probe_file(file_system: FileSystem) -> None:
     """Write, sync and delete a temporary file, which shows that the disk can store data."""
-    path = "probe" + TEMPORARY_SUFFIX
+    path = PROBE_FILE + TEMPORARY_SUFFIX
     try:
         file_system.write(path, 0, [b"\0"])
         file_system.sync_file(path)
     finally:
         file_system.delete(path)
+
+
+def delete_temporary_files(file_system: FileSystem, names: Iterable[str]) -> None:
+    """Delete what interrupted writes of `names` left in the root directory, unless the disk fails."""
+    with contextlib.suppress(OSError):
+        existing_names = file_system.list_directory("")
+        for name in names:
+            if name + TEMPORARY_SUFFIX in existing_names:
+                file_system.delete(name + TEMPORARY_SUFFIX)
 
 
 def publish_file(file_system: FileSystem, temporary_path: str, path: str) -> None:

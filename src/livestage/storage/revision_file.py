@@ -8,16 +8,16 @@ from livestage.protocol.records import Revision
 from livestage.storage.files import write_file_atomically
 from livestage.storage.headers import HeaderFormat
 
-_PATH = "revision"
+REVISION_FILE = "revision"
 _FORMAT = HeaderFormat(b"LSREVISN", 1, Revision)
 
 
 def read_revision(file_system: FileSystem) -> Revision | None:
     with contextlib.suppress(OSError, CorruptDataError):
-        return _FORMAT.decode(file_system.read(_PATH), _PATH)[0]
+        return _FORMAT.decode(file_system.read(REVISION_FILE), REVISION_FILE)[0]
     return None
 
 
 def write_revision(file_system: FileSystem, revision: Revision) -> None:
     with contextlib.suppress(OSError):
-        write_file_atomically(file_system, _PATH, [_FORMAT.encode(revision)])
+        write_file_atomically(file_system, REVISION_FILE, [_FORMAT.encode(revision)])

@@ -17,8 +17,18 @@ from msgspec import Struct
 
 from livestage.protocol.environment import FileSystem
 from livestage.protocol.errors import CorruptDataError, InvalidInputError
-from livestage.storage.files import TEMPORARY_SUFFIX, read_small_file, suppress_errno, write_file_atomically
+from livestage.storage.files import (
+    PROBE_FILE,
+    TEMPORARY_SUFFIX,
+    delete_temporary_files,
+    read_small_file,
+    suppress_errno,
+    write_file_atomically,
+)
 from livestage.storage.headers import HeaderFormat
+from livestage.storage.revision_file import REVISION_FILE
+from livestage.storage.revocation_file import REVOCATION_FILE
+from livestage.storage.witness_file import WITNESS_FILE
 
 CHECKPOINT_DIRECTORY = "checkpoints"
 RECORD_DIRECTORY = "records"
@@ -84,6 +94,7 @@ def open_worker_disk(file_system: FileSystem, job_id: str) -> tuple[int | None, 
             f"data_directory belongs to job {identity.job_id}, but the manifest has job_id {job_id}; "
             "set another data_directory"
         )
+    delete_temporary_files(file_system, [PROBE_FILE, REVISION_FILE, REVOCATION_FILE, WITNESS_FILE])
     with suppress_errno(errno.EROFS):
         file_system.create_directory(CHECKPOINT_DIRECTORY)
         file_system.create_directory(RECORD_DIRECTORY)
