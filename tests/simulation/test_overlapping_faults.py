@@ -10,6 +10,7 @@ from tests.simulation.node import Node
 from tests.simulation.profiles import run_seed
 from tests.simulation.settings import SLOW_COPIES
 from tests.simulation.simulation import RESUME_LIMIT_S, Simulation, create_simulation
+from tests.simulation.test_update_overlaps import update_job
 
 TWO_SPARES = replace(
     SLOW_COPIES, shape=ModelShape(4, 73, False, 6400, 0.25, 0), holders_per_stage=2, max_pending_batches=4
@@ -83,3 +84,22 @@ def test_tied_stage_whose_third_holder_does_not_vote_takes_a_server() -> None:
 
 def test_stuck_stage_does_not_take_a_holder_that_has_just_become_slow() -> None:
     assert run_seed(1028238, profile="two_faults").violation is None
+
+
+@pytest.mark.parametrize("second_fault", ["no_input_from_workers", "compute_slowdown"])
+def test_sharded_stage_with_one_working_holder_takes_a_server_at_its_first_request(second_fault: str) -> None:
+    """No spare exists, and an update restarts the stuck step's timeout."""
+    settings = replace(
+        SLOW_COPIES, server_count=6, holders_per_stage=3, data_parallel_size=2, row_counts=(8,)
+    )
+    with create_simulation(settings=replace(settings, link_bytes_per_s=(9e4,))) as simulation:
+        cluster, history, scheduler = simulation.cluster, simulation.history, simulation.scheduler
+        simulation.warm_up()
+        start_fault(simulation, cluster.get_holders(0)[1], "compute_slowdown")
+        start_fault(simulation, cluster.get_holders(0)[2], second_fault)
+        head, deadline = history.head, scheduler.now + RESUME_LIMIT_S
+        scheduler.run_for(3)
+        update_job(simulation, max_lag_steps=3)
+        simulation.wait_until(
+            lambda: history.head > head + 2, deadline - scheduler.now, "P4", "three commits"
+        )

@@ -305,11 +305,12 @@ def _take_from_largest_stage(plan: _StagePlan, plans: list[_StagePlan], roster: 
         return None
     # One at a time, or two stuck stages would take each other's learners in turn.
     # With shards, a holder that is cut off from an adjacent stage gets no inputs from its own.
-    is_cut_off = roster.is_sharded and sum(s.has_reached_neighbors for s in plan.holders) == 1
+    connected = [server for server in plan.holders if server.has_reached_neighbors]
+    has_one_voter = roster.is_sharded and 1 in (len(connected), sum(s.can_vote for s in connected))
     needs_any_server = (
         plan.is_stuck
         and len(plan.holders) == plan.count
-        and (plan.count < plan.essential_count or is_cut_off)
+        and (plan.count < plan.essential_count or has_one_voter)
     )
     is_short = plan.is_short
     is_exchanging = plan.is_donor and plan.count == QUORUM_SIZE
