@@ -220,6 +220,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A loss module's assigned buffer was in no state](bugs/loss-module-buffer-reset-by-migration.md)
 - [A lost `trim.json` was never repaired](bugs/missing-trim-marker.md)
 - [A lost stage kept the spare that a reclaimed stage needed](bugs/lost-stage-keeps-idle-spare.md)
+- [A sharded stage with one working holder of three took a server one timeout late](bugs/sharded-stage-with-one-voter-waits.md)
+- [A probe's temporary file survived a restart](bugs/probe-file-survives-restart.md)
 - [A microbatch of one row halted the job](bugs/microbatch-of-one-row-halts.md)
 - [A migration reset a counter in `__slots__`](bugs/slots-attribute-reset-by-migration.md)
 - [A migration reset a scheduler's closure](bugs/scheduler-closure-reset-by-migration.md)
