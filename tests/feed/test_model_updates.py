@@ -263,7 +263,7 @@ def test_steps_of_an_unconfirmed_size_stop_until_it_is_stated(run_feed, tmp_path
     client.feed_steps(2, 2)
     client.update_job(create_offset_job(1000))
     client.first_step = first_step
-    with pytest.raises(InvalidInputError, match=f"pass --earlier-batches 2x5.*{hint}$"):
+    with pytest.raises(InvalidInputError, match=f"pass --earlier-batches 2xROWS.*{hint}$"):
         client.feed_steps(3, 5)
     for text, message in (("2", "expected COUNTxROWS"), ("3x2", "has submitted 2")):
         with pytest.raises(InvalidInputError, match=message):
@@ -273,6 +273,7 @@ def test_steps_of_an_unconfirmed_size_stop_until_it_is_stated(run_feed, tmp_path
     assert client.list_values() == [*range(1000, 1004), *range(2004, 2014)]
 
 
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="`legacy_revision` also covers this update")
 def test_steps_change_their_size_after_a_settings_update_of_an_upgraded_job(run_feed):
     def update_settings():
         client.update_job(job)
@@ -286,3 +287,14 @@ def test_steps_change_their_size_after_a_settings_update_of_an_upgraded_job(run_
     update_settings()
     run_feed(client, "--steps", "3", "--rows-per-batch", "5")
     assert client.list_values() == list(range(1000, 1009))
+
+
+def test_steps_refuse_changed_data_in_the_second_run_in_an_upgraded_job(spool, run_feed):
+    client = FakeClient(job := create_offset_job(0))
+    for _ in range(2):  # The automatic revision and a settings update.
+        client.update_job(job)
+    client.get_current_manifest().legacy_revision = LegacyRevision(0, {})
+    run_feed(client, "--steps", "2")
+    (spool / "a.csv").write_text(HEADER + format_rows(3, 30))
+    with pytest.raises(InvalidInputError, match="batch 2 is not the one"):
+        run_feed(client, "--steps", "3")

@@ -7,7 +7,7 @@ from msgspec import structs
 
 from livestage.feed import sources
 from livestage.feed.csv_reader.options import CsvOptions
-from livestage.feed.csv_reader.records import RecordReader
+from livestage.feed.csv_reader.records import RecordReader, RecordReaderState
 from livestage.feed.notices import Notices
 from livestage.protocol.errors import InvalidInputError
 from tests.feed.csv_files import format_time, write_table
@@ -69,17 +69,37 @@ def test_category_in_a_table_without_a_required_time_is_no_summary(text):
 
 @pytest.mark.parametrize("group_size", [1, 4])
 @pytest.mark.parametrize("label", ["{} Total", "Subtotal: {}"])
-def test_total_of_the_preceding_group_is_skipped_whatever_the_name_of_the_date(tmp_path, label, group_size):
-    lines, path, cluster = ["site,Period start,value\n"], tmp_path / "a.csv", FakeCluster()
-    for site, row_count in (("LEEDS", group_size), ("YORK", 3), ("HULL", 2)):
-        lines += [f"{site},{format_time(index)},3\n" for index in range(row_count)]
-        lines.append(f"{label.format(site)},,{3 * row_count}\n")
-    path.write_text("".join(lines[:3]))
-    for line in lines[3:]:
-        append_text(path, line)
+def test_total_of_the_preceding_group_beside_an_optional_date_is_refused(tmp_path, label, group_size):
+    path, cluster = tmp_path / "a.csv", FakeCluster()
+    rows = "".join(f"LEEDS,{format_time(index)},3\n" for index in range(group_size))
+    path.write_text("site,Period start,value\n" + rows)
+
+    def feed_file():
         feed_source(sources.FileSource(path), cluster, [tmp_path / "log.jsonl"], rows_per_batch=1)
-    assert cluster.list_values() == [3] * (5 + group_size)
-    assert len(read_first_cells("".join(lines))) == 5 + group_size
+
+    feed_file()
+    append_text(path, f"{label.format('LEEDS')},,9\n" + rows.replace("LEEDS", "YORK"))
+    with pytest.raises(InvalidInputError, match=r"summary or a category.*--text-column site"):
+        feed_file()
+    assert cluster.list_values() == [3] * group_size
+    assert len(read_first_cells(path.read_text(), text_columns=("site",))) == 2 * group_size + 1
+    path.write_text(path.read_text().replace(f"{label.format('LEEDS')},,9\n", ""))
+    feed_file()
+    assert cluster.list_values() == [3] * 2 * group_size
+
+
+@pytest.mark.parametrize("label", ["Total", "Fibre Total"])
+def test_category_after_rows_of_an_earlier_release_is_not_skipped(label):
+    row = "Fibre,2024-06-01,1\n"
+    legacy_text, new_text = f"plan,renewed_on,load\n{3 * row}Fibre,,1\n", f"{row}{label},,1\n"
+    reader = RecordReader("a.csv", CsvOptions(), Notices(), None, lambda: None)
+    reader.read_records(legacy_text.encode())
+    legacy_state = RecordReaderState(*structs.astuple(reader.get_state())[:-2])
+    reader = RecordReader("a.csv", CsvOptions(), Notices(), legacy_state, lambda: None)
+    with pytest.raises(InvalidInputError, match=r"line 7.*summary or a category"):
+        reader.read_records(new_text.encode())
+    with pytest.raises(InvalidInputError, match=r"line 7.*summary or a category"):
+        read_first_cells(legacy_text + new_text, legacy_row_count=4)
 
 
 def test_total_of_the_preceding_group_without_other_evidence_is_refused():

@@ -6,9 +6,13 @@ import pytest
 from livestage.feed import sources
 from livestage.feed.csv_reader.options import CsvOptions
 from livestage.forecasting.dataset import load_series
+from livestage.protocol.errors import InvalidInputError
 from tests.feed.csv_files import compute_traffic, format_rows, format_time, write_table
 from tests.feed.receivers import JOB, FakeCluster, append_text, feed_source
 
+AMBIGUOUS_SAMPLE = pytest.mark.xfail(
+    strict=True, raises=InvalidInputError, reason="The sample also fits daily rows with an attribute"
+)
 HEADER = "date,cell,hour,load"
 
 
@@ -94,7 +98,13 @@ def test_values_with_units_do_not_make_the_hour_of_sql_dates_an_attribute(tmp_pa
 
 @pytest.mark.parametrize(
     ("header", "pattern", "cells", "first_hour"),
-    [("date,rop_start", "%H:%M", "a", 5), ("date,rop_start", "%H:%M", "abc", 0), ("time,hour", "%H", "a", 0)],
+    [
+        ("date,rop_start", "%H:%M", "a", 5),
+        ("time,hour", "%H", "a", 0),
+        ("time,hour", "%H", "a", 23),
+        pytest.param("date,rop_start", "%H:%M", "abc", 0, marks=AMBIGUOUS_SAMPLE),
+        pytest.param("time,hour", "%H", "ab", 23, marks=AMBIGUOUS_SAMPLE),
+    ],
 )
 def test_sql_date_takes_the_clock_time_of_its_row(tmp_path, header, pattern, cells, first_hour):
     rows = [
@@ -104,3 +114,22 @@ def test_sql_date_takes_the_clock_time_of_its_row(tmp_path, header, pattern, cel
     ]
     path = write_table(tmp_path / "a.csv", f"record_id,{header},cell,load", rows)
     assert {series.interval_s for series in load_series(path, CsvOptions(id_columns=("cell",)))} == {3600}
+
+
+@pytest.mark.parametrize("time_name", ["date", "timestamp"])
+@pytest.mark.parametrize("starts_at_midnight", [False, True])
+@pytest.mark.parametrize("ids", [["Xa", "Xb", "Ya", "Yb"], ["X1", "X2", "X3"]])
+def test_daily_rows_with_composite_ids_ignore_peak_start(tmp_path, time_name, starts_at_midnight, ids):
+    rows = [
+        (
+            format_time(day, 86_400),
+            site,
+            cell,
+            "00:00" if starts_at_midnight and not day else f"{(7 * day + index) % 24:02}:30",
+            5 + day % 7,
+        )
+        for day in range(96)
+        for index, (site, cell) in enumerate(ids)
+    ]
+    all_series = load_series(write_table(tmp_path / "a.csv", f"{time_name},site,cell,peak_start,load", rows))
+    assert [(s.interval_s, s.slots.tolist()) for s in all_series] == [(86_400, list(range(96)))] * len(ids)

@@ -135,16 +135,10 @@ def list_read_logs(
     return {state_directory / job_id / name: None, **predecessor_logs}
 
 
-def get_batch_revision(manifest: "JobManifest", has_size_record: bool = False) -> int:
-    """Return a revision that builds the batches of `manifest`. The revision of an upgrade changes none.
-
-    Without `has_size_record`, an earlier release may have parsed the last batch's rows differently, so that
-    batch is compared also after an update of other settings.
-    """
-    legacy, revision = manifest.legacy_revision, manifest.revision or 0
-    if legacy is msgspec.UNSET or legacy.options_patch or (has_size_record and revision > legacy.number + 1):
-        return revision
-    return legacy.number
+def get_batch_revision(manifest: "JobManifest") -> int:
+    """Return a revision that builds the batches of `manifest`. The revision of an upgrade changes none."""
+    legacy = manifest.legacy_revision
+    return (manifest.revision or 0) if legacy is msgspec.UNSET or legacy.options_patch else legacy.number
 
 
 def update_steps_marker(client: "Client", path: Path, revision: int, progress: "FeedProgress") -> bool:
@@ -368,9 +362,7 @@ def feed_batches(
 
         if steps:
             can_rebuild = client is None or (
-                update_steps_marker(
-                    client, marker_path, get_batch_revision(manifest, os.path.exists(size_paths[0])), progress
-                )
+                update_steps_marker(client, marker_path, get_batch_revision(manifest), progress)
                 and not is_last_batch_inherited(client, progress)
             )
             track_updates(batcher := batcher_factory())

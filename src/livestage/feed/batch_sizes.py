@@ -56,11 +56,12 @@ def recover_ranges(
     # With `can_rebuild_batch`, the caller's comparison of the last batch reports the change.
     if can_rebuild_batch or (has_current_size and logged.is_complete):
         return [current]
-    log_hint = "" if has_current_size else f". The job's log suggests {_format_ranges(logged.ranges)}"
+    log_hint = f". The job's log suggests {_format_ranges(logged.ranges)}" if logged.is_complete else ""
     raise InvalidInputError(
         f"the state directory lacks the sizes of the {current.batch_count} batches that an earlier model "
-        f"built, so the next row is unknown. If each had {current.row_count} CSV rows, as now, pass "
-        f"{_format_ranges([current])}. Otherwise pass --earlier-batches COUNTxROWS for each size, in order"
+        f"built, so the next row is unknown. If all had one size, pass --earlier-batches "
+        f"{current.batch_count}xROWS, where ROWS is the earlier --rows-per-batch, by default the rows of "
+        "that model's example batch. Otherwise pass --earlier-batches COUNTxROWS for each size, in order"
         f"{log_hint}"
     )
 

@@ -88,7 +88,8 @@ def choose_series_columns(
     if len(columns) == 2 and [column.kind for column in candidates] == [ColumnKind.TIME, ColumnKind.NUMBER]:
         return [replace(candidates[0], role=Role.TIME), replace(candidates[1], role=Role.TIME_INDEX)], []
     candidates = candidates or _list_implicit_times(header)
-    time = complete_time_column(header, columns, choose_time_column(columns, candidates, options), options)
+    time = choose_time_column(columns, candidates, options)
+    time = complete_time_column(header, columns, time, options, (ID_NAME, _TAG_NAME, _ATTRIBUTE_NAME))
     others = [_recognize_units(header, column) for column in columns if column.indices[0] not in time.indices]
     reserved_names = {NO_COLUMN} | ({FILE_COLUMN} - set(header.names))
     id_names = [name for name in options.id_columns if name not in reserved_names]

@@ -69,7 +69,8 @@ class RecordReaderState(Struct, frozen=True, array_like=True):
     lines: list[str]
     partial_line: str
     previous_cells: list[str] = []
-    row_history: RowHistory = RowHistory()
+    row_history: RowHistory = RowHistory(has_optional_text=True)
+    """The default applies to the state of an earlier release, whose rows are unknown."""
 
 
 class RecordReader:
@@ -148,7 +149,7 @@ class RecordReader:
             ):
                 data_records.append(record)
                 self._previous_cells = record.cells
-                if may_be_summary:
+                if self._block_titles is None:
                     self._row_history = summaries.extend_history(self._row_history, record.cells)
         self._legacy_row_count -= len(data_records)
         return data_records

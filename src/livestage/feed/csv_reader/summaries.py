@@ -32,7 +32,7 @@ class RowHistory(NamedTuple):
     labels: tuple[str, ...] = ()
     """Their cells that look like the total of a group."""
     has_optional_text: bool = False
-    """One had at most one cell with a date or text, as a summary does."""
+    """One had at most one cell with a date or text, as a summary does. Also true if the rows are unknown."""
 
 
 class SummaryFinder:
@@ -107,8 +107,9 @@ class SummaryFinder:
                     and (is_total or _is_group_total(text, index, previous_cells))
                 )
             if is_summary and index not in self._category_indices:
-                is_group_unknown = not (previous_cells or is_total or self._is_time_required)
-                if is_group_unknown or history.has_optional_text or not self._has_evidence(index):
+                if not self._is_time_required and (
+                    not is_total or history.has_optional_text or not self._has_evidence(index)
+                ):
                     raise InvalidInputError(
                         f"{text!r} marks either a summary or a category. Delete the line if it is a summary, "
                         f"and otherwise pass --text-column {self._names[index]}"
@@ -118,7 +119,7 @@ class SummaryFinder:
 
     def _has_evidence(self, label_index: int) -> bool:
         """Whether a summary differs from a row by more than its label, as it lacks a time or other text."""
-        return self._is_time_required or all(
+        return all(
             any(cells[index] for index in self._text_indices if label_index != index < len(cells))
             for cells in self._sample
             if label_index < len(cells) and not _is_label(cells[label_index])

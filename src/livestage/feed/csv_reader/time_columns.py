@@ -4,6 +4,7 @@ import re
 from collections.abc import Callable, Sequence
 from dataclasses import replace
 from functools import partial
+from itertools import zip_longest
 
 from livestage.feed.csv_reader.cells import ANY_TEXT, Column, ColumnKind
 from livestage.feed.csv_reader.numbers import are_quantities
@@ -33,7 +34,7 @@ _CLOCK_NAME = re.compile(
 _OTHER_START_NAME = re.compile(
     r"(?!(period|interval|slot|bucket|time|hour|local|utc)_).*_(start|begin|from)(_?time)?"
 )
-"""It may be the start of a peak. That of a row's period varies within a series and day, or is 00:00."""
+"""It may be the start of a peak. That of a row's period varies within a series and day."""
 _ROW_ID_NAME = re.compile(r"(row|record|sample)_?id")
 _DURATION_NAME = re.compile(
     r"duration|elapsed|(^|_)(avg|average|mean|total|dur|length|delay|latency|(up|down|hold|wait|talk)_?time)(_|$)"
@@ -48,9 +49,16 @@ _DATE_LIKE_NUMBER = re.compile(
 
 
 def complete_time_column(
-    header: Header, columns: Sequence[Column], time: Column, options: CsvOptions
+    header: Header,
+    columns: Sequence[Column],
+    time: Column,
+    options: CsvOptions,
+    id_patterns: Sequence[re.Pattern[str]],
 ) -> Column:
-    """Return `time` with the columns of the parts that its cells lack. Columns with a stated role keep it."""
+    """Return `time` with the columns of the parts that its cells lack. Columns with a stated role keep it.
+
+    `id_patterns` match the names of columns that may be ids although their cells are numbers.
+    """
     dates = get_sample_cells(header, time.indices[0])
     if time.kind is ColumnKind.NUMBER and not _are_compact_dates(time.name, dates):
         return time
@@ -58,12 +66,19 @@ def complete_time_column(
         return replace(time, join_cells=_complete_month)
     stated_names = set(map(normalize_name, options.id_columns + options.value_columns))
     samples = {c: get_sample_cells(header, c.indices[0]) for c in columns if c.name not in stated_names}
-    id_names = options.get_id_names()
-    id_columns = [
-        c for c in columns if c.name in id_names or not (id_names or _ROW_ID_NAME.fullmatch(c.name))
+    id_names = options.get_id_names() or [
+        c.name
+        for c in columns
+        if (
+            c.kind is ColumnKind.TEXT
+            or c.name.endswith("id")
+            or any(p.fullmatch(c.name) for p in id_patterns)
+        )
+        and not _ROW_ID_NAME.fullmatch(c.name)
     ]
+    id_columns = [column for column in columns if column.name in id_names]
     time = _add_clock_columns(
-        time, dates, samples, header.is_legacy, _has_distinct_ids(header, id_columns, dates)
+        time, dates, samples, header.is_legacy, _has_distinct_ids(header, id_columns, time)
     )
     records = zip(*map(header.list_sample_cells, time.indices), strict=False)
     indices = time.indices
@@ -80,19 +95,20 @@ def complete_time_column(
     return replace(time, kind=ColumnKind.TIME, indices=indices)
 
 
-def _has_distinct_ids(header: Header, columns: Sequence[Column], dates: list[str]) -> bool:
-    """Whether each sampled row with the first date may be of another series."""
-    row_count = dates.count(dates[0]) if dates else 1
-    return any(
-        len(set(cells := header.list_sample_cells(column.indices[0])[:row_count])) == row_count
-        and not (
-            is_clock_time(cells[0], header.is_legacy)
+def _has_distinct_ids(header: Header, columns: Sequence[Column], time: Column) -> bool:
+    """Whether no two sampled rows have the same `time` cell and the same cells in all id `columns`."""
+    key_columns = [header.list_sample_cells(time.indices[0])]
+    for column in columns:
+        cells = header.list_sample_cells(column.indices[0])
+        if not (
+            CALENDAR_NAME.fullmatch(column.name)
+            or _CLOCK_NAME.fullmatch(column.name)
+            or is_clock_time(cells[0], header.is_legacy)
             or (column.kind is ColumnKind.TEXT and are_quantities(cells))
-        )
-        for column in columns
-        if (column.kind is ColumnKind.TEXT or column.name.endswith("id"))
-        and not (CALENDAR_NAME.fullmatch(column.name) or _CLOCK_NAME.fullmatch(column.name))
-    )
+        ):
+            key_columns.append(cells)
+    keys = list(zip_longest(*key_columns))
+    return len(set(keys)) == len(keys)
 
 
 def _is_zone_cell(cell: str) -> bool:
@@ -125,7 +141,6 @@ def _add_clock_columns(
             and (
                 not _OTHER_START_NAME.fullmatch(column.name)
                 or (len(set(dates)) < len(dates) and len(set(cells)) > 1 and not has_distinct_ids)
-                or (len(set(dates)) == 1 and not "".join(cells).strip("0:"))
             )
         }
     clocks, width = _list_columns(samples, ANY_TEXT, partial(is_clock_time, is_legacy=is_legacy)), 0
