@@ -136,6 +136,7 @@ the code at the time that it was written. [The manual](../README.md#manual) desc
 One file for each: who found it, how it showed, its cause, its fix and its test.
 
 - [24-Jun-14 was always read with the day first](bugs/feed-two-digit-year-before-a-month-name-is-no-day.md)
+- [A category was skipped as a subtotal after an upgrade](bugs/feed-category-dropped-after-upgrade.md)
 - [A cut link within a sharded stage made the step time grow exponentially](bugs/cut-gradient-link-inflates-timeout.md)
 - [A drain stopped a sharded job in which a holder reached only the leaver](bugs/blocked-drain-stops-sharded-job.md)
 - [A leader with a full disk kept its term](bugs/full-leader-disk.md)
@@ -371,6 +372,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Concurrent files were merged under a stated `--id-column`](bugs/feed-concurrent-files-with-stated-id.md)
 - [Coordinators with empty disks led with a current store](bugs/empty-coordinators-lead.md)
 - [Copied rotated parts were read newest first](bugs/feed-copied-parts-out-of-order.md)
+- [Daily rows with two id columns took their time from `peak_start`](bugs/feed-two-ids-took-peak-start.md)
 - [Damage to a data key of one etcd member went undetected](bugs/etcd-data-key-damage.md)
 - [Dates before March 1973 stopped the second restart](bugs/feed-dates-of-1970-stopped-restart.md)
 - [Devices with equal interface names were one series](bugs/feed-devices-with-equal-interface-names-are-separate-series.md)
@@ -481,7 +483,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`--new-file '*'` fed the rest of a cut row](bugs/feed-wildcard-cut-row.md)
 - [`--reissue` left a key valid whose certificate was gone](bugs/reissue-kept-unrecorded-key.md)
 - [`--replace-etcd` could not replace a learner](bugs/replace-etcd-ignores-learner.md)
+- [`--steps` accepted changed data once in an upgraded job](bugs/feed-steps-accepted-changed-data.md)
 - [`--steps` guessed the earlier batch sizes without its state directory](bugs/feed-steps-sizes-lost.md)
+- [`--steps` printed an unproven `--earlier-batches`](bugs/feed-steps-printed-unproven-size.md)
 - [`--steps` refused another size after an update of an upgraded job](bugs/feed-steps-refused-in-upgraded-job.md)
 - [`--steps` repeated or skipped rows after an upgrade](bugs/feed-steps-shift-after-upgrade.md)
 - [`--steps` skipped or repeated rows after a change of the batch size](bugs/feed-steps-batch-size.md)

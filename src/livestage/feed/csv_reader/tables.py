@@ -29,7 +29,6 @@ from livestage.feed.csv_reader.records import Header, HeaderFinder, Record, Reco
 from livestage.feed.csv_reader.rows import AUXILIARY_PREFIX, Rows
 from livestage.feed.csv_reader.time_ambiguity import detect_other_clock
 from livestage.feed.csv_reader.units import describe_header_unit
-from livestage.feed.csv_reader.zones import is_zone
 from livestage.feed.notices import Notices
 from livestage.protocol.errors import InvalidInputError
 
@@ -191,7 +190,13 @@ class TableReader:
         is_first_read = records[0].line_number <= header.sample[0].line_number
         for column in columns:
             if is_first_read and (index := column.region_index) is not None:
-                self._check_region_cells(header.names[index], fields[index], records[0].line_number)
+                name = header.names[index]
+                raise InvalidInputError(
+                    f"{self._source_name}, line {records[0].line_number}, column {name!r}: "
+                    f"{fields[index][0]!r} is either a time zone or a region. For a time zone, pass its "
+                    "name, as in --ambiguous-zone America/Chicago. For a region, add "
+                    f"--id-column {name} to the other ids, or feed with --text-column {name}"
+                )
             if column.clock_indices and self._decide_other_clock(header, column, fields):
                 for index in column.clock_indices:
                     fields[index] = ("",) * len(records)
@@ -199,14 +204,6 @@ class TableReader:
             replace(column, is_legacy=is_legacy): _join_fields(column, fields.__getitem__)
             for column in columns
         }
-
-    def _check_region_cells(self, name: str, cells: Sequence[str], line_number: int) -> None:
-        if all(is_zone(cell) or is_missing(cell) for cell in set(cells)):
-            raise InvalidInputError(
-                f"{self._source_name}, line {line_number}, column {name!r}: {cells[0]!r} is either a time "
-                "zone or a region. For a time zone, pass its name, as in --ambiguous-zone America/Chicago. "
-                f"For a region, add --id-column {name} to the other ids, or feed with --text-column {name}"
-            )
 
     def _decide_other_clock(self, header: Header, column: Column, fields: Sequence[Sequence[str]]) -> bool:
         if (result := self._state.has_other_clock) is None:
