@@ -227,6 +227,7 @@ def test_upgrade_continues_an_optimizer_with_a_named_tuple(tmp_path):
     assert_revisions_change_no_bit(tmp_path, optimizer="named_tuple", is_legacy=True)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a filled cache looks like trained state")
 def test_update_refills_a_cache_that_depends_on_an_option():
     pipeline = LocalPipeline(create_configured_job(Caching))
     run_steps(FIRST_BATCHES, pipeline)

@@ -4,7 +4,6 @@ The revision that wrote an image may no longer be installed, so the image carrie
 """
 
 import functools
-import json
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
@@ -13,7 +12,6 @@ import numpy as np
 import torch
 from msgspec import Struct
 from torch import nn
-from torch.utils._pytree import tree_leaves
 
 from livestage.compute.state.attribute_values import UnsupportedValueError, encode_attribute
 from livestage.compute.state.module_state import ModuleState
@@ -57,8 +55,6 @@ class Baseline(Struct, frozen=True):
     seed: int | None = None
     """The job's, if there are `constants`, or if a layer of the user's has a number."""
     build_version: int = 0
-    options: str = ""
-    """If there are `attributes`, the encoded result of `describe_options`."""
 
     @classmethod
     def decode(cls, text: str) -> "Baseline":
@@ -73,16 +69,6 @@ class Baseline(Struct, frozen=True):
 
 def compute_tensor_digest(tensor: torch.Tensor) -> str:
     return compute_digest(read_tensor_bytes(tensor)).hex()
-
-
-def describe_options(value: Any) -> Any:
-    """Replace each value that has more than numbers with `None`, because a string may be a credential."""
-    if isinstance(value, dict):
-        return {key: describe_options(value[key]) for key in sorted(value)}
-    if isinstance(value, list | tuple):
-        items = list(map(describe_options, value))
-        return None if None in tree_leaves(items) else items
-    return value if type(value) in (bool, int, float) else None
 
 
 def list_stored_prefixes(keys: Iterable[AttributeKey]) -> tuple[str, ...]:
@@ -160,14 +146,11 @@ class InitialValues:
             config.seed if constants or any(map(_has_user_number, graph.objects.values())) else None,
             config.build_version or 0,
         )
-        self.options = json.dumps(describe_options(config.options))
         self.describe_attribute = functools.cache(self._describe_attribute)
 
     def create_baseline(self, keys: Iterable[AttributeKey] = ()) -> Baseline:
         attributes = [(*key, self.describe_attribute(*key)) for key in keys if key[0] in self._graph.nodes]
-        return msgspec.structs.replace(
-            self._baseline, attributes=attributes, options=self.options if attributes else ""
-        )
+        return msgspec.structs.replace(self._baseline, attributes=attributes)
 
     def describe_constants(self) -> dict[str, str]:
         """Return `Baseline.constants` and the attributes that are numbers, which may depend on the host."""
@@ -181,23 +164,6 @@ class InitialValues:
                 for item in (value if type(value) is tuple else [value])
             )
         }
-
-    def has_other_setting(self, other: "InitialValues", path: str, name: str) -> bool:
-        """Return whether both builds have the object `path`, with different values of `name`."""
-        return path in other._graph.nodes and self._describe_setting(path, name) != other._describe_setting(
-            path, name
-        )
-
-    def _describe_setting(self, path: str, name: str) -> object:
-        buffers, value = self._graph.nodes.get(f"{path}._buffers"), self.get_value(path, name)
-        if isinstance(buffers, BufferNode) and name in buffers.built_buffers:
-            return self.describe_attribute(buffers.path, name)
-        node = self._graph.nodes.get(self._graph.paths.get(id(value), ""))
-        if isinstance(node, ArrayNode):
-            return node.initial_digest
-        # A configuration object is described by its attributes.
-        values = node.initial.values() if isinstance(node, NamespaceNode) else [value]
-        return [self._describe_value(item, _MAX_DESCRIBED_DEPTH) for item in values]
 
     def get_value(self, path: str, name: str | None) -> Any:
         """Return the object that the attribute initially referred to, or the initial content of its node."""

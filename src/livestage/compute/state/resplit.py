@@ -191,7 +191,6 @@ def _merge_baselines(
             if (own_path := attributes.find_path(path))
         },
         build_version=baselines[0].build_version,
-        options=max(item.options for item in baselines),
     )
     return {
         BASELINE_KEY: baseline.encode(),

@@ -5,7 +5,6 @@ are what the build draws at random and arrays that steps have changed, which con
 """
 
 import functools
-import json
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import Any, NamedTuple
@@ -40,7 +39,6 @@ from livestage.compute.state.module_state import ModuleState
 from livestage.compute.state.object_graph import SCHEDULE_ROOTS, SCHEDULER_ROOT, ContainerNode, list_items
 from livestage.compute.state.optimizer import StageOptimizer
 from livestage.compute.state.schedule import Schedule
-from livestage.compute.state.stale_caches import find_stale_caches, restore_options
 from livestage.compute.state.values import are_values_equal, decode_values
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig, LegacyRevision
@@ -145,7 +143,6 @@ class RevisionMerge:
             buffer_names = {name for name in buffer_names if other.buffers.get(name) == new.buffers[name]}
             changed_keys = {key for key in changed_keys if other_attributes.get(key) == new_attributes[key]}
         buffers = self._get_new_buffers(frozenset(buffer_names)) if buffer_names else {}
-        stored = self._remove_stale_caches(stored, old.options)
         attributes = self._merge_attributes(stored, {key: old_attributes[key] for key in changed_keys})
         return Differences(buffers, attributes, decode_values(old.settings), unscheduled_keys, is_upgrade)
 
@@ -161,25 +158,6 @@ class RevisionMerge:
                 and self._describe_variant(keys, is_legacy=False).constants.get(path) != digest
             ):
                 raise create_random_attribute_error(path)
-
-    def _remove_stale_caches(self, stored: StoredAttributes, old_options: str) -> StoredAttributes:
-        if old_options in ("", self._initial.options):
-            return stored
-        stale_keys = find_stale_caches(
-            self._attributes.graph,
-            {(path, name) for path, name, _ in stored.values},
-            self._initial,
-            functools.cache(functools.partial(self._build_with_options, old_options)),
-        )
-        values = [item for item in stored.values if (item[0], item[1]) not in stale_keys]
-        return StoredAttributes(values, stored.tensors)
-
-    def _build_with_options(self, described: str) -> InitialValues | None:
-        options = restore_options(json.loads(described), self._config.options)
-        try:
-            return self._context.build_variant(replace(self._config, options=options)).initial
-        except (InvalidInputError, TypeError, ValueError, LookupError, AttributeError, AssertionError):
-            return None  # The new code rejects the old options.
 
     def _select_attributes(self, stored: StoredAttributes) -> StoredAttributes:
         """The new code may lack an object of the old one."""
