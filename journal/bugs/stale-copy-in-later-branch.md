@@ -9,7 +9,7 @@
 - **A gradient hook in such a branch** got only its stage's part of the gradient. A stage now names the sent tensors that its own graph also uses, and a later stage refuses a hook that changes the gradient of one. That costs a walk of the graph if two sent tensors have gradients. Refusing every hook that returns a tensor would have halted a harmless `nan_to_num`.
 - **A number** is named in the first step that assigns it too, unless the model's source mentions a clock or another value of the host.
 - **Logging** through `detach().cpu()`, `pprint`, `add_histogram` and the like counted as a use, and no longer does.
-- **Open regression:** a statistic that is only logged counts as a use, so a correct hook beside one is refused.
+- **Regression:** the independent test of that fix had a correct hook refused beside a logged statistic of its tensor. A stage now names which sent tensor derives from which, and the hook is refused only if a derived one gets a nonzero gradient in the same backward pass: `test_hook_beside_a_logged_statistic_trains`.
 - **Not covered:** a hook on a tensor that only an earlier stage uses, or on `grad_fn`, a clamp that only the whole gradient would reach, a newly assigned number in a model with a clock, and a list outside the layers that every stage changes.
 - **Test:** `tests/compute/test_stage_copies.py`, `test_model_trains_as_unsplit_or_is_refused[later_branch]`.
 - **Cost:** two more searches for changed attributes in each step. Their time was not measured.

@@ -7,6 +7,7 @@ from typing import ClassVar
 
 import pytest
 import torch
+from msgspec.structs import replace
 from torch import nn
 
 from livestage.compute.manifest import build_manifest
@@ -462,6 +463,32 @@ def test_rare_hook_on_an_earlier_activation_trains_or_is_refused(tmp_path):
         )
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="the logged norm counts as a use")
 def test_hook_beside_a_logged_statistic_trains(tmp_path):
     assert_equals_unsplit(start_pipeline(create_job(Model, module_class="HookBesideLog")), BATCHES, tmp_path)
+
+
+class ThirdStageHook(models.Pair):
+    """Stage 1 computes `scale` from stage 0's statistic. With `is_used`, `BATCHES[1]` gives it a gradient."""
+
+    def __init__(self, is_used):
+        super().__init__()
+        self.third, self.is_used = Dense(), is_used
+
+    def forward(self, values):
+        hidden = self.first(values)
+        scale = hidden.norm()
+        offset = self.second(values)
+        scale = scale / 8
+        output = self.third(offset) + hidden
+        print(scale.item())
+        if hidden.requires_grad:
+            hidden.register_hook(lambda gradient: gradient / 10)
+        return output * scale if self.is_used and values.max() > 5 else output
+
+
+@pytest.mark.parametrize("is_used", [False, True])
+def test_hook_in_a_third_stage_is_refused_only_with_a_partial_gradient(tmp_path, is_used):
+    job = create_job(Model, module_class="ThirdStageHook", is_used=is_used)
+    pipeline = start_pipeline(replace(job, stage_count=3, split_points=("second", "third")))
+    with pytest.raises(InvalidInputError, match="a hook changes") if is_used else contextlib.nullcontext():
+        assert_equals_unsplit(pipeline, BATCHES, tmp_path)

@@ -31,7 +31,12 @@ from torch.utils.hooks import RemovableHandle
 
 from livestage.compute.guards.generators import seed_python_generators
 from livestage.compute.partition.absent import METADATA_FUNCTIONS, AbsentTensor, AbsentValueError
-from livestage.compute.partition.partial_gradients import find_used_tensors, register_observing_hook
+from livestage.compute.partition.partial_gradients import (
+    Edge,
+    find_dependencies,
+    get_gradient_edges,
+    register_observing_hook,
+)
 from livestage.compute.partition.results import ResultTable, TensorRecord
 from livestage.protocol.errors import InvalidInputError
 
@@ -53,8 +58,8 @@ class _Header(Struct, array_like=True):
     inputs: Any
     calls: list[_CallRecord]
     tensors: list[TensorRecord]
-    used_indices: list[int] = []
-    """With `compute_version`, the `tensors` that also get a gradient within an earlier stage."""
+    dependencies: list[tuple[int, int]] = []
+    """With `compute_version`, indices of `tensors`. An earlier stage computed the second from the first."""
 
 
 class _EndOfStage(BaseException):
@@ -100,6 +105,7 @@ class ForwardRun(TorchFunctionMode):
         self._outside_tensors: list[tuple[_CallRecord, torch.Tensor, int]] = []
         """The operators' first arguments that no call returned, with their earlier version counters."""
         self._contexts = contextlib.ExitStack()
+        self._received_edges: dict[int, Edge] = {}
         if is_first:
             self._table = ResultTable([], [])
             self._header = _Header(random.getrandbits(62), self._table.encode_value(inputs), [], [])
@@ -108,6 +114,12 @@ class ForwardRun(TorchFunctionMode):
             self._header = msgspec.msgpack.decode(inputs[0].numpy().data, type=_Header)
             self._table = ResultTable(self._header.tensors, inputs[1:], self._rules.has_compute_fixes)
             self._inputs = self._table.decode_value(self._header.inputs)
+            if self._header.dependencies:
+                self._received_edges = self._index_edges(inputs[1:])
+
+    def _index_edges(self, sent_tensors: Iterable[torch.Tensor]) -> dict[int, Edge]:
+        indices = (index for index, record in enumerate(self._header.tensors) if record.is_sent)
+        return get_gradient_edges(dict(zip(indices, sent_tensors, strict=True)))
 
     def run_module(self, root: nn.Module) -> Any:
         _intercept_autograd_functions()
@@ -137,10 +149,10 @@ class ForwardRun(TorchFunctionMode):
                 record.written_tensor = self._table.encode_value(tensor)
         self._header.tensors, tensors = self._table.select_live_tensors(_list_model_frames())
         if self._rules.has_compute_fixes:
-            indices = (index for index, record in enumerate(self._header.tensors) if record.is_sent)
-            used_indices = find_used_tensors(dict(zip(indices, tensors, strict=True)))
-            self._header.used_indices = sorted(used_indices.union(self._header.used_indices))
-        fields = msgspec.structs.astuple(self._header)[: None if self._header.used_indices else -1]
+            self._header.dependencies = find_dependencies(
+                self._index_edges(tensors), self._received_edges, self._header.dependencies
+            )
+        fields = msgspec.structs.astuple(self._header)[: None if self._header.dependencies else -1]
         return torch.frombuffer(bytearray(msgspec.msgpack.encode(fields)), dtype=torch.uint8), *tensors
 
     def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
@@ -161,7 +173,7 @@ class ForwardRun(TorchFunctionMode):
                 for frame in _list_model_frames()
                 for offsets in cache_code.get(frame.f_code, ())
             )
-            and not is_random_operator(name)
+            and not _is_random(name)
             and not any(
                 type(item) is not torch.Tensor or self._table.contains_tensor(item)
                 for item in tree_leaves(arguments)
@@ -190,11 +202,8 @@ class ForwardRun(TorchFunctionMode):
         try:
             if self._call_count <= len(self._header.calls):
                 return self._read_result(name, function, arguments)
-            if (
-                function is torch.Tensor.register_hook
-                and self._table.find_index(arguments[0]) in self._header.used_indices
-            ):
-                function = register_observing_hook
+            if function is torch.Tensor.register_hook and (edges := self._list_derived_edges(arguments[0])):
+                function = functools.partial(register_observing_hook, edges)
             if self._is_last:
                 return function(*arguments, **options)
             return (self._record_layer if is_layer else self._record_operator)(
@@ -208,6 +217,12 @@ class ForwardRun(TorchFunctionMode):
             if is_layer:
                 self._synchronize_generators()
             _active_run.reset(token)
+
+    def _list_derived_edges(self, tensor: torch.Tensor) -> list[Edge]:
+        """Return the edges of the received tensors that an earlier stage computed from `tensor`."""
+        index = self._table.find_index(tensor)
+        keys = {derived for source, derived in self._header.dependencies if source == index}
+        return [edge for key, edge in self._received_edges.items() if key in keys]
 
     def _read_result(self, name: str, function: Callable[..., Any], arguments: Any) -> Any:
         record = self._header.calls[self._call_count - 1]
@@ -274,7 +289,7 @@ def _is_later_write(name: str, arguments: Any) -> bool:
 
 
 @functools.cache
-def is_random_operator(operator_name: str) -> bool:
+def _is_random(operator_name: str) -> bool:
     packet = getattr(torch.ops.aten, operator_name, None)
     overloads: Iterable[str] = getattr(packet, "overloads", tuple)()
     return any(torch.Tag.nondeterministic_seeded in getattr(packet, name).tags for name in overloads)
