@@ -1,5 +1,7 @@
 """A job of version 0.1 keeps the constants that it drew from a generator which its import had seeded."""
 
+import sys
+
 import numpy
 import pytest
 import torch
@@ -8,9 +10,9 @@ from msgspec.structs import replace
 from torch import nn
 
 from livestage.compute.executor import TorchStageExecutor
-from livestage.compute.guards.generators import get_python_generator_states
+from livestage.compute.guards.generators import get_python_generator_states, seed_default_generators
 from livestage.compute.manifest import build_manifest, build_revised_manifest
-from livestage.compute.model import generator_states_after_import, split_sequential
+from livestage.compute.model import generator_states_after_import, import_model_class, split_sequential
 from livestage.compute.validation import ValidationExecutor
 from livestage.protocol.errors import InvalidInputError
 from tests.compute.components import WIDTH
@@ -89,3 +91,17 @@ def test_successor_of_an_unmarked_export_keeps_the_constant(tmp_path, manifest, 
     snapshot = LocalPipeline(manifest.config).export(tmp_path / "full", full_state=True)
     job = replace(JOB, initial_snapshot=str(snapshot), uses_import_seeds=uses_import_seeds)
     assert has_expected_matrix(TorchStageExecutor(build_manifest(job).config, 0))
+
+
+@pytest.mark.parametrize("statement", ["pass", "numpy.random.seed(1)", "numpy.random.rand()"])
+def test_generator_states_after_an_import_do_not_depend_on_the_process(tmp_path, monkeypatch, statement):
+    source = f"import numpy\nfrom {__name__} import FeatureModel\n{statement}\n"
+    (tmp_path / "imported_model.py").write_text(source)
+    monkeypatch.syspath_prepend(tmp_path)
+    states = []
+    for process_seed in (2, 3):
+        seed_default_generators(process_seed)
+        import_model_class("imported_model:FeatureModel")
+        del sys.modules["imported_model"]
+        states.append(generator_states_after_import.pop("imported_model"))
+    assert len(set(states)) == 1

@@ -281,8 +281,11 @@ def import_model_class(model_name: str) -> type[PipelineModel]:
     module_name, _, class_name = model_name.partition(":")
     if not class_name.isidentifier() or not all(part.isidentifier() for part in module_name.split(".")):
         raise InvalidInputError(f"model is {model_name!r}; expected 'package.module:ClassName'")
+    # With `uses_import_seeds`, a build continues from the import's generators, so they must be equal in every
+    # process. A process can import the model before it reads the revision that has that key.
+    seeding = contextlib.nullcontext() if module_name in sys.modules else seed_python_generators(0)
     try:
-        with isolate_from_host(model_name, seed=0):
+        with seeding, isolate_from_host(model_name, seed=0):
             model_class = getattr(importlib.import_module(module_name), class_name, None)
         if module_name not in generator_states_after_import:
             generator_states_after_import[module_name] = get_python_generator_states()
@@ -298,10 +301,7 @@ def import_model_class(model_name: str) -> type[PipelineModel]:
 
 def load_model(config: JobConfig) -> PipelineModel:
     """Import the class that `config.model` names, and construct it with `config.options`."""
-    # A build continues from the import's generators, so they must be equal in every process.
-    is_seeded = config.uses_import_seeds and config.model.partition(":")[0] not in sys.modules
-    with seed_python_generators(0) if is_seeded else contextlib.nullcontext():
-        model_class = import_model_class(config.model)
+    model_class = import_model_class(config.model)
     try:
         with isolate_from_host(config.model, config.seed):
             model = model_class(**config.options)
