@@ -1,5 +1,6 @@
 """A job of version 0.1 keeps the constants that it drew from a generator which its import had seeded."""
 
+import subprocess
 import sys
 
 import numpy
@@ -105,3 +106,14 @@ def test_generator_states_after_an_import_do_not_depend_on_the_process(tmp_path,
         del sys.modules["imported_model"]
         states.append(generator_states_after_import.pop("imported_model"))
     assert len(set(states)) == 1
+
+
+def test_unseeded_generator_of_an_import_draws_the_value_of_5548648(tmp_path):
+    (tmp_path / "drawing_model.py").write_text(
+        "import numpy\nprint(numpy.random.default_rng().random())\nraise SystemExit\n"
+    )
+    program = (
+        "from livestage.compute.model import import_model_class; import_model_class('drawing_model:Model')"
+    )
+    output = subprocess.check_output([sys.executable, "-c", program], cwd=tmp_path)
+    assert float(output) == pytest.approx(0.5967, abs=1e-4)

@@ -20,8 +20,8 @@ from torch import nn
 from livestage.compute.columns import convert_column
 from livestage.compute.guards.generators import (
     get_python_generator_states,
+    seed_default_generators,
     seed_generators,
-    seed_python_generators,
     set_python_generator_states,
 )
 from livestage.compute.guards.global_flags import lock_profile, read_flags, write_flags
@@ -283,9 +283,12 @@ def import_model_class(model_name: str) -> type[PipelineModel]:
         raise InvalidInputError(f"model is {model_name!r}; expected 'package.module:ClassName'")
     # With `uses_import_seeds`, a build continues from the import's generators, so they must be equal in every
     # process. A process can import the model before it reads the revision that has that key.
-    seeding = contextlib.nullcontext() if module_name in sys.modules else seed_python_generators(0)
+    if module_name not in sys.modules:
+        # `seed_generators` would also replace the entropy of new generators, on which running jobs depend.
+        with torch.random.fork_rng(devices=[]):
+            seed_default_generators(0)
     try:
-        with seeding, isolate_from_host(model_name, seed=0):
+        with isolate_from_host(model_name, seed=0):
             model_class = getattr(importlib.import_module(module_name), class_name, None)
         if module_name not in generator_states_after_import:
             generator_states_after_import[module_name] = get_python_generator_states()
