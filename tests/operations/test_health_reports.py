@@ -11,6 +11,7 @@ from livestage.coordinator.health import FEED_IDLE_NOTICE_S
 from livestage.coordinator.readiness import MAX_EVIDENCE_WAIT_S
 from livestage.coordinator.stop_safety import assess_stop
 from livestage.protocol.coordinator_set import CoordinatorChangeRequest
+from livestage.protocol.executors import ExecutorExitError
 from livestage.protocol.health import ConditionKind
 from livestage.protocol.messages import Role, WorkerCounters
 from tests.coordinator.calls import call_method, get_followers
@@ -25,6 +26,7 @@ from tests.simulation.simulation import STALL_LIMIT_S, create_simulation
 from tests.simulation.test_worker_outages import cut_links
 
 HUNG_DISK_SLOWDOWN = 1e6
+FIVE_SHARDED_SERVERS = Settings(server_count=5, holders_per_stage=3, data_parallel_size=2)
 
 
 def is_stop_approved(simulation, node):
@@ -144,6 +146,79 @@ def test_idle_executor_that_has_exited_is_restarted_by_the_probe():
         executor.interrupt()
         assert is_stop_approved(simulation, leaver)
         executor.capture()  # It raises `ExecutorExitError` until a state is loaded.
+
+
+def cut_neighbor_from_staying_holders(simulation):
+    """Return a holder of stage 0 in an idle job, and a holder of stage 1 that reaches only that one."""
+    simulation.warm_up()
+    stop_feed(simulation)
+    (leaver, *others), (neighbor, _) = map(simulation.cluster.get_holders, (0, 1))
+    cut_links(simulation, others, [neighbor])
+    return leaver, neighbor
+
+
+def test_slow_neighbor_does_not_make_a_needed_holder_safe_to_stop():
+    with create_simulation(settings=FIVE_SHARDED_SERVERS) as simulation:
+        leaver, neighbor = cut_neighbor_from_staying_holders(simulation)
+        neighbor.disk_slowdown = HUNG_DISK_SLOWDOWN
+        assert not is_stop_approved(simulation, leaver)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a drain ignores a neighbor with an overdue probe"
+)
+def test_drain_keeps_the_holder_that_a_slow_neighbor_needs():
+    with create_simulation(settings=FIVE_SHARDED_SERVERS) as simulation:
+        leaver, neighbor = cut_neighbor_from_staying_holders(simulation)
+        neighbor.disk_slowdown = HUNG_DISK_SLOWDOWN
+        call_method(simulation, "drain_workers", [leaver.name], 120.0, False)
+        simulation.scheduler.run_for(4)
+        assert get_worker_status(simulation, leaver).role is not Role.RELEASED
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a passed probe reports links")
+def test_frozen_executor_in_an_adjacent_stage_blocks_no_stop():
+    with create_simulation(settings=FIVE_SHARDED_SERVERS) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        stop_feed(simulation)
+        cluster.executors[cluster.get_holders(1)[0].name].should_hang = True
+        assert is_stop_approved(simulation, cluster.get_holders(0)[0])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the forecast uses only a running drain's links"
+)
+def test_dry_run_reports_missing_adjacent_links():
+    with create_simulation(settings=FIVE_SHARDED_SERVERS) as simulation:
+        leaver, _ = cut_neighbor_from_staying_holders(simulation)
+        is_stop_approved(simulation, leaver)  # The API requests this probe before a dry run.
+        (status,) = call_method(simulation, "drain_workers", [leaver.name], 120.0, True)
+        assert status.risk is not None
+
+
+@pytest.mark.parametrize("is_fault_permanent", [False, True])
+def test_failed_reload_after_a_probe_halts_only_a_job_with_a_batch(monkeypatch, is_fault_permanent):
+    def fail_load(image):
+        raise ExecutorExitError("killed by SIGKILL")
+
+    with create_simulation(settings=Settings(server_count=4, holders_per_stage=2)) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        stop_feed(simulation)
+        leaver, remaining = cluster.get_holders(0)
+        cluster.executors[remaining.name].interrupt()
+        monkeypatch.setattr(cluster.executors[remaining.name], "load", fail_load)
+        assert not is_stop_approved(simulation, leaver)
+        simulation.scheduler.run_for(10)
+        assert cluster.get_status().halt is None
+        if is_fault_permanent:
+            resume_feed(simulation)
+            assert simulation.scheduler.run_until(lambda: cluster.get_status().halt is not None, 10)
+        else:
+            monkeypatch.undo()
+            resume_feed(simulation)
+            simulation.require_progress("the_reload")
 
 
 def test_safe_stop_beside_hung_holder():

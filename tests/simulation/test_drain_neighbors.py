@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import pytest
 
+from tests.coordinator.calls import call_method
 from tests.known_bugs.stalls import assert_commits_resume
 from tests.simulation.scenarios import stop_feed
 from tests.simulation.settings import Settings
@@ -12,15 +13,33 @@ from tests.simulation.test_planned_changes import are_released, assert_drain_end
 from tests.simulation.test_worker_outages import TWO_SPARES, cut_links
 
 
-@pytest.mark.parametrize(("leaver_count", "pause_s"), [(1, 2), (1, 15), (2, 2)])
-def test_paused_survivor_keeps_its_learner(leaver_count: int, pause_s: float) -> None:
+@pytest.mark.parametrize(
+    ("leaver_count", "pause_s", "deadline_s"),
+    [
+        (1, 2, 200),
+        (1, 15, 200),
+        (2, 2, 200),
+        (2, 15, None),
+        pytest.param(
+            2,
+            15,
+            200,
+            id="reclaimed_stage",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="stage 1 takes the learner"),
+        ),
+    ],
+)
+def test_paused_survivor_keeps_its_learner(
+    leaver_count: int, pause_s: float, deadline_s: float | None
+) -> None:
     with create_simulation(settings=replace(TWO_SPARES, server_count=5)) as simulation:
         cluster = simulation.cluster
         simulation.warm_up()
         crashed, survivor = cluster.get_holders(0)
         cluster.kill_node(crashed)
         simulation.scheduler.run_for(4)
-        simulation.operator.drain_workers([node.name for node in cluster.get_holders(1)[:leaver_count]], 200)
+        names = [node.name for node in cluster.get_holders(1)[:leaver_count]]
+        call_method(simulation, "drain_workers", names, deadline_s, False)
         simulation.scheduler.run_for(2)
         assert survivor.process is not None
         survivor.process.pause()
@@ -52,14 +71,18 @@ def test_drains_in_adjacent_stages_do_not_count_each_other(is_cut: bool) -> None
         assert_commits_resume(simulation)
 
 
-def test_drain_takes_the_learners_of_an_unreachable_survivor() -> None:
+@pytest.mark.parametrize("second_fault", [None, "crashed_leaver", "offline_survivor"])
+def test_unreachable_survivor_leaves_spares_for_a_drain(second_fault: str | None) -> None:
     with create_simulation(settings=Settings(server_count=9, holders_per_stage=2)) as simulation:
         cluster = simulation.cluster
         simulation.warm_up()
         (crashed, survivor), leavers = cluster.get_holders(0), cluster.get_holders(1)
         cluster.kill_node(crashed)
         cut_links(simulation, [survivor], [node for node in cluster.workers if node is not survivor])
-        simulation.scheduler.run_for(18)
+        simulation.scheduler.run_for(16)
+        if second_fault is not None:
+            cluster.kill_node(leavers.pop() if second_fault == "crashed_leaver" else survivor)
+        simulation.scheduler.run_for(2)
         simulation.operator.drain_workers([node.name for node in leavers], 30)
         simulation.scheduler.run_for(5)
         assert simulation.scheduler.coverage["copy_finished"] >= 2

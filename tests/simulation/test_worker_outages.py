@@ -161,31 +161,6 @@ def test_crash_with_three_full_spares() -> None:
         assert_commits_resume(simulation, fault_time)
 
 
-@pytest.mark.parametrize("fault", ["cut_links", "hung_disk"])
-def test_crash_with_three_spares_that_start_no_copy(fault: str) -> None:
-    with create_simulation(settings=replace(LONG_COPIES, server_count=8)) as simulation:
-        cluster = simulation.cluster
-        simulation.warm_up()
-        holders = cluster.get_holders(0) + cluster.get_holders(1)
-        spares = [node for node in cluster.workers if node not in holders]
-        cluster.kill_node(healthy_spare := spares.pop())
-        simulation.scheduler.run_for(5)
-        if fault == "cut_links":
-            cut_links(simulation, spares, [*holders, healthy_spare])
-        else:
-            for node in spares:
-                node.disk_slowdown = 1e6
-        fault_time = simulation.scheduler.now
-        cluster.kill_node(holders[0])
-        wait_for_setup(
-            simulation,
-            lambda: all(simulation.history.members[node.name].stage == 0 for node in spares),
-            "three learners",
-        )
-        cluster.start_node(healthy_spare)
-        assert_commits_resume(simulation, fault_time)
-
-
 def test_lagging_survivor_with_a_read_only_disk() -> None:
     settings = Settings(server_count=6, max_lag_steps=64, step_period_s=0.15, checkpoint_interval_steps=1000)
     with create_simulation(settings=settings) as simulation:

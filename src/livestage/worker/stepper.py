@@ -97,6 +97,8 @@ class Stepper:
         """A committed step, and how often its committed inputs have given another result."""
         self._retry_time = self._reply_time = -math.inf
         self._is_load_due = False
+        self._is_idle_reload = False
+        """A failed ping started the reload, and no step waits for it, so its errors are no step's failure."""
 
     @property
     def next_step(self) -> int:
@@ -159,7 +161,7 @@ class Stepper:
     def discard_state(self) -> None:
         self._discard_steps(first_step=0)
         self.phase, self.version, self.digest, self.image = StepperPhase.EMPTY, NO_VERSION, b"", None
-        self._is_load_due = False
+        self._is_load_due = self._is_idle_reload = False
 
     def start_step(self, spec: StepSpec, batch: Buffer) -> None:
         """Run `next_step` on payloads from the adjacent stages."""
@@ -264,6 +266,7 @@ class Stepper:
             self._reply_time = self._context.outbox.now
         if isinstance(event.task, _PingExecutor):
             if isinstance(event.result, Exception):  # No step has failed.
+                self._is_idle_reload = not self.failed_attempt_count
                 self._reload_state(self.next_step)
         elif isinstance(event.task, _LoadImage) and isinstance(event.result, CorruptDataError):
             self._context.report.record_corruption(str(event.result))
@@ -273,6 +276,8 @@ class Stepper:
         elif isinstance(event.task, _LoadImage):
             if not self.has_loaded:
                 self.failure = None  # Only loads have failed.
+            if self._is_idle_reload:
+                self._is_idle_reload, self.failed_attempt_count = False, 0
             self.phase, self.has_loaded = StepperPhase.READY, True
         elif (run := self.active_run) is not None:
             run.handle_task(event)
@@ -284,6 +289,8 @@ class Stepper:
     def handle_tick(self, view: View) -> None:
         run = self.active_run
         self.watchdog.handle_tick(None if run is None else run.step, self.last_compute_s, view)
+        if view.pending or view.head > self.version:
+            self._is_idle_reload = False
         self._start_due_load()
 
     def check_invariants(self) -> None:
@@ -324,7 +331,7 @@ class Stepper:
             text += f"\nOne call of model code in step {step} did not return within {hang_s:.0f} s."
         text = text[-MAX_TRACEBACK_LENGTH:]
         self._context.outbox.log_event("step_failed", step=step, traceback=text)
-        if hang_s or (self._failed_step == step and self.failed_attempt_count):
+        if not self._is_idle_reload and (hang_s or (self._failed_step == step and self.failed_attempt_count)):
             self.failure = StepFailure(step, self._generation, text)
         self._retry_step(step)
 

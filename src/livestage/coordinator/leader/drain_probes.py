@@ -66,11 +66,15 @@ class DrainProbes:
         """Return the dependent stage. Only a new probe shows a new holder or a restored link."""
         fleet, readiness, now = self._fleet, self._context.readiness, self._context.get_time()
         sources = {worker.member.name for worker in fleet.stages[index].get_live_holders()} - probe.leavers
-        dependent = find_dependent_stage(fleet, readiness, index, probe.leavers, probe.request_time)
+        dependent = find_dependent_stage(
+            fleet, readiness, index, probe.leavers, probe.request_time, should_ignore_overdue=True
+        )
         if dependent is None:  # The adjacent stages must keep their links without their own leavers too.
             neighbors = (w for i in list_adjacent_stages(fleet, index) for w in fleet.stages[i].holders)
             all_leavers = probe.leavers | {worker.member.name for worker in neighbors if worker.member.drain}
-            dependent = find_dependent_stage(fleet, readiness, index, all_leavers, probe.request_time)
+            dependent = find_dependent_stage(
+                fleet, readiness, index, all_leavers, probe.request_time, should_ignore_overdue=True
+            )
         has_new_source = not sources <= probe.sources
         if dependent is None or not sources:
             probe.blocking_stage, probe.sources = None, set()

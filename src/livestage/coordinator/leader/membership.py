@@ -238,7 +238,6 @@ class Membership:
                 retirement.trim_surplus(roster, is_mid_step)
         promotion.confirm_exits(roster)
         retirement.finish_retirements(roster)
-        retirement.free_empty_learners(roster)
         if self._can_place(now) or roster.recovering_stages:
             self._placement_time = now
             _place_servers(roster, self._find_postponed_stages(roster, now))

@@ -24,7 +24,6 @@ DIVERGENCE_FACTOR = 5
 """A learner that works but comes no closer to the head gets this many times as long as an idle one."""
 MIN_SPEEDUP_FACTOR = 1.5
 """A slow copy replaces one with fewer remaining bytes only if it would end sooner by this factor."""
-COPY_START_TIMEOUT_S = 2 * TIMEOUTS.silence_s
 _NO_PROGRESS = CopyProgress(0, 0, 0, NO_VERSION, (), CatchUpEstimate())
 
 
@@ -56,12 +55,6 @@ class Migration:
     lowest_remaining_bytes: float = math.inf
     unreachable_time: float = math.inf
     """Since when the learner has had a state, but no answer from an adjacent stage."""
-    unstarted_s: float = 0.0
-    """For how long commits have waited for this learner, while it has had no state and no source."""
-
-    @property
-    def is_start_overdue(self) -> bool:
-        return self.unstarted_s >= COPY_START_TIMEOUT_S
 
     @property
     def is_reported(self) -> bool:
@@ -121,13 +114,8 @@ class Migrations:
         """Return whether the stage of learner `name` should get another learner."""
         migration = self.running.get(name)
         return migration is not None and (
-            migration.phase is not MigrationPhase.CONVERGING
-            or migration.is_slow
-            or migration.is_start_overdue
+            migration.phase is not MigrationPhase.CONVERGING or migration.is_slow
         )
-
-    def has_received_data(self, name: str) -> bool:
-        return name in self.running and self.running[name].progress.received_bytes > 0
 
     def is_loading(self, worker: WorkerState) -> bool:
         """Return whether a learner is a restarted holder that makes progress with the state on its disk."""
@@ -186,7 +174,6 @@ class Migrations:
             self._defer_copies(stage)
         for name, migration in self.running.items():
             worker = self._fleet.workers[name]
-            self._update_start_timer(migration, worker)
             migration.phase = max(
                 self._find_phase(migration, worker), self._find_link_phase(migration, worker)
             )
@@ -198,15 +185,6 @@ class Migrations:
     def _has_source(self, migration: Migration) -> bool:
         """Without a live holder, a source is another learner or a client that recovers the stage."""
         return bool(migration.progress.sources or self._fleet.stages[migration.stage].get_live_holders())
-
-    def _update_start_timer(self, migration: Migration, worker: WorkerState) -> None:
-        """It runs while commits wait for a copy that a holder could serve, but that has not started."""
-        stage, progress, head = self._fleet.stages[migration.stage], migration.progress, self._state.head
-        has_state = worker.heartbeat is None or worker.heartbeat.disk_stage == migration.stage
-        if has_state or migration.is_deferred or progress.sources or progress.received_bytes:
-            migration.unstarted_s = 0.0
-        elif stage.is_short_of_holders() and any(w.version >= head > 0 for w in stage.get_live_holders()):
-            migration.unstarted_s += TIMEOUTS.tick_s
 
     def _estimate_load_time(self, migration: Migration) -> float:
         """Building, loading and syncing a state shows no progress, and takes about as long as a fast copy."""
@@ -271,7 +249,6 @@ class Migrations:
 
     def _can_progress(self, worker: WorkerState) -> bool:
         is_converging = self.get_phase(worker.member.name) is MigrationPhase.CONVERGING
-        is_converging &= not self.running[worker.member.name].is_start_overdue
         is_behind = worker.version < self._state.head
         return worker.is_live and is_behind and is_converging and not _has_disk_error(worker)
 
@@ -292,8 +269,7 @@ class Migrations:
         if migration.is_reported:
             ended_unix_s = self._context.environment.get_unix_time()
             self._ended.append(self._create_status(migration, ended_unix_s, member.role is Role.HOLDER))
-        is_stalled = migration.phase is MigrationPhase.STALLED or migration.is_start_overdue
-        is_replaced = is_stalled and member.is_retiring and not member.drain
+        is_replaced = migration.phase is MigrationPhase.STALLED and member.is_retiring and not member.drain
         if is_replaced or (migration.phase is MigrationPhase.FAILED and member.role is not Role.HOLDER):
             count = self._failures[member.name].repeat_count + 1 if member.name in self._failures else 0
             problem, cooldown_s = migration.describe_failure(), compute_backoff(TIMEOUTS.restart_s, count)

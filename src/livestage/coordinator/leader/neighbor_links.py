@@ -17,12 +17,21 @@ def probe_adjacent_stages(fleet: Fleet, readiness: Readiness, stage: int) -> Non
 
 
 def find_dependent_stage(
-    fleet: Fleet, readiness: Readiness, stage: int, leaving: Set[str], request_time: float
+    fleet: Fleet,
+    readiness: Readiness,
+    stage: int,
+    leaving: Set[str],
+    request_time: float,
+    *,
+    should_ignore_overdue: bool = False,
 ) -> int | None:
-    """Return an adjacent stage whose commits may need `leaving`. It must have a probe from `request_time`."""
+    """Return an adjacent stage whose commits may need `leaving`. It must have a probe from `request_time`.
+
+    With `should_ignore_overdue`, an adjacent holder whose probe is overdue needs no link.
+    """
     sources = {worker.member.name for worker in fleet.stages[stage].get_live_holders()} - leaving
     for index in list_adjacent_stages(fleet, stage):
-        overdue_time = readiness.find_overdue_time(index)  # No link helps a holder that fails its probe.
+        overdue_time = readiness.find_overdue_time(index) if should_ignore_overdue else 0.0
         working = [
             worker
             for worker in fleet.stages[index].get_live_holders()

@@ -30,7 +30,6 @@ def observe_worker(worker: WorkerState, migrations: Migrations, stage_count: int
         server.has_state = member.role is Role.HOLDER or worker.needed_version != NO_VERSION or not heartbeat
         server.has_lost_state = worker.has_lost_state
         server.is_stalled = migrations.is_alternative_needed(member.name)
-        server.has_received_data = migrations.has_received_data(member.name)
         server.membership_version = 0 if report is None else report.membership_version
         server.has_reached_neighbors = report is not None and report.has_reached_neighbors
     return server

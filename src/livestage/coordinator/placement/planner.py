@@ -39,8 +39,6 @@ class _StagePlan:
         if roster.is_sharded:
             self.essential_count = QUORUM_SIZE + min(2, roster.extra_holders.get(index, 0))
         self.awaited_count = len(find_replacement_delays(roster, stage))
-        self.can_take_members = True
-        """If false, only spares become learners, so that the other stages keep their holders."""
         self.copy_capacity = math.inf
         if roster.head > 0:
             # One copy for each source. A recovery's source is a client.
@@ -48,20 +46,9 @@ class _StagePlan:
             if index in roster.recovering_stages:
                 limit = QUORUM_SIZE
             # The only holder defers the copies of learners with disk errors, so those cost it nothing.
-            live_learners = [
-                s
+            live_learner_count = sum(
+                s.is_live and not s.member.drain and not (s.has_disk_error and self.source_count == 1)
                 for s in stage.learners
-                if s.is_live and not s.member.drain and not (s.has_disk_error and self.source_count == 1)
-            ]
-            # Nor do those that receive nothing. If they reach other workers, the holder can be the cause.
-            idle_learners = [
-                s
-                for s in live_learners
-                if s.is_stalled and not s.has_received_data and len(self.source_hosts) == 1
-            ]
-            live_learner_count = len(live_learners) - len(idle_learners)
-            self.can_take_members = (
-                sum(s.has_reached_neighbors for s in idle_learners) <= MAX_STALLED_LEARNERS
             )
             self.copy_capacity = limit - len(self.learners)
             if index not in roster.recovering_stages:
@@ -301,8 +288,6 @@ def _take_from_lost_stage(plan: _StagePlan, plans: list[_StagePlan], roster: Ros
 
 
 def _take_from_largest_stage(plan: _StagePlan, plans: list[_StagePlan], roster: Roster) -> Server | None:
-    if not plan.can_take_members:
-        return None
     # One at a time, or two stuck stages would take each other's learners in turn.
     # With shards, a holder that is cut off from an adjacent stage gets no inputs from its own.
     connected = [server for server in plan.holders if server.has_reached_neighbors]

@@ -81,27 +81,6 @@ def trim_surplus(roster: Roster, is_step_running: bool = False) -> None:
             roster.remove_server(server)
 
 
-def free_empty_learners(roster: Roster) -> None:
-    """While a drain lacks servers, a stage whose only holder serves no copy keeps one stalled learner."""
-    if not any(
-        not stage.is_short_of_holders() and count_hosts(stage.list_staying_members()) < QUORUM_SIZE
-        for stage in roster.stages
-    ):
-        return
-    for index, stage in enumerate(roster.stages):
-        empty_learners = [
-            s
-            for s in stage.learners
-            if s.is_live
-            and s.is_stalled
-            and s.disk_stage != index
-            and not (s.has_received_data or s.has_state or s.has_disk_error or s.member.has_unconfirmed_exit)
-        ]
-        for server in empty_learners[1:] if len(stage.get_live_holders()) == 1 else ():
-            roster.make_spare(server, "learner_cancelled")
-            server.is_stalled = False
-
-
 def _may_have_state(learner: Server) -> bool:
     has_reported = learner.membership_version > 0
     return not has_reported or max(learner.version, learner.member.last_version) != NO_VERSION

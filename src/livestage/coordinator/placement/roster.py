@@ -59,8 +59,6 @@ class Server:
     """A learner has made no progress for so long that the stage needs another."""
     lacks_copy_source: bool = False
     """This learner has no checkpoint, and no peer offers the rest of its copy."""
-    has_received_data: bool = True
-    """False for a learner that has cost its sources nothing so far."""
     host: str = ""
     """Workers with equal values count as one copy. `Roster.add_server` sets it."""
 
@@ -205,8 +203,13 @@ class Roster:
         return (
             self.is_stage_lost(stage)
             and all(other.silent_s >= TIMEOUTS.trend_s for other in copies)
-            and any(other.get_live_holders() and not other.list_staying_members() for other in self.stages)
+            and any(map(self._is_stage_reclaimed, self.stages))
         )
+
+    def _is_stage_reclaimed(self, stage: StageServers) -> bool:
+        """Return whether `stage` has no staying member, and a live holder whose drain has a deadline."""
+        has_deadline = any(server.member.drain_deadline is not None for server in stage.get_live_holders())
+        return has_deadline and not stage.list_staying_members()
 
     def is_replaying_for_proposal(self, server: Server) -> bool:
         """Return whether `server`, even if it refuses the job, must show that it can rebuild a lost stage."""
