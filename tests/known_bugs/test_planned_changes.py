@@ -1,11 +1,14 @@
 """P4: a planned change stalls training for at most 5 s, and its copy ends."""
 
+import statistics
+
 import pytest
 
 from tests.known_bugs.stalls import assert_no_stall
 from tests.simulation.executor import ModelShape
 from tests.simulation.settings import Settings
-from tests.simulation.simulation import create_simulation
+from tests.simulation.simulation import STALL_LIMIT_S, create_simulation
+from tests.simulation.test_planned_changes import are_released
 
 
 @pytest.mark.xfail(
@@ -26,3 +29,27 @@ def test_streams_that_saturate_the_links() -> None:
         simulation.service_times_s.clear()
         simulation.scheduler.run_for(90)
         assert_no_stall(simulation, normal_step_s=4.0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the successor still lags at the deadline")
+def test_drain_with_a_notice_of_under_three_steps() -> None:
+    """A step takes 25 s. The notice of 60 s arrives 2 s before a commit."""
+    settings = Settings(server_count=5, holders_per_stage=2, max_pending_batches=4)
+    with create_simulation(settings=settings) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        for node in cluster.workers:
+            if node not in cluster.get_holders(1):
+                node.compute_slowdown = 25 / settings.shape.step_compute_s
+        for _ in range(2):  # The leader needs some samples of the new step time.
+            simulation.service_times_s.clear()
+            simulation.wait_until(lambda: len(simulation.service_times_s) >= 5, 200, "scenario", "5 steps")
+        normal_step_s = statistics.median(simulation.service_times_s)
+        simulation.service_times_s.clear()
+        simulation.scheduler.run_for(23)
+        leavers = cluster.get_holders(0)[:1]
+        simulation.operator.drain_workers([leavers[0].name], 60)
+        simulation.wait_until(lambda: are_released(simulation, leavers), 80, "scenario", "the release")
+        simulation.scheduler.run_for(4 * normal_step_s)
+        stall_s = max(simulation.service_times_s) - normal_step_s
+        assert stall_s <= STALL_LIMIT_S, f"a step took {stall_s:.1f} s more than {normal_step_s:.1f} s"

@@ -88,12 +88,15 @@ def test_unreachable_survivor_leaves_spares_for_a_drain(second_fault: str | None
         assert simulation.scheduler.coverage["copy_finished"] >= 2
 
 
-def test_copy_over_an_unmeasured_link_is_not_postponed() -> None:
-    with create_simulation(settings=replace(TWO_SPARES, server_count=4, max_pending_batches=4)) as simulation:
+@pytest.mark.parametrize(
+    "settings", [TWO_SPARES, Settings(holders_per_stage=2)], ids=["large_state", "small_state"]
+)
+def test_copy_over_an_unmeasured_link_is_not_postponed(settings: Settings) -> None:
+    with create_simulation(settings=replace(settings, server_count=4, max_pending_batches=4)) as simulation:
         cluster = simulation.cluster
         simulation.warm_up()
         for node in cluster.get_holders(0):
-            node.compute_slowdown = 30 / TWO_SPARES.shape.step_compute_s
+            node.compute_slowdown = 30 / settings.shape.step_compute_s
         head = simulation.history.head + 5
         simulation.wait_until(lambda: simulation.history.head >= head, 200, "scenario", "5 steps")
         cluster.start_node(spare := cluster.add_worker())

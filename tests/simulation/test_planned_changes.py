@@ -1,9 +1,7 @@
 """P4: a planned change stalls training for at most 5 s, and its copy ends."""
 
-import statistics
 from dataclasses import replace
 from functools import partial
-from typing import Any
 
 import pytest
 
@@ -15,10 +13,8 @@ from tests.simulation import cluster as cluster_module
 from tests.simulation import node as node_module
 from tests.simulation.executor import ModelShape
 from tests.simulation.node import Node
-from tests.simulation.operations import Operations
-from tests.simulation.scheduler import Violation
 from tests.simulation.settings import SLOW_COPIES, Settings
-from tests.simulation.simulation import STALL_LIMIT_S, Simulation, create_simulation
+from tests.simulation.simulation import Simulation, create_simulation
 
 ONE_STAGE = replace(SLOW_COPIES, shape=replace(SLOW_COPIES.shape, stage_count=1))
 STATE_BYTES = SLOW_COPIES.shape.state_bytes
@@ -74,51 +70,6 @@ def test_drain_during_a_long_step() -> None:
         simulation.operator.drain_workers([leavers[0].name], 60)
         simulation.wait_until(lambda: are_released(simulation, leavers), 80, "scenario", "the release")
         assert_no_stall(simulation, normal_step_s)
-
-
-@pytest.mark.parametrize(
-    ("changes", "is_spare_stale"),
-    [
-        ({}, False),
-        ({"retained_record_bytes": 10**6}, True),
-        pytest.param(
-            {"shape": replace(Settings().shape, chunk_count=220)},
-            False,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=(AssertionError, Violation),
-                reason="the successor copies at once and lags",
-            ),
-        ),
-    ],
-    ids=["empty_spare", "stale_spare", "unmeasured_link"],
-)
-def test_drain_with_a_notice_of_under_three_steps(changes: dict[str, Any], is_spare_stale: bool) -> None:
-    """A step takes 25 s. The notice of 60 s arrives 2 s before a commit."""
-    settings = Settings(server_count=5, holders_per_stage=2, max_pending_batches=4, **changes)
-    with create_simulation(settings=settings) as simulation:
-        cluster = simulation.cluster
-        simulation.warm_up()
-        if is_spare_stale:
-            former_holder = cluster.get_holders(0)[0]
-            assert_drain_ends(simulation, deadline_s=60, timeout_s=30)
-            Operations(simulation).uncordon_workers([former_holder])
-        for node in cluster.workers:
-            if node not in cluster.get_holders(1):
-                node.compute_slowdown = 25 / settings.shape.step_compute_s
-        for _ in range(2):  # The leader needs some samples of the new step time.
-            simulation.service_times_s.clear()
-            simulation.wait_until(lambda: len(simulation.service_times_s) >= 5, 200, "scenario", "5 steps")
-        normal_step_s = statistics.median(simulation.service_times_s)
-        simulation.service_times_s.clear()
-        simulation.scheduler.run_for(23)
-        leavers = cluster.get_holders(0)[:1]
-        simulation.operator.drain_workers([leavers[0].name], 60)
-        simulation.wait_until(lambda: len(cluster.get_holders(0)) == 3, 5, "scenario", "the promotion")
-        simulation.wait_until(lambda: are_released(simulation, leavers), 75, "scenario", "the release")
-        simulation.scheduler.run_for(4 * normal_step_s)
-        stall_s = max(simulation.service_times_s) - normal_step_s
-        assert stall_s <= STALL_LIMIT_S, f"a step took {stall_s:.1f} s more than {normal_step_s:.1f} s"
 
 
 def test_drain_with_a_disk_limit_and_exports(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -213,10 +213,7 @@ class CatchUp:
             return True
         # Step records can be too small to measure the link, so their rate is only a lower bound.
         copy_s = self._context.state_bytes / max(self._get_rate(), ASSUMED_LINK_BYTES_PER_S)
-        # A leaver's successor cannot measure a long step first: that lag would become a stall.
-        has_leaver = any(peer.is_holder and peer.is_draining for peer in view.members)
-        assumed_s = view.step_time_s if has_leaver and view.step_time_s > TIMEOUTS.deadline_margin_s else 0.0
-        replay = CatchUpEstimate(0.0, view.head - own.version, own.step_compute_s or assumed_s)
+        replay = CatchUpEstimate(0.0, view.head - own.version, own.step_compute_s)
         if holder_count < QUORUM_SIZE or view.is_urgent:
             return replay.work_s > max(MAX_BLOCKING_REPLAY_S, MIN_GAIN_FACTOR * copy_s)
         return (

@@ -6,7 +6,6 @@ The order of priority is: keep the stage, then P4's stall limit, then a stall of
 from collections.abc import Sequence
 
 from livestage.protocol.catch_up import CatchUpEstimate
-from livestage.protocol.timeouts import TIMEOUTS
 
 MAX_PLANNED_DELAY_S = 4.0
 """P4 allows a stall of 5 s, which includes the change of holders."""
@@ -26,19 +25,6 @@ def compute_planned_delay(estimate: CatchUpEstimate, step_time_s: float, time_to
     """Return the delay, within P4's limit, with which a learner arrives in `time_to_head_s`."""
     period_s = estimate.compute_step_period(time_to_head_s / SAFETY_FACTOR)
     return min(MAX_PLANNED_DELAY_S, max(0.0, period_s - step_time_s))
-
-
-def should_copy_after_commit(
-    running_s: float, step_time_s: float, compute_s: float, time_left_s: float
-) -> bool:
-    """Return whether a successor should copy the running step's result, instead of computing it.
-
-    It would finish that step `compute_s` from now, and only delays of later steps can remove its lag.
-    The wait ends if the step is late, and leaves the copy `TIMEOUTS.restart_s` of `time_left_s`.
-    """
-    lag_s = compute_s - max(0.0, step_time_s - running_s)
-    max_wait_s = SAFETY_FACTOR * step_time_s - running_s
-    return lag_s > MAX_PLANNED_DELAY_S and 0 < max_wait_s < time_left_s - TIMEOUTS.restart_s
 
 
 def should_hold_head(

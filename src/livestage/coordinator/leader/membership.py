@@ -8,7 +8,6 @@ from livestage.coordinator.context import Context
 from livestage.coordinator.leader import observation
 from livestage.coordinator.leader.assignments import Assignments
 from livestage.coordinator.leader.committer import Committer
-from livestage.coordinator.leader.deadlines import should_copy_after_commit
 from livestage.coordinator.leader.drain_probes import DrainProbes
 from livestage.coordinator.leader.drains import DrainForecast, start_drain
 from livestage.coordinator.leader.extra_holders import ExtraHolders
@@ -20,16 +19,13 @@ from livestage.coordinator.leader.step_clock import StepClock
 from livestage.coordinator.members import DrainKind, Member
 from livestage.coordinator.placement import promotion, retirement
 from livestage.coordinator.placement.planner import can_start_learner, find_donor_stage, plan_assignments
-from livestage.coordinator.placement.roster import Roster, count_hosts
+from livestage.coordinator.placement.roster import Roster
 from livestage.coordinator.placement.slots import arrange_slots
 from livestage.coordinator.schema import StoredState
 from livestage.coordinator.transactions import Draft
 from livestage.protocol.messages import Role
-from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.protocol.timeouts import TIMEOUTS
 
-MIN_LINK_MBPS = 1.0
-"""Until a link is measured, a copy is postponed only if it would meet its deadline at this rate."""
 PASS_COST_PER_WORKER_S = 1e-4
 """Requested passes are this far apart for each worker, which bounds their share of the CPU."""
 
@@ -240,7 +236,7 @@ class Membership:
         retirement.finish_retirements(roster)
         if self._can_place(now) or roster.recovering_stages:
             self._placement_time = now
-            _place_servers(roster, self._find_postponed_stages(roster, now))
+            _place_servers(roster)
         else:
             roster.growing_stages = set(range(len(roster.stages)))
         retirement.retire_leavers(roster, is_mid_step)
@@ -248,26 +244,6 @@ class Membership:
             can_exchange = now - self._exchange_time >= TIMEOUTS.trend_s
             self._exchange_time = now if can_exchange else self._exchange_time
             arrange_slots(roster, can_exchange)
-
-    def _find_postponed_stages(self, roster: Roster, now: float) -> set[int]:
-        """Return the stages in which a leaver's successor starts after the running step's commit."""
-        running_s, stages = self._clock.get_running_s(now), set[int]()
-        if running_s is None or roster.is_sharded or roster.extra_holders or self._fleet.get_short_stages():
-            return stages
-        members = (server.member for server in roster.servers.values())
-        link_mbps = min(
-            (m.link_mbps for m in members if m.link_mbps and m.is_link_measured), default=MIN_LINK_MBPS
-        )
-        for index, stage in enumerate(roster.stages):
-            leavers = [server for server in stage.get_live_holders() if server.member.drain]
-            if leavers and count_hosts(stage.get_staying_holders()) == QUORUM_SIZE - 1:
-                reports = (worker.report for worker in self._fleet.stages[index].get_live_holders())
-                compute_s = min((report.step_compute_s for report in reports if report), default=0.0)
-                copy_s = self._context.manifest.stages[index].state_bytes * 8e-6 / link_mbps
-                time_left_s = min(map(roster.get_time_left, leavers)) - copy_s
-                if should_copy_after_commit(running_s, roster.step_time_s, compute_s, time_left_s):
-                    stages.add(index)
-        return stages
 
     def _can_place(self, now: float) -> bool:
         """Before the first commit, placement waits for more registrations, to have a choice of zones."""
@@ -287,12 +263,12 @@ class Membership:
         )
 
 
-def _place_servers(roster: Roster, postponed_stages: set[int]) -> None:
+def _place_servers(roster: Roster) -> None:
     """Another stage deletes a server's files, so a member retires first."""
     for name, stage in plan_assignments(roster).items():
         server = roster.servers[name]
         roster.growing_stages.add(stage)
-        if stage in postponed_stages or not can_start_learner(roster, stage):
+        if not can_start_learner(roster, stage):
             continue
         if (
             server.member.stage in (None, stage)
