@@ -178,6 +178,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A drain released the learner for which commits waited](bugs/drain-releases-copying-learner.md)
 - [A drain stalled a job with long steps](bugs/drain-stalls-long-step.md)
 - [A drain waited for a lagging holder of a lost stage](bugs/drain-waits-for-lagging-lost-holder.md)
+- [A readiness probe halted an idle job](bugs/probe-halts-idle-job.md)
+- [`safe-to-stop` ignored the links of a slow neighbor](bugs/slow-neighbor-skips-link-check.md)
 - [A drain's successor lagged by most of a long step](bugs/successor-lags-by-long-step.md)
 - [A duration was read as the clock time](bugs/feed-duration-is-no-clock-time.md)
 - [A failed poll became a traffic peak](bugs/feed-failed-poll-is-a-gap.md)
