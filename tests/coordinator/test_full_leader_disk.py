@@ -1,23 +1,27 @@
-"""A leader that cannot write releases its term, if a majority of coordinators can write."""
+"""P4: a coordinator with a full disk leads if the job needs it to."""
 
-from tests.coordinator.calls import call_method, get_followers
-from tests.simulation.scenarios import stop_feed
-from tests.simulation.simulation import RESUME_LIMIT_S, create_simulation
+import pytest
+
+from tests.coordinator.calls import get_followers
+from tests.known_bugs.stalls import assert_commits_resume
+from tests.simulation.simulation import create_simulation
 
 
-def test_log_is_readable_with_full_leader_disk():
-    """`recover` and `log copy` read the log from the leader."""
+@pytest.mark.parametrize("is_leader", [True, False])
+def test_commits_continue_if_producers_reach_only_a_coordinator_with_a_full_disk(is_leader, monkeypatch):
     with create_simulation() as simulation:
-        cluster = simulation.cluster
         simulation.warm_up()
-        cluster.get_leader().disk.is_full = True
-        simulation.scheduler.run_for(20)
-        stop_feed(simulation)
-        simulation.scheduler.run_for(RESUME_LIMIT_S)
-        head = simulation.history.head
-        entries = call_method(simulation, "read_entries", head, head)
-        assert isinstance(entries, list), entries
-        assert [entry.record.step for entry in entries] == [head]
+        node = simulation.cluster.get_leader() if is_leader else get_followers(simulation)[0]
+        api, reachable = simulation.producers[0].api, node.process.machine
+        call = api.call
+
+        def call_reachable_coordinator(request, on_result):
+            call(lambda _, respond: request(reachable, respond), on_result)
+
+        monkeypatch.setattr(api, "call", call_reachable_coordinator)
+        node.disk.is_full = True
+        simulation.scheduler.run_for(15)  # The batches that were accepted before the fault commit.
+        assert_commits_resume(simulation)
 
 
 def test_leader_keeps_its_term_if_a_majority_of_disks_is_full():

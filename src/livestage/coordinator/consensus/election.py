@@ -269,7 +269,7 @@ class Election:
         return peer.copy_position > self._copy.position and not peer.is_copy_blocked
 
     def _get_candidate_delay(self) -> float:
-        """Let a coordinator go first that hears more workers, has more log, can write or did not just resign.
+        """Let a coordinator go first that hears more workers, has more of the log or did not just resign.
 
         A non-voter is a candidate too, since only its copy may have the write that made it one.
         One to which producers keep returning also goes first, since they may reach no other.
@@ -295,7 +295,6 @@ class Election:
             2 * self._peers.count_workers() < self._peers.get_highest_worker_count()
             or self._get_log_step() < self._copy.get_state().archived_step - MAX_CANDIDATE_LOG_LAG
             or self.released_term == self.term
-            or not (self._peers.own_heartbeat is None or self._peers.own_heartbeat.status.is_writable)
             or self._context.name not in self._context.coordinator_set.voters
         )
 

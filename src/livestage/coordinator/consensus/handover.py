@@ -35,7 +35,7 @@ class Handover:
         """By producer, when it last came back with such a request."""
         self._submission_times: dict[str, float] = {}
         """By producer, when it last reached this leader."""
-        self._unblocked_time = self._reachable_time = self._writable_time = 0.0
+        self._unblocked_time = self._reachable_time = 0.0
         self._yield_time = -YIELD_INTERVAL_S
 
     def record_submission(self, producer: str, sequence: int) -> None:
@@ -65,8 +65,6 @@ class Handover:
         is_leader = self._election.leader == self._context.name
         if (problem := self._describe_unreachable_api() if is_leader else None) is None:
             self._reachable_time = now_time
-        if (disk_problem := self._describe_unwritable_disk() if is_leader else None) is None:
-            self._writable_time = now_time
         if not is_leader:
             return
         # A follower's report can precede the request that it has redirected.
@@ -80,35 +78,6 @@ class Handover:
         elif problem and is_confirmed and now_time - self._yield_time > YIELD_INTERVAL_S:
             self._yield_time = now_time
             self._release_term(problem)
-        elif (
-            disk_problem
-            and now_time - self._writable_time > TIMEOUTS.demotion_s
-            and now_time - self._yield_time > YIELD_INTERVAL_S
-        ):
-            self._yield_time = now_time
-            self._context.report_incident("coordinator_disk_problem", disk_problem)
-            self._election.release_term()
-
-    def _describe_unwritable_disk(self) -> str | None:
-        """Clients read the leader's log. Return `None` unless a majority can start a term without it."""
-        context, own = self._context, self._peers.own_heartbeat
-        if own is None or own.status.is_writable:
-            return None
-        writable_peers = {
-            name: peer
-            for name, peer in self._peers.get_live_peers().items()
-            if peer.status.is_writable and peer.term == self._election.term and not peer.is_copy_blocked
-        }
-        for name, peer in writable_peers.items():
-            if (
-                peer.status.last_log_step > own.status.last_log_step
-                and peer.worker_count >= self._peers.count_workers()
-                and context.coordinator_set.is_majority(
-                    writable_peers.keys() & {name, *peer.heard_coordinators}
-                )
-            ):
-                return f"{context.name} releases its term, since it cannot write: {own.status.disk_problem}"
-        return None
 
     def _release_term(self, problem: str) -> None:
         self._context.report_incident("leader_isolated", problem)
