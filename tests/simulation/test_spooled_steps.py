@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import pytest
 
+from livestage.protocol.health import Severity
 from livestage.storage.log_spool import list_spool_files
 from tests.known_bugs.stalls import assert_commits_resume
 from tests.simulation.network import LinkFault
@@ -79,3 +80,33 @@ def test_no_leader_is_elected_if_the_spool_has_a_gap() -> None:
         cluster.start_node(stopped)
         simulation.scheduler.run_for(15)
         assert simulation.history.head == head
+
+
+@pytest.mark.parametrize(("is_deleted", "has_leader"), [(False, False), (False, True), (True, True)])
+def test_damage_to_the_only_spool_is_reported_as_an_unavailable_step(
+    is_deleted: bool, has_leader: bool
+) -> None:
+    with create_simulation(settings=SETTINGS) as simulation:
+        cluster = simulation.cluster
+        emptied, stopped = kill_leader_after_spooling(simulation)
+        if has_leader:
+            fault = cluster.network.add_fault(LinkFault(frozenset([stopped.name]), None, is_log_read, 1.0))
+            cluster.start_node(stopped)
+            assert_commits_resume(simulation)
+            cluster.network.remove_fault(fault)
+        else:
+            cluster.start_node(stopped)
+        files = dict(emptied.disk.iterate_files())
+        path = min(path for path in files if path.startswith("log-spool/"))
+        if is_deleted:
+            emptied.disk.delete(path)
+        else:
+            files[path].data[len(files[path].data) // 2] ^= 1
+        simulation.scheduler.run_for(10)
+        missing_step = stopped.process.machine.node.log.last_step + 1
+        for node in (emptied, stopped):
+            condition = node.process.machine.list_own_conditions()[0]
+            assert condition.severity is Severity.CRITICAL
+            assert f"step {missing_step} " in condition.message
+        cluster.start_stopped_nodes()
+        assert_commits_resume(simulation)

@@ -165,6 +165,7 @@ class LocalLog:
             self.add_committed_records(self._copy.get_committed_step())
         self._mirror_keeper.handle_tick()
         self.replica.handle_tick(head, state.archived_step)
+        self._spool.verify_file(self.get_longest_log_step() + 1)
         is_backfilling = log.last_step < self.pending.discarded_step
         last_logged_step = state.archived_step if is_backfilling else log.last_step
         commits = (log.records | state.commits).values()

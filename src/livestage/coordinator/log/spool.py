@@ -16,6 +16,7 @@ FILE_STEP_COUNT = 64
 FILE_BATCH_BYTES = 128 << 20
 """Unarchived entries are written once they reach either limit, well before commits or submissions wait."""
 MAX_REPORTED_RANGES = 64
+VERIFICATION_INTERVAL_S = 3.0
 
 
 class LogSpool:
@@ -32,10 +33,12 @@ class LogSpool:
         self._log = log
         self._pending = pending
         self._files = files
+        self._intact_counts: dict[range, int] = {}
+        """By file, how many leading entries were intact at its last verification."""
         self.newest_steps = range(0)
         """Of the last file that this process has written."""
         self._is_busy = False
-        self._retry_time = 0.0
+        self._retry_time = self._verification_time = 0.0
 
     def handle_tick(self, archived_step: int) -> None:
         if self._is_busy or self._context.get_time() < self._retry_time:
@@ -53,10 +56,28 @@ class LogSpool:
                 lambda _: log_spool.write_spool_file(self._file_system, entries), self._finish_write
             )
 
+    def verify_file(self, step: int) -> None:
+        """Read the file with `step`, which no live log has, so that `list_ranges` omits damaged entries."""
+        if self._is_busy or self._context.get_time() < self._verification_time:
+            return
+        if (steps := self.find_file(step)) is None:
+            return
+
+        def handle_result(entry_count: int | LivestageError) -> None:
+            self._is_busy = False
+            self._verification_time = self._context.get_time() + VERIFICATION_INTERVAL_S
+            self._intact_counts[steps] = entry_count if isinstance(entry_count, int) else 0
+
+        self._is_busy = True
+        self._log.run_operation(
+            lambda _: len(log_spool.read_spool_file(self._file_system, steps)), handle_result
+        )
+
     def list_ranges(self) -> tuple[tuple[int, int], ...]:
         """Return the lowest half-open ranges of spooled steps, with consecutive files merged."""
         ranges: list[tuple[int, int]] = []
-        for start, stop in sorted((steps.start, steps.stop) for steps in self._files):
+        intact_ranges = (steps[: self._intact_counts.get(steps)] for steps in self._files)
+        for start, stop in sorted((steps.start, steps.stop) for steps in intact_ranges if steps):
             if ranges and start <= ranges[-1][1]:
                 ranges[-1] = (ranges[-1][0], max(ranges[-1][1], stop))
             else:
@@ -105,3 +126,5 @@ class LogSpool:
             self._retry_time = self._context.get_time() + TIMEOUTS.retry_s
         else:
             self._files = files
+            for steps in self._intact_counts.keys() - files:
+                del self._intact_counts[steps]
