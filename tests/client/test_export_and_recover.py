@@ -5,12 +5,14 @@ import os
 import subprocess
 import sys
 import threading
+import time
 
 import msgspec
 import pytest
 
 from livestage.client import export
 from livestage.client.export import export_with_retention
+from livestage.client.snapshot_sink import SnapshotSink
 from livestage.forecasting.jobs import create_sized_job, iterate_batches
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.status import JobState
@@ -77,6 +79,22 @@ def test_export_under_load_equals_the_replay_and_survives_a_source_and_the_leade
         cluster.client.copy_log(tmp_path / "log")
     run_command("replay", tmp_path / "log", "--output", tmp_path / "replayed", "--until-step", exported_step)
     assert (tmp_path / "replayed").read_bytes() == (tmp_path / "weights").read_bytes()
+
+
+def test_export_reports_only_its_whole_size_as_the_total(tmp_path, monkeypatch):
+    select_chunks = SnapshotSink.select_chunks
+
+    def select_chunks_slowly(sink):
+        chunk_indexes = select_chunks(sink)
+        time.sleep(3 * export.POLL_INTERVAL_S)
+        return chunk_indexes
+
+    monkeypatch.setattr(SnapshotSink, "select_chunks", select_chunks_slowly)
+    reports = []
+    with LocalCluster(tmp_path / "c", JOB, 4) as cluster:
+        cluster.wait_for_holders()
+        cluster.client.export_snapshot(tmp_path / "full", on_progress=lambda *report: reports.append(report))
+    assert {total_bytes for _, total_bytes in reports} == {reports[-1][0]}
 
 
 def test_retention_then_recovery_then_a_successor_job(tmp_path, monkeypatch):

@@ -174,6 +174,7 @@ class _ExportDriver:
         self._cluster = cluster
         self._peer = peer
         self._pool = pool
+        self._sink = sink
         self._manifest = manifest
         self._changed = threading.Event()
         self._exporter = peer.call(
@@ -195,15 +196,16 @@ class _ExportDriver:
             while True:
                 self._changed.wait(POLL_INTERVAL_S)
                 self._changed.clear()
-                phase, step, received_bytes, remaining_bytes = peer.call(
+                phase, step, received_bytes, remaining_bytes, is_total_known = peer.call(
                     lambda: (
                         exporter.phase,
                         exporter.unverified_step,
                         exporter.received_bytes,
                         exporter.remaining_bytes,
+                        self._sink.has_layout and not exporter.is_selecting,
                     )
                 )
-                if on_progress is not None and received_bytes:
+                if on_progress is not None and received_bytes and is_total_known:
                     on_progress(received_bytes, received_bytes + remaining_bytes)
                 if phase in (ExportPhase.DONE, ExportPhase.FAILED):
                     break

@@ -90,6 +90,11 @@ class SnapshotSink:
         self._file_size: int | None = None
         self._external_bytes = 0
 
+    @property
+    def has_layout(self) -> bool:
+        """The ends of the images are read, so the chunks that the file needs are known."""
+        return bool(self._extents)
+
     def begin(self, step: int, descriptors: Sequence[StateDescriptor]) -> None:
         self._step, self._extents, self._file_size, self._external_bytes = step, [], None, 0
         self._searches = [_TrailerSearch(descriptor) for descriptor in descriptors]

@@ -197,6 +197,11 @@ class Exporter:
         return sum(stage.download.remaining_bytes for stage in self._stages if stage.download is not None)
 
     @property
+    def is_selecting(self) -> bool:
+        """The sink is choosing further chunks, which `remaining_bytes` does not count yet."""
+        return self._is_selecting
+
+    @property
     def _is_active(self) -> bool:
         return self.phase in (ExportPhase.PINNING, ExportPhase.DOWNLOADING)
 
