@@ -152,6 +152,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A bad sector in the witness file ended the worker](bugs/unreadable-witness-file.md)
 - [A batch of the old schema ran with the new one](bugs/old-schema-batch-accepted.md)
 - [A buffer that was `None` was neither checked nor exported](bugs/assigned-buffer-unchecked-and-unexported.md)
+- [An export reported 100% before its download had started](bugs/export-reports-completion-early.md)
 - [A cache keeps its values when an update changes its option (open)](bugs/update-keeps-stale-cache.md)
 - [Under `cluster up`, a successor of a 0.1 job neither replayed nor restarted](bugs/successor-of-0.1-job-cannot-restart.md)
 - [A cancelled rollback of an idle job left an empty step](bugs/cancelled-rollback-leaves-empty-step.md)
