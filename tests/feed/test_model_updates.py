@@ -273,7 +273,6 @@ def test_steps_of_an_unconfirmed_size_stop_until_it_is_stated(run_feed, tmp_path
     assert client.list_values() == [*range(1000, 1004), *range(2004, 2014)]
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="`legacy_revision` also covers this update")
 def test_steps_change_their_size_after_a_settings_update_of_an_upgraded_job(run_feed):
     def update_settings():
         client.update_job(job)

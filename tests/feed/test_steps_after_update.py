@@ -47,7 +47,7 @@ def test_last_batch_is_compared_after_the_revision_of_an_upgrade(tmp_path, legac
             )
         ),
     )
-    revision = get_batch_revision(SimpleNamespace(revision=2, legacy_revision=legacy))
+    revision = get_batch_revision(SimpleNamespace(revision=legacy.number + 1, legacy_revision=legacy))
     assert (
         update_steps_marker(client, tmp_path / "a.steps", revision, FeedProgress("steps", 1)) is is_compared
     )

@@ -137,8 +137,9 @@ def list_read_logs(
 
 def get_batch_revision(manifest: "JobManifest") -> int:
     """Return a revision that builds the batches of `manifest`. The revision of an upgrade changes none."""
-    legacy = manifest.legacy_revision
-    return (manifest.revision or 0) if legacy is msgspec.UNSET or legacy.options_patch else legacy.number
+    legacy, revision = manifest.legacy_revision, manifest.revision or 0
+    is_upgrade = legacy is not msgspec.UNSET and not legacy.options_patch and revision == legacy.number + 1
+    return revision - 1 if is_upgrade else revision
 
 
 def update_steps_marker(client: "Client", path: Path, revision: int, progress: "FeedProgress") -> bool:
