@@ -9,14 +9,12 @@ from livestage.forecasting.dataset import load_series
 from livestage.protocol.errors import InvalidInputError
 from tests.feed.csv_files import compute_traffic, format_rows, format_time, write_table
 from tests.feed.receivers import JOB, FakeCluster, append_text, feed_source
+from tests.feed.test_file_identity import Trial
 
-AMBIGUOUS_SAMPLE = pytest.mark.xfail(
-    strict=True, raises=InvalidInputError, reason="The sample also fits daily rows with an attribute"
-)
 HEADER = "date,cell,hour,load"
 
 
-def create_rows(hours, is_sql_date=False, clock_pattern="%H"):
+def create_rows(hours, is_sql_date=False, clock_pattern="%H", cells="abc"):
     """Beside a timestamp, the clock is local."""
     return [
         (
@@ -26,14 +24,15 @@ def create_rows(hours, is_sql_date=False, clock_pattern="%H"):
             compute_traffic(index),
         )
         for index in hours
-        for cell in "abc"
+        for cell in cells
     ]
 
 
 def feed_hours(directory, cluster, **options):
-    """Return the hours of the first series, from the start of `format_time`."""
+    """Return the hours of the first series of `load`, from the start of `format_time`."""
     batcher, _ = feed_source(sources.FileSource(directory), cluster, [directory / ".log"], job=JOB, **options)
-    times = np.frombuffer(batcher._dataset.store.export_observations()[0].times)
+    observations = batcher._dataset.store.export_observations()
+    times = np.frombuffer(next(item.times for item in observations if item.key[-1] == "load"))
     return ((times - np.datetime64(format_time(0), "s").astype(float)) / 3600).tolist()
 
 
@@ -58,6 +57,66 @@ def test_daily_files_that_are_read_after_each_poll_have_their_true_times(tmp_pat
             assert feed_hours(tmp_path, cluster) == list(range(hour + 1))
     # A changed option makes the feed parse each file again.
     assert feed_hours(tmp_path, cluster, counter_columns=("none",)) == list(range(51))
+
+
+@pytest.mark.parametrize("cells", ["a", "abc"])
+@pytest.mark.parametrize("later_name", ["a.csv", "b.csv"])
+def test_file_with_a_first_poll_at_midnight_can_be_parsed_again(tmp_path, monkeypatch, cells, later_name):
+    monkeypatch.setattr(sources, "SETTLE_TIME_S", 0)
+    cluster = FakeCluster()
+    for name, hours in (("a.csv", [0]), (later_name, range(later_name != "a.csv", 40))):
+        write_table(tmp_path / name, HEADER, create_rows(hours, cells=cells))
+        expected = feed_hours(tmp_path, cluster)
+    assert len(expected) == 40
+    assert feed_hours(tmp_path, cluster, counter_columns=("none",)) == expected
+
+
+def test_pipe_with_a_first_poll_at_midnight_can_be_repeated(tmp_path, monkeypatch):
+    trial, first_poll = Trial(tmp_path, monkeypatch), f"{HEADER}\n" + format_rows(create_rows([0]))
+    batch_counts = []
+    for extent_size, hour_count in ((len(first_poll), 40), (1 << 20, 50)):
+        monkeypatch.setattr(sources, "MAX_EXTENT_BYTES", extent_size)
+        trial.feed_pipe(
+            first_poll + format_rows(create_rows(range(1, hour_count))), job=JOB, rows_per_batch=3
+        )
+        batch_counts.append(len(trial.cluster.batches))
+    assert batch_counts == [17, 27]
+
+
+@pytest.mark.parametrize("is_sql_date", [False, True])
+def test_file_with_one_poll_at_midnight_is_read_like_the_earlier_polls(tmp_path, is_sql_date):
+    cluster = FakeCluster()
+    for hour in range(23, 51):
+        for cell in "ab":
+            write_table(tmp_path / f"{hour}{cell}.csv", HEADER, create_rows([hour], is_sql_date, cells=cell))
+        assert feed_hours(tmp_path, cluster) == list(range(23, hour + 1))
+
+
+@pytest.mark.parametrize("cells", ["a", "abc"])
+def test_first_file_decides_that_later_polls_have_sql_dates(tmp_path, cells):
+    cluster = FakeCluster()
+    for start, stop in ((0, 24), (24, 25), (24, 48), (48, 49), (49, 50)):
+        rows = create_rows(range(start, stop), is_sql_date=True, cells=cells)
+        write_table(tmp_path / f"day{start}.csv", "time,cell,hour,load", rows)
+        assert feed_hours(tmp_path, cluster) == list(range(stop))
+    assert feed_hours(tmp_path, cluster, counter_columns=("none",)) == list(range(50))
+
+
+def test_ambiguous_first_poll_is_reported(tmp_path):
+    path = write_table(tmp_path / "a.csv", HEADER, create_rows([0]))
+    _, notices = feed_source(sources.FileSource(path), FakeCluster(), [], job=JOB)
+    assert any("takes its clock time from column 'hour'" in notice for notice in notices)
+
+
+def test_peaks_of_series_with_an_unknown_id_are_no_evidence_of_sql_dates(tmp_path):
+    generator = np.random.default_rng(0)
+    rows = [
+        (format_time(day, 86_400), node, f"{generator.integers(24):02}:30", generator.random())
+        for day in range(40)
+        for node in range(8)
+    ]
+    with pytest.raises(InvalidInputError, match="--id-column"):
+        load_series(write_table(tmp_path / "a.csv", "date,enodeb,peak_start,load", rows))
 
 
 def test_later_timestamp_among_sql_dates_changes_no_other_row(tmp_path):
@@ -102,8 +161,8 @@ def test_values_with_units_do_not_make_the_hour_of_sql_dates_an_attribute(tmp_pa
         ("date,rop_start", "%H:%M", "a", 5),
         ("time,hour", "%H", "a", 0),
         ("time,hour", "%H", "a", 23),
-        pytest.param("date,rop_start", "%H:%M", "abc", 0, marks=AMBIGUOUS_SAMPLE),
-        pytest.param("time,hour", "%H", "ab", 23, marks=AMBIGUOUS_SAMPLE),
+        ("date,rop_start", "%H:%M", "abc", 0),
+        ("time,hour", "%H", "ab", 23),
     ],
 )
 def test_sql_date_takes_the_clock_time_of_its_row(tmp_path, header, pattern, cells, first_hour):

@@ -290,7 +290,9 @@ def test_region_named_west_is_no_time_zone(tmp_path, zone, hour):
     assert_forecast_time(path, f"2024-06-{hour}:00:00Z", False)
 
 
-@pytest.mark.parametrize("zones", [("ET", "PT", "HT"), ("PT", "ES", "FR")])
+@pytest.mark.parametrize(
+    "zones", [("ET", "PT", "HT"), ("PT", "HT", "AT"), ("PT", "AK", "HI"), ("ET", "PT", "UK")]
+)
 def test_unknown_code_does_not_prove_that_zone_has_regions(tmp_path, zones):
     path = write_times(tmp_path, "time,zone", [f"{format_time(i)},{z}" for z in zones for i in range(288)])
     with pytest.raises(InvalidInputError, match="either a time zone or a region"):
@@ -298,8 +300,9 @@ def test_unknown_code_does_not_prove_that_zone_has_regions(tmp_path, zones):
     assert_three_series_or_id_error(path, False, CsvOptions(id_columns=("zone",)))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The sampled PT may be Pacific Time")
-def test_country_codes_that_start_like_a_time_zone_are_ids(tmp_path):
+@pytest.mark.parametrize("extent_size", [500, 1 << 20])
+def test_country_codes_that_start_like_a_time_zone_are_ids(tmp_path, monkeypatch, extent_size):
+    monkeypatch.setattr(sources, "MAX_EXTENT_BYTES", extent_size)
     cells = [f"{format_time(index)},{zone}" for zone in ("PT", "ES", "FR") for index in range(288)]
     assert_three_series_or_id_error(write_times(tmp_path, "time,zone", cells), False)
 

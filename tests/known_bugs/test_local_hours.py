@@ -15,15 +15,3 @@ def test_first_poll_at_midnight_ignores_a_local_hour(tmp_path, monkeypatch, has_
     hours = [0] if has_trigger else [0, 1]
     write_table(tmp_path / "a.csv", HEADER, create_rows(hours))
     assert feed_hours(tmp_path, FakeCluster()) == hours
-
-
-@parametrize_trigger(
-    "a full read gives a misread first poll its true time", raises=sources.SourceChangedError
-)
-def test_file_with_a_first_poll_at_midnight_can_be_parsed_again(tmp_path, monkeypatch, has_trigger):
-    monkeypatch.setattr(sources, "SETTLE_TIME_S", 0)
-    cluster = FakeCluster()
-    for hour_count in (1 if has_trigger else 2, 40):
-        write_table(tmp_path / "a.csv", HEADER, create_rows(range(hour_count)))
-        feed_hours(tmp_path, cluster)
-    assert len(feed_hours(tmp_path, cluster, counter_columns=("none",))) == 40

@@ -11,7 +11,7 @@ from msgspec import Struct, structs
 
 from livestage.feed.csv_reader.records import Header
 from livestage.feed.csv_reader.rows import RowPrefix, Rows
-from livestage.feed.csv_reader.tables import TableReader, TableReaderState
+from livestage.feed.csv_reader.tables import ParserDecisions, TableReader, TableReaderState
 from livestage.feed.file_content import ContentRecorder, FileContent, limit_chunks
 from livestage.feed.file_names import get_unrotated_stem
 from livestage.feed.file_status import Signature
@@ -53,6 +53,7 @@ class Position(Struct, frozen=True, array_like=True):
     """The file ends with an unterminated line that was not read."""
     legacy_row_count: int = 0
     """The first rows, which a read log of a version up to 4 counted. They keep its parsing rules."""
+    decisions: ParserDecisions = ParserDecisions()
 
     def list_names(self) -> tuple[str, ...]:
         return (*self.earlier_names, self.name)
@@ -110,7 +111,7 @@ class FileReader:
         self,
         source: Source,
         start: Position,
-        create_table_reader: Callable[[str, TableReaderState | None, int], TableReader],
+        create_table_reader: Callable[[str, TableReaderState | None, int, ParserDecisions, int], TableReader],
         notices: Notices,
         is_following: Callable[[], bool],
         is_last_line_complete: Callable[[Position], bool],
@@ -153,7 +154,12 @@ class FileReader:
         expected_count = self._skip_count or expected.row_count
         skipped, is_verified = anchor.prefix if anchor else RowPrefix(), False
         legacy_row_count = max(0, self.position.legacy_row_count - skipped.row_count)
-        table = self._create_table_reader(name, anchor.reader_state if anchor else None, legacy_row_count)
+        state, decisions = anchor.reader_state if anchor else None, self.position.decisions
+        # Rows that were made unread again are decided anew.
+        decisions = decisions._replace(
+            undecided_row_count=min(decisions.undecided_row_count, expected.row_count)
+        )
+        table = self._create_table_reader(name, state, legacy_row_count, decisions, skipped.row_count)
 
         def is_following() -> bool:
             return (is_verified or self._skip_count > 0) and self._is_following()
@@ -223,6 +229,7 @@ class FileReader:
                     position,
                     is_complete=is_last_part and extent.is_end and not is_line_omitted,
                     has_partial_line=has_partial_line,
+                    decisions=table.decisions,
                 )
                 if rows:
                     yield rows

@@ -5,6 +5,7 @@ import posixpath
 from collections.abc import Hashable, Iterable, Mapping
 
 from livestage.feed.csv_reader.rows import RowPrefix
+from livestage.feed.csv_reader.tables import HeaderHistory
 from livestage.feed.file_content import compute_window_key, iterate_line_windows
 from livestage.feed.file_names import get_unrotated_stem
 from livestage.feed.file_reader import Position
@@ -23,8 +24,8 @@ class PositionTable:
         self.next_file_id = 0
         self.legacy_ids: set[int] = set()
         """Of the files that only the values of their legacy rows identify."""
-        self.other_clock_titles: set[tuple[str, ...]] = set()
-        """The headers of the files with `TableReaderState.has_other_clock`."""
+        self.header_histories: dict[tuple[str, ...], HeaderHistory] = {}
+        """By the titles."""
         self._removed_ids: dict[int, None] = {}
         """Oldest first."""
         self._ids_by_key: dict[Hashable, set[int]] = {}
@@ -39,12 +40,7 @@ class PositionTable:
                 self._updated_ids.add(file_id)
                 if position.legacy_row_count and position.content is None:
                     self.legacy_ids.add(file_id)
-                if (
-                    position.anchor
-                    and position.anchor.reader_state.has_other_clock
-                    and (header := position.get_header())
-                ):
-                    self.other_clock_titles.add(tuple(header.titles))
+                self._extend_header_history(position)
                 for key in _list_keys(position):
                     self._ids_by_key.setdefault(key, set()).add(file_id)
                 if position.is_removed:
@@ -84,6 +80,17 @@ class PositionTable:
         """Call it only when every listed file is identified."""
         for _ in range(min(max_count, len(self._removed_ids) - MAX_REMOVED_FILES)):
             self._delete_position(next(iter(self._removed_ids)))
+
+    def _extend_header_history(self, position: Position) -> None:
+        if position.anchor and (header := position.get_header()):
+            titles, decisions = tuple(header.titles), position.decisions
+            earlier = self.header_histories.get(titles, HeaderHistory(header, (), False))
+            has_other_clock = position.anchor.reader_state.has_other_clock or decisions.is_other_clock_assumed
+            self.header_histories[titles] = HeaderHistory(
+                header,
+                earlier.sql_clock_indices or decisions.sql_clock_indices,
+                earlier.has_other_clock or has_other_clock,
+            )
 
     def _delete_position(self, file_id: int) -> None:
         if (position := self.positions.pop(file_id, None)) is None:

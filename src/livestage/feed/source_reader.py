@@ -12,7 +12,7 @@ from msgspec import structs
 from livestage.feed.csv_reader.options import CsvOptions
 from livestage.feed.csv_reader.records import Header
 from livestage.feed.csv_reader.rows import Rows
-from livestage.feed.csv_reader.tables import ColumnSelector, TableReader, TableReaderState
+from livestage.feed.csv_reader.tables import ColumnSelector, ParserDecisions, TableReader, TableReaderState
 from livestage.feed.file_identity import (
     INCOMPLETE_COPY_TIMEOUT_S,
     SCAN_ATTEMPT_COUNT,
@@ -258,7 +258,11 @@ class SourceReader:
             return position.get_header() if position else None
 
         def create_table_reader(
-            name: str, state: TableReaderState | None, legacy_row_count: int
+            name: str,
+            state: TableReaderState | None,
+            legacy_row_count: int,
+            decisions: ParserDecisions,
+            row_index: int,
         ) -> TableReader:
             # The indirection applies a later assignment of `select_columns` to open readers too.
             return TableReader(
@@ -269,7 +273,9 @@ class SourceReader:
                 state,
                 find_header,
                 legacy_row_count,
-                self.table.other_clock_titles,
+                self.table.header_histories.get,
+                decisions,
+                row_index,
             )
 
         def is_following() -> bool:

@@ -48,6 +48,8 @@ class Column:
     """Replaces the joining by spaces."""
     clock_indices: tuple[int, ...] = ()
     """Of the cells in `indices` that apply only if the first is an SQL date, and no timestamp at midnight."""
+    has_sql_dates: bool = False
+    """The rows of this file, or of an earlier one, have shown that `clock_indices` apply."""
     region_index: int | None = None
     """Of a cell outside `indices` that starts with codes such as PT, which may also be the time's zone."""
     is_legacy: bool = False

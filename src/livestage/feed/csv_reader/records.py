@@ -15,7 +15,13 @@ from livestage.feed.csv_reader import influx
 from livestage.feed.csv_reader.cells import is_missing
 from livestage.feed.csv_reader.numbers import is_number
 from livestage.feed.csv_reader.options import CsvOptions, normalize_name, normalize_percent_name
-from livestage.feed.csv_reader.summaries import SUMMARY_LABEL, RowHistory, SummaryFinder, is_row_count
+from livestage.feed.csv_reader.summaries import (
+    SUMMARY_LABEL,
+    ColumnSum,
+    RowHistory,
+    SummaryFinder,
+    is_row_count,
+)
 from livestage.feed.csv_reader.times import is_date
 from livestage.feed.notices import Notices
 from livestage.protocol.errors import InvalidInputError
@@ -52,6 +58,10 @@ class Header(Struct, frozen=True, array_like=True):
     """The columns that the annotations of an InfluxDB export show to be no tags."""
     is_legacy: bool = False
     """Selects the parsing rules of read log versions up to 4, whose checksums cover the parsed values."""
+    sql_clock_indices: tuple[int, ...] = ()
+    """The columns that are known to have the clock time of dates with `00:00:00`."""
+    first_records: list[Record] = []
+    """Those of the first read, while they decide `sql_clock_indices`. They are never stored."""
 
     def list_sample_cells(self, index: int) -> list[str]:
         return [record.cells[index] for record in self.sample if index < len(record.cells)]
@@ -84,7 +94,9 @@ class RecordReader:
         state: RecordReaderState | None,
         find_earlier_header: HeaderFinder,
         legacy_row_count: int = 0,
+        max_sample_count: int | None = None,
     ) -> None:
+        self._max_sample_count = max_sample_count
         self._legacy_row_count = legacy_row_count
         self._find_earlier_header = find_earlier_header
         self.header: Header | None = None
@@ -130,33 +142,40 @@ class RecordReader:
     def read_records(self, data: bytes, is_end: bool = False) -> list[Record]:
         """Return the records that `data` completes. `is_end` marks the last call."""
         self._append_lines(data, is_end)
-        if self.header is None:
+        if is_first_read := self.header is None:
             self._find_header(is_end)
         if self.header is None:
             return []
+        if is_first_read:
+            self._row_history = RowHistory(sums=(ColumnSum(),) * len(self.header.names))
         lines, first_line_number = list(self._lines), self._consumed_line_count + 1
         records = self._split_records(self.header.delimiter, is_end)
         text_names = set(map(normalize_name, self._options.text_columns + self._options.id_columns))
         summaries = SummaryFinder(self.header.names, [item.cells for item in self.header.sample], text_names)
         data_records: list[Record] = []
+        rows: list[list[str]] = []
         for record in records:
             may_be_summary = len(data_records) >= self._legacy_row_count and self._block_titles is None
-            if may_be_summary and (label := self._find_summary_label(summaries, record)):
+            if may_be_summary and (label := self._find_summary_label(summaries, record, rows)):
                 self._report_summary(label)
             elif self._is_data_record(record, self.header) or (
                 may_be_summary
                 and self._is_text_row(record, self.header, lines[record.line_number - first_line_number])
             ):
                 data_records.append(record)
+                rows.append(record.cells)
                 self._previous_cells = record.cells
                 if self._block_titles is None:
                     self._row_history = summaries.extend_history(self._row_history, record.cells)
+        self._row_history = summaries.extend_sums(self._row_history, rows)
         self._legacy_row_count -= len(data_records)
         return data_records
 
-    def _find_summary_label(self, summaries: SummaryFinder, record: Record) -> str | None:
+    def _find_summary_label(
+        self, summaries: SummaryFinder, record: Record, unsummed_rows: list[list[str]]
+    ) -> str | None:
         try:
-            return summaries.find_label(record.cells, self._previous_cells, self._row_history)
+            return summaries.find_label(record.cells, self._previous_cells, self._row_history, unsummed_rows)
         except InvalidInputError as error:
             raise self._create_error(record.line_number, str(error)) from None
 
@@ -207,7 +226,8 @@ class RecordReader:
             indices = influx.list_ungrouped_indices(
                 self._lines[: self._consumed_line_count], self.header.delimiter
             )
-            self.header = structs.replace(self.header, ungrouped_indices=indices)
+            sample = self.header.sample[: self._max_sample_count]
+            self.header = structs.replace(self.header, sample=sample, ungrouped_indices=indices)
             del self._lines[: self._consumed_line_count]
             if repeated := [name for name, count in Counter(self.header.names).items() if name and count > 1]:
                 raise InvalidInputError(

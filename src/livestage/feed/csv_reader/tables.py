@@ -1,9 +1,9 @@
 """Converts CSV records to typed rows."""
 
 import re
-from collections.abc import Callable, Container, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import replace
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from msgspec import Struct, structs
@@ -29,6 +29,7 @@ from livestage.feed.csv_reader.records import Header, HeaderFinder, Record, Reco
 from livestage.feed.csv_reader.rows import AUXILIARY_PREFIX, Rows
 from livestage.feed.csv_reader.time_ambiguity import detect_other_clock
 from livestage.feed.csv_reader.units import describe_header_unit
+from livestage.feed.csv_reader.zones import are_regions
 from livestage.feed.notices import Notices
 from livestage.protocol.errors import InvalidInputError
 
@@ -86,6 +87,26 @@ class TableReaderState(Struct, frozen=True, array_like=True):
     """The result of `detect_other_clock` for the column with `clock_indices`."""
 
 
+class ParserDecisions(NamedTuple):
+    """What depended on the rows that a file had at its first reads. Each later parse repeats it."""
+
+    sample_count: int | None = None
+    sql_clock_indices: tuple[int, ...] = ()
+    """See `Header.sql_clock_indices`."""
+    undecided_row_count: int = 0
+    """The first rows, which were read before `has_other_clock` was known."""
+    is_other_clock_assumed: bool = False
+    """What applies to those rows."""
+
+
+class HeaderHistory(NamedTuple):
+    """What the files with equal titles have shown."""
+
+    last_header: Header
+    sql_clock_indices: tuple[int, ...]
+    has_other_clock: bool
+
+
 class TableReader:
     """Reads one file, from its start or from where `state` was taken."""
 
@@ -98,14 +119,17 @@ class TableReader:
         state: TableReaderState | None = None,
         find_earlier_header: HeaderFinder = lambda: None,
         legacy_row_count: int = 0,
-        other_clock_titles: Container[tuple[str, ...]] = (),
+        find_history: Callable[[tuple[str, ...]], HeaderHistory | None] = lambda _: None,
+        decisions: ParserDecisions | None = None,
+        row_index: int = 0,
     ) -> None:
         """The next `legacy_row_count` rows are parsed with `Header.is_legacy`.
 
-        `other_clock_titles` are the headers of files with `has_other_clock`. They apply until a row of this
-        file decides.
+        `find_history` takes the titles. `row_index` is that of the next row in the file.
         """
-        self._other_clock_titles = other_clock_titles
+        self._find_history = find_history
+        self.decisions = decisions or ParserDecisions()
+        self._row_index = row_index
         self._legacy_row_count = legacy_row_count
         self._source_name = source_name
         self._options = options
@@ -118,7 +142,13 @@ class TableReader:
             {},
         )
         self._record_reader = RecordReader(
-            source_name, options, notices, self._state.records, find_earlier_header, legacy_row_count
+            source_name,
+            options,
+            notices,
+            self._state.records,
+            find_earlier_header,
+            legacy_row_count,
+            self.decisions.sample_count,
         )
         self._records: list[Record] = []
         self._legacy_rows: Rows | None = None
@@ -158,10 +188,20 @@ class TableReader:
     def _convert_records(self, header: Header) -> list[Rows]:
         count = self._legacy_row_count
         records = {True: self._records[:count], False: self._records[count:]}
+        if self.decisions.sample_count is None and not (self._row_index or count):
+            # Only the first file decides, so that no feed has both readings of one header.
+            if history := self._find_history(tuple(header.titles)):
+                self.decisions = self.decisions._replace(sql_clock_indices=history.sql_clock_indices)
+            else:
+                header = structs.replace(header, first_records=self._records)
+        header = structs.replace(header, sql_clock_indices=self.decisions.sql_clock_indices)
         parts = [
             (part, self._select_cells(header, part, is_legacy)) for is_legacy, part in records.items() if part
         ]
         cells = {column: texts for _, part_cells in parts for column, texts in part_cells.items()}
+        if ambiguity := self._find_ambiguous_region(header, cells):
+            self.ambiguity = ambiguity
+            return []
         try:
             values = self._parse_cells(header, cells)
         except CellError as error:
@@ -175,6 +215,10 @@ class TableReader:
             self.ambiguity = located
             return []
         self._legacy_row_count -= len(records[True])
+        self._row_index += len(self._records)
+        self.decisions = self.decisions._replace(sample_count=len(header.sample))
+        if self._state.first_date and self._state.has_other_clock is None:
+            self.decisions = self.decisions._replace(undecided_row_count=self._row_index)
         self._records, self.ambiguity = [], None
         return [self._create_rows(header, part, part_cells, values) for part, part_cells in parts]
 
@@ -187,31 +231,62 @@ class TableReader:
             raise InvalidInputError(f"{self._source_name}: {error}") from error
         fields = list(zip(*(record.cells for record in records), strict=True))
         self._report_unnamed_columns(header, columns, fields)
-        is_first_read = records[0].line_number <= header.sample[0].line_number
         for column in columns:
-            if is_first_read and (index := column.region_index) is not None:
-                name = header.names[index]
-                raise InvalidInputError(
-                    f"{self._source_name}, line {records[0].line_number}, column {name!r}: "
-                    f"{fields[index][0]!r} is either a time zone or a region. For a time zone, pass its "
-                    "name, as in --ambiguous-zone America/Chicago. For a region, add "
-                    f"--id-column {name} to the other ids, or feed with --text-column {name}"
-                )
-            if column.clock_indices and self._decide_other_clock(header, column, fields):
+            if column.has_sql_dates:
+                self.decisions = self.decisions._replace(sql_clock_indices=column.clock_indices)
+            if column.clock_indices:
+                marks = self._mark_other_clocks(header, column, fields)
                 for index in column.clock_indices:
-                    fields[index] = ("",) * len(records)
+                    fields[index] = tuple(
+                        "" if is_other else cell for is_other, cell in zip(marks, fields[index], strict=True)
+                    )
         return {
             replace(column, is_legacy=is_legacy): _join_fields(column, fields.__getitem__)
             for column in columns
         }
 
-    def _decide_other_clock(self, header: Header, column: Column, fields: Sequence[Sequence[str]]) -> bool:
+    def _find_ambiguous_region(self, header: Header, columns: Iterable[Column]) -> InvalidInputError | None:
+        index = next((c.region_index for c in columns if c.region_index is not None), None)
+        if index is None or (line_number := self._records[0].line_number) > header.sample[0].line_number:
+            return None
+        cells = [*header.list_sample_cells(index), *(record.cells[index] for record in self._records)]
+        name, codes = header.names[index], [cell for cell in dict.fromkeys(cells) if not is_missing(cell)]
+        if are_regions(codes):
+            return None
+        return InvalidInputError(
+            f"{self._source_name}, line {line_number}, column {name!r}: {codes[0]!r} is either a time zone "
+            "or a region. For a time zone, pass its name, as in --ambiguous-zone America/Chicago. For a "
+            f"region, add --id-column {name} to the other ids, or feed with --text-column {name}"
+        )
+
+    def _mark_other_clocks(
+        self, header: Header, column: Column, fields: Sequence[Sequence[str]]
+    ) -> list[bool]:
+        """Return for each row whether its date is a timestamp, to which `clock_indices` do not apply."""
+        indices = column.indices[0], column.clock_indices[0]
+        dates, clocks = (fields[index] for index in indices)
+        start = self._row_index + self._legacy_row_count
         if (result := self._state.has_other_clock) is None:
-            dates = fields[column.indices[0]]
             first_date = self._state.first_date or dates[0]
-            result = detect_other_clock(first_date, dates, fields[column.clock_indices[0]])
+            result = detect_other_clock(first_date, dates, clocks)
             self._state = structs.replace(self._state, first_date=first_date, has_other_clock=result)
-        return tuple(header.titles) in self._other_clock_titles if result is None else result
+        if result is None and not self.decisions.undecided_row_count:
+            history = self._find_history(tuple(header.titles))
+            is_assumed = history is not None and (
+                history.has_other_clock
+                or detect_other_clock(dates[0], *map(history.last_header.list_sample_cells, indices)) is True
+            )
+            self.decisions = self.decisions._replace(is_other_clock_assumed=is_assumed)
+            if not (is_assumed or column.has_sql_dates) and clocks[0].strip("0:"):
+                message = (
+                    f"{dates[0]!r} takes its clock time from column {header.names[indices[1]]!r}. If column "
+                    f"{column.name!r} has complete times, rename it to `time`"
+                )
+                self._notices.report_once(f"{self._source_name}: {message}", ("clock", column.name))
+        assumed_count = min(len(dates), max(0, self.decisions.undecided_row_count - start))
+        is_assumed = self.decisions.is_other_clock_assumed
+        is_other = is_assumed if result is None else result
+        return [is_assumed] * assumed_count + [is_other] * (len(dates) - assumed_count)
 
     def _create_rows(
         self,

@@ -2,11 +2,16 @@
 
 import itertools
 import re
-from collections.abc import Iterable, Sequence
+from collections import Counter
+from collections.abc import Hashable, Iterable, Sequence
 
 from livestage.feed.csv_reader.cells import AmbiguousCellError, CellError
 
 MINUTES_PER_DAY = 1440
+MIN_CLOCK_ADVANCE_SHARE = 0.75
+"""Of the rows that repeat the date of their series. The start of a peak has about 1/2."""
+MIN_REPEATED_DATE_SHARE = 0.4
+"""Two polls a day have 1/2."""
 MIDNIGHT = re.compile(r"[T ](0?0:00(:00(\.0+)?)?|12:00(:00)? AM)$")
 TIME_RANGE = re.compile(r"(.* (\d\d?):(\d\d))[-\u2013](\d\d?):(\d\d)", re.ASCII)
 """Also the form of a time with a negative UTC offset."""
@@ -42,11 +47,34 @@ def detect_other_clock(first_date: str, dates: Sequence[str], clocks: Sequence[s
     The first date that is not at midnight or differs from `first_date` decides, so later rows never change a
     result other than `None`.
     """
-    for date, clock in zip(dates, clocks, strict=True):
+    for date, clock in zip(dates, clocks, strict=False):
         date_hour = None if MIDNIGHT.search(date) else _DATE_HOUR.search(date)
         if (date_hour or date not in (first_date, "")) and (clock_hour := _CLOCK_HOUR.match(clock)):
             return date_hour is not None and int(date_hour[1]) != int(clock_hour[1])
     return None
+
+
+def detect_sql_dates(rows: Iterable[tuple[Hashable, str, str]]) -> bool:
+    """Return whether all dates are at midnight, and the clock of a series advances while its date stays.
+
+    Each of `rows` has a series key, a date and a clock time. They may be in descending order.
+    """
+    last_times: dict[Hashable, tuple[str, list[int]]] = {}
+    directions = Counter[int | None]()
+    for key, date, clock_text in rows:
+        if date and not MIDNIGHT.search(date):
+            return False
+        clock = list(map(int, re.findall(r"\d{1,6}", clock_text)))
+        if key in last_times:
+            last_date, last_clock = last_times[key]
+            directions[(clock > last_clock) - (clock < last_clock) if date == last_date else None] += 1
+        last_times[key] = date, clock
+    advance_count = max(directions[1], directions[-1])
+    return advance_count > max(
+        len(last_times),
+        MIN_CLOCK_ADVANCE_SHARE * (directions.total() - directions[None]),
+        MIN_REPEATED_DATE_SHARE * directions.total(),
+    )
 
 
 def check_day_first(cells: Sequence[str]) -> None:

@@ -4,16 +4,15 @@ import re
 from collections.abc import Callable, Sequence
 from dataclasses import replace
 from functools import partial
-from itertools import zip_longest
 
 from livestage.feed.csv_reader.cells import ANY_TEXT, Column, ColumnKind
 from livestage.feed.csv_reader.numbers import are_quantities
 from livestage.feed.csv_reader.options import CsvOptions, normalize_name
 from livestage.feed.csv_reader.records import Header
 from livestage.feed.csv_reader.tables import get_sample_cells
-from livestage.feed.csv_reader.time_ambiguity import MIDNIGHT
+from livestage.feed.csv_reader.time_ambiguity import MIDNIGHT, detect_sql_dates
 from livestage.feed.csv_reader.times import COMPACT_DATE, has_time_part, is_clock_time
-from livestage.feed.csv_reader.zones import find_zone, is_zone
+from livestage.feed.csv_reader.zones import REGION_CODE, find_zone, is_zone
 from livestage.protocol.errors import InvalidInputError
 
 UNIX_TIME = re.compile(r"1\d{9}(\d{3}){0,3}(\.\d*)?")
@@ -26,8 +25,6 @@ CALENDAR_NAME = re.compile(
 _HOUR_NAME = re.compile(r"(id_|start_)?(hour|hr|hh)(_?(id|no|of_day))?")
 _MINUTE_NAME = re.compile(r"(id_|start_)?minute(_?(id|no|of_hour))?|min_id")
 _ZONE_NAME = re.compile(r"tz|(time_?)?zone|(utc|tz|gmt)_?offset")
-_REGION_CODE = re.compile(r"[CEMP]T")
-"""A country or a state, and also a North American time zone."""
 _CLOCK_NAME = re.compile(
     r"((local|utc)_?)?time(_(id|of_day|local|utc))?|clock|hhmm(ss)?|(.*_)?(start|begin|from)(_?time)?"
 )
@@ -76,17 +73,19 @@ def complete_time_column(
         )
         and not _ROW_ID_NAME.fullmatch(c.name)
     ]
-    id_columns = [column for column in columns if column.name in id_names]
-    time = _add_clock_columns(
-        time, dates, samples, header.is_legacy, _has_distinct_ids(header, id_columns, time)
-    )
+    id_indices = [c.indices[0] for c in columns if c.name in id_names and _may_be_id(header, c)]
+    add_clock = partial(_add_clock_columns, time, dates, samples, header.is_legacy)
+    time = add_clock(has_sql_dates=False)
+    sql_time = time if time.clock_indices else add_clock(has_sql_dates=True)
+    if sql_time.clock_indices and _has_sql_dates(header, sql_time, id_indices):
+        time = replace(sql_time, has_sql_dates=True)
     records = zip(*map(header.list_sample_cells, time.indices), strict=False)
     indices = time.indices
     if not any(has_time_part(text, "zone") for text in map(time.join_cells or " ".join, records)):
         zones = _list_columns(samples, _ZONE_NAME, find_zone if header.is_legacy else _is_zone_cell)
         if options.ambiguous_zone is None:
             for column in [
-                c for c in zones if c.name == "zone" and all(map(_REGION_CODE.fullmatch, samples[c]))
+                c for c in zones if c.name == "zone" and all(map(REGION_CODE.fullmatch, samples[c]))
             ]:
                 zones.remove(column)
                 if not zones and column.name not in map(normalize_name, options.text_columns):
@@ -95,20 +94,25 @@ def complete_time_column(
     return replace(time, kind=ColumnKind.TIME, indices=indices)
 
 
-def _has_distinct_ids(header: Header, columns: Sequence[Column], time: Column) -> bool:
-    """Whether no two sampled rows have the same `time` cell and the same cells in all id `columns`."""
-    key_columns = [header.list_sample_cells(time.indices[0])]
-    for column in columns:
-        cells = header.list_sample_cells(column.indices[0])
-        if not (
-            CALENDAR_NAME.fullmatch(column.name)
-            or _CLOCK_NAME.fullmatch(column.name)
-            or is_clock_time(cells[0], header.is_legacy)
-            or (column.kind is ColumnKind.TEXT and are_quantities(cells))
-        ):
-            key_columns.append(cells)
-    keys = list(zip_longest(*key_columns))
-    return len(set(keys)) == len(keys)
+def _may_be_id(header: Header, column: Column) -> bool:
+    cells = header.list_sample_cells(column.indices[0])
+    return not (
+        CALENDAR_NAME.fullmatch(column.name)
+        or _CLOCK_NAME.fullmatch(column.name)
+        or is_clock_time(cells[0], header.is_legacy)
+        or (column.kind is ColumnKind.TEXT and are_quantities(cells))
+    )
+
+
+def _has_sql_dates(header: Header, time: Column, id_indices: Sequence[int]) -> bool:
+    return time.clock_indices == header.sql_clock_indices or detect_sql_dates(
+        (
+            tuple(cells[index] for index in id_indices),
+            cells[time.indices[0]],
+            " ".join(cells[index] for index in time.clock_indices),
+        )
+        for _, cells in header.first_records
+    )
 
 
 def _is_zone_cell(cell: str) -> bool:
@@ -125,7 +129,7 @@ def _list_columns(
 
 
 def _add_clock_columns(
-    time: Column, dates: list[str], samples: dict[Column, list[str]], is_legacy: bool, has_distinct_ids: bool
+    time: Column, dates: list[str], samples: dict[Column, list[str]], is_legacy: bool, has_sql_dates: bool
 ) -> Column:
     # SQL exports write a date with the clock time 00:00:00, but a column of times may start there too.
     has_clock = any(has_time_part(cell, "hour") for cell in dates)
@@ -138,10 +142,7 @@ def _add_clock_columns(
             for column, cells in samples.items()
             if any(name.fullmatch(column.name) for name in (_CLOCK_NAME, _HOUR_NAME, _MINUTE_NAME))
             and (is_date_name or "local" not in column.name)
-            and (
-                not _OTHER_START_NAME.fullmatch(column.name)
-                or (len(set(dates)) < len(dates) and len(set(cells)) > 1 and not has_distinct_ids)
-            )
+            and (has_sql_dates or not _OTHER_START_NAME.fullmatch(column.name))
         }
     clocks, width = _list_columns(samples, ANY_TEXT, partial(is_clock_time, is_legacy=is_legacy)), 0
     if not is_legacy:
@@ -154,10 +155,7 @@ def _add_clock_columns(
     if not (clocks or is_legacy or is_daily):
         clocks = _list_columns(samples, _CLOCK_NAME, _COMPACT_CLOCK.fullmatch)[:1]
         width = len(samples[clocks[0]][0]) if clocks else 0
-    do_clocks_vary = not (is_daily or has_distinct_ids) and any(
-        len(set(samples[column])) > 1 for column in clocks
-    )
-    if not clocks or (has_clock and not (is_date_name or do_clocks_vary)):
+    if not clocks or (has_clock and not (has_sql_dates or is_date_name)):
         return time
     clock_indices = tuple(column.indices[0] for column in clocks)
     return replace(
