@@ -395,6 +395,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Holders renewed a cut-off coordinator's lease](bugs/holders-renewed-revocation-lease.md)
 - [Holders with slow disks could never roll back](bugs/slow-disk-prevents-rollback.md)
 - [Inputs that the feed cannot tell from ordinary ones (open)](bugs/feed-indistinguishable-inputs.md)
+- [An unchanged file was refused when it was parsed again](bugs/feed-first-read-not-repeated.md)
+- [SQL dates were refused or misread by their first three rows](bugs/feed-sql-dates-refused.md)
+- [A `Total` footer stopped the feed after one empty cell](bugs/feed-total-footer-refused.md)
 - [Log retention deleted batches that `rollback --retrain` had yet to submit](bugs/retention-deletes-retrained-batches.md)
 - [MB/s and Mb/s of two files were one unit](bugs/feed-bytes-and-bits-of-two-files-are-not-mixed.md)
 - [Midnight rows took the time of another column](bugs/feed-midnight-took-other-clock.md)
