@@ -8,7 +8,7 @@ from livestage.feed.csv_reader.options import CsvOptions
 from livestage.forecasting import series_store
 from livestage.forecasting.dataset import load_series
 from livestage.protocol.errors import InvalidInputError
-from tests.feed.csv_files import WITH_AND_WITHOUT_TRIGGER
+from tests.feed.csv_files import WITH_AND_WITHOUT_TRIGGER, compute_traffic, format_time, write_table
 from tests.feed.receivers import JOB, FakeCluster, feed_source
 from tests.forecasting.test_misread_files import assert_three_series_or_id_error, write_cabinets
 
@@ -53,6 +53,27 @@ def test_stopped_feed_continues_with_merged_files(run_feed, id_columns):
     for _ in range(2):
         batch_count, (values,) = run_feed(id_columns=("interface",), merge_files=True)
         assert (batch_count, len(values)) == (3 * 288 // 27, 3 * 288)
+
+
+@pytest.mark.parametrize(
+    "stem", ["2024-06-14_10{}", "2024-06-14_{}", "2024-06-14_0{}", "20240614_100{}", "20240614_1200_10{}"]
+)
+def test_device_number_after_a_date_divides_series(tmp_path, run_feed, stem):
+    for device in range(3):
+        (tmp_path / f"cabinet{device}.csv").rename(tmp_path / f"{stem.format(device)}.csv")
+    with pytest.raises(InvalidInputError, match="several files"):
+        run_feed()
+    expected = load_series(tmp_path, CsvOptions(id_columns=FILE_IDS))
+    np.testing.assert_allclose(run_feed(id_columns=FILE_IDS)[1], [series.values for series in expected])
+
+
+@pytest.mark.parametrize(("row_count", "overlap_count"), [(1, 0), (3, 0), (3, 1), (12, 0), (12, 24)])
+def test_files_that_are_named_by_their_clock_times_are_one_series(tmp_path, row_count, overlap_count):
+    for start in range(0, 864, row_count):
+        indices = range(max(0, start - overlap_count), start + row_count)
+        rows = [(format_time(index), "eth0", compute_traffic(index)) for index in indices]
+        write_table(tmp_path / format_time(start, 300, "%Y%m%d_%H%M.csv"), "time,interface,traffic", rows)
+    assert [len(series.slots) for series in load_series(tmp_path)] == [864]
 
 
 def test_file_id_that_replaces_another_id_is_refused(run_feed):

@@ -37,6 +37,7 @@ from livestage.forecasting.hidden_ids import (
 from livestage.forecasting.series import Series
 from livestage.forecasting.series_columns import Role, choose_series_columns
 from livestage.forecasting.series_store import (
+    SUFFIX_LABEL_COUNT,
     Observations,
     SeriesStore,
     StoredObservations,
@@ -107,7 +108,10 @@ class SeriesDataset:
                 files = self.store.sample_column(
                     preview, identifiers, name, is_first, should_return_files=True
                 )
-                if has_concurrent_files(files, samples[name]):
+                devices = files._replace(values=files.values // SUFFIX_LABEL_COUNT)
+                if has_concurrent_files(devices, samples[name]) or (
+                    (files.values % SUFFIX_LABEL_COUNT).any() and has_concurrent_files(files, samples[name])
+                ):
                     raise create_file_id_error(name, items[name].id_columns)
         metrics: dict[str, list[SeriesSample]] = {}
         for name in (name for name in items if items[name].role == Role.VALUE):

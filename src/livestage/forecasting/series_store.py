@@ -35,7 +35,10 @@ MAX_SERIES_COUNT = 100_000
 MAX_MAGNITUDE = 1e100
 CONTEXT_ROW_COUNT = 48
 """New rows are checked together with this many earlier ones of their series."""
-_NAME_TIMESTAMP = re.compile(r"(19|20)\d\d[-_]?\d\d[-_]?\d\d[-_T:\d]*|1\d{9}")
+SUFFIX_LABEL_COUNT = 1 << 24
+"""A label's quotient by it identifies a file name without timestamps, and the remainder their ends."""
+_NAME_TIMESTAMP = re.compile(r"(?:19|20)\d\d[-_]?\d\d[-_]?\d\d([-_T:\d]*)|1\d{9}")
+_LEADING_CLOCK = re.compile(r"^[-_T]?([01]\d|2[0-3])([-:]?[0-5]\d){1,2}(?=[-_]\d)")
 
 
 class StoredObservations(NamedTuple):
@@ -60,7 +63,7 @@ class Observations:
     time_column: str
     times: "array.array[float]" = field(default_factory=lambda: array.array("d"))
     values: "array.array[float]" = field(default_factory=lambda: array.array("d"))
-    file_labels: "array.array[float]" = field(default_factory=lambda: array.array("f"))
+    file_labels: "array.array[float]" = field(default_factory=lambda: array.array("d"))
     """A checksum of each observation's file name, or 0 if the read log did not record it."""
     unit: str | None = None
     has_dates: bool = False
@@ -127,7 +130,7 @@ class SeriesStore:
         has_other_ids = bool((self._id_kinds | self._base._id_kinds) - {_get_id_kind(id_columns)})
         if len(self.file_labels) < 2:
             self.file_labels.add(file_label)
-        label_data = array.array("f", [file_label]).tobytes()
+        label_data = array.array("d", [file_label]).tobytes()
         for group_index, cells in enumerate(groups):
             identifier = self._qualify_id(cells, id_columns, rows) if has_other_ids else cells
             group = self.groups.get(identifier, {})
@@ -158,7 +161,7 @@ class SeriesStore:
         observations = self._add_series(stored.key, stored.role, stored.id_columns, stored.time_column)
         observations.unit, observations.has_dates = stored.unit, stored.has_dates
         observations.file_labels.frombytes(
-            zlib.decompress(stored.file_labels) if stored.file_labels else bytes(len(stored.times) // 2)
+            zlib.decompress(stored.file_labels) if stored.file_labels else bytes(len(stored.times))
         )
         if len(self.file_labels) < 2:
             self.file_labels.update(map(int, set(observations.file_labels)))
@@ -204,7 +207,7 @@ class SeriesStore:
         should_return_files: bool = False,
     ) -> ColumnSample:
         """Return the rows of `preview`, with all retained ones, or else the latest and concurrent ones."""
-        times, values, lengths = array.array("d"), array.array("f" if should_return_files else "d"), []
+        times, values, lengths = array.array("d"), array.array("d"), []
         get_values = operator.attrgetter("file_labels" if should_return_files else "values")
         retained_count = self._max_observation_count or 0
         for identifier in identifiers:
@@ -333,17 +336,18 @@ def split_observations(
     """Divide the series whose keys have no file stem by the file of each observation."""
     labels_by_stem = {stem: _compute_file_label(stem) for stem in map(get_stem, file_names)}
     stems = {label: stem for stem, label in labels_by_stem.items()}
-    stem_counts, rows_per_file = Counter(labels_by_stem.values()), []
+    stem_counts, rows_per_file = Counter(label // SUFFIX_LABEL_COUNT for label in labels_by_stem.values()), []
     parts: dict[SeriesKey, list[tuple[StoredObservations, bytes, bytes, bytes]]] = {}
     for item in stored:
-        labels = np.frombuffer(zlib.decompress(item.file_labels), np.float32)
+        labels = np.frombuffer(zlib.decompress(item.file_labels))
         has_stem = len(item.key) > len(item.id_columns) + 1
         for label in map(int, np.unique(labels)):
             if has_stem or label in stems:
                 arrays = np.frombuffer(item.times), np.frombuffer(item.values), labels
                 times, values, label_data = (data[labels == label].tobytes() for data in arrays)
-                if stem_counts[label] > 1:
-                    rows_per_file.append(np.count_nonzero(labels == label) / stem_counts[label])
+                if stem_counts[device := label // SUFFIX_LABEL_COUNT] > 1:
+                    row_count = np.count_nonzero(labels // SUFFIX_LABEL_COUNT == device)
+                    rows_per_file.append(row_count / stem_counts[device])
                 key = item.key if has_stem else (stems[label], *item.key)
                 parts.setdefault(key, []).append((item, times, values, label_data))
             elif item.role == Role.VALUE:
@@ -366,7 +370,10 @@ def split_observations(
 
 
 def _compute_file_label(stem: str) -> int:
-    return 1 + zlib.crc32(_NAME_TIMESTAMP.sub("", stem).encode()) % 2**23
+    """The digits after a date are a clock time or a device's number, as in `20240614_1001`."""
+    suffix = "".join(_LEADING_CLOCK.sub("", digits) for digits in _NAME_TIMESTAMP.findall(stem))
+    device = 1 + zlib.crc32(_NAME_TIMESTAMP.sub("", stem).encode()) % 2**23
+    return device * SUFFIX_LABEL_COUNT + zlib.crc32(suffix.encode()) % SUFFIX_LABEL_COUNT
 
 
 def _pack_column(times: FloatArray, values: FloatArray, bounds: list[int]) -> tuple[bytes, bytes, list[int]]:
