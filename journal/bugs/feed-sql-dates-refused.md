@@ -1,6 +1,6 @@
 # SQL dates were refused or misread by their first three rows
 
-- **Found by:** The independent test of the fixes, and a comparison of 1,476 generated sources.
+- **Found by:** The independent test of the fixes, and a comparison of 1,500 generated sources.
 - **Symptom:** `date,rop_start,cell,load` with three cells was refused. Daily rows with an unknown id took the clock of a peak, and a first file with one poll at 23:00 was put at midnight.
 - **Cause:** Two sampled rows with one date, equal ids and different clocks were the evidence. That is too rare in valid files, and too weak in others.
 - **Fix:** That rule is removed. In the first read of the first file with a header, all dates must be at midnight, over 40% of the rows must repeat the date of their series, and the clock must move in one direction in over 75% of those. Later files inherit the result, so a new day's first poll needs no evidence.

@@ -23,11 +23,13 @@ from livestage.feed.file_content import compare_streams, compute_line_checksums,
 from livestage.feed.file_names import (
     COMPRESSION_SUFFIX,
     get_rotation_index,
+    get_uncompressed_base,
     get_unrotated_stem,
     is_compressed,
     is_later_part,
     is_rotated,
     may_be_derived,
+    may_be_renumbered,
     may_have_other_writer,
     remove_rotation_suffix,
 )
@@ -147,6 +149,10 @@ class FileIdentifier:
             return self._is_similar(position.name, position)
         except (FileNotFoundError, StaleCursorError):
             return True
+
+    def may_be_rotating(self, file_id: int) -> bool:
+        """Whether another file has a changed file's name, so that its rotated copy may still appear."""
+        return not (self._has_inode(self._table.positions[file_id]) or self.is_edited(file_id))
 
     def verify_rows(self, file_id: int) -> FileReader:
         """Open a file that the last scan has identified. Raises if its rows are now parsed differently."""
@@ -344,6 +350,13 @@ class FileIdentifier:
             is_symmetric and may_be_derived(position.name, name, self.signatures)
         ):
             return Relation.DERIVED_NAME
+        if (
+            (position.is_removed or is_displaced)
+            and not (is_modified and position.is_repetitive())
+            and may_be_renumbered(name, position.name)
+            and (position.name in self.signatures or self._has_current_file(name))
+        ):
+            return Relation.DERIVED_NAME
         if is_displaced and (
             is_compressed(name) != is_compressed(position.name) or self._has_inode(position)
         ):
@@ -443,7 +456,7 @@ class FileIdentifier:
         """Whether a file whose rotation gives `name` is listed, or was read."""
         read_names = (other for position in self._table.positions.values() for other in position.list_names())
         return any(
-            get_rotation_index(other) != get_rotation_index(name)
+            get_uncompressed_base(other) != get_uncompressed_base(name)
             and may_be_derived(name, other, self.signatures)
             for other in itertools.chain(self.signatures, read_names)
         )

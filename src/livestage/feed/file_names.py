@@ -74,16 +74,34 @@ def may_be_derived(name: str, original_name: str, listed_names: Container[str]) 
     ):
         return True
     # logrotate's `olddir` has only rotated parts. The directory of another writer has its own current file.
+    is_part, is_original_part = map(is_rotated, _remove_shared_stem(base, original_base))
+    return is_part and not is_original_part and posixpath.join(directory, original_base) not in listed_names
+
+
+def may_be_renumbered(name: str, earlier_name: str) -> bool:
+    """Whether a rotation may have increased the number in `earlier_name`, as from `a.1.csv` to `a.2.csv`."""
+    index, earlier_index = get_rotation_index(name), get_rotation_index(earlier_name)
     return (
-        is_rotated(base)
-        and not is_rotated(original_base)
-        and posixpath.join(directory, original_base) not in listed_names
+        index is not None
+        and earlier_index is not None
+        and index > earlier_index
+        and get_unrotated_stem(name) == get_unrotated_stem(earlier_name)
     )
+
+
+def _remove_shared_stem(name: str, other_name: str) -> tuple[str, str]:
+    """Return the base names without a stem that starts both. A number in that stem is the writer's."""
+    base, other_base = posixpath.basename(name), posixpath.basename(other_name)
+    for first, second in ((base, other_base), (other_base, base)):
+        if (stem := get_stem(first)) in (get_stem(second), get_unrotated_stem(second)):
+            return base.removeprefix(stem), other_base.removeprefix(stem)
+    return base, other_base
 
 
 def may_have_other_writer(name: str, other_name: str) -> bool:
     """Whether related names also fit separate files, as `a.csv` with `port1/a.csv` or `a.100.csv` does."""
-    (directory, base), (other_directory, other_base) = map(posixpath.split, (name, other_name))
+    directory, other_directory = map(posixpath.dirname, (name, other_name))
+    base, other_base = _remove_shared_stem(name, other_name)
     if get_stem(base) != get_stem(other_base):  # The copy of a rotation has a date, or the number 0 or 1.
         return any((get_rotation_index(f"{get_stem(item)}.csv") or 0) > 1 for item in (base, other_base))
     return directory != other_directory and is_rotated(base) == is_rotated(other_base)
@@ -91,6 +109,7 @@ def may_have_other_writer(name: str, other_name: str) -> bool:
 
 def is_later_part(name: str, other_name: str) -> bool:
     """Whether a rotation gives `name` to a part that was written after the part `other_name`."""
+    name, other_name = _remove_shared_stem(name, other_name)
     if not (is_rotated(name) and is_rotated(other_name)):
         return is_rotated(other_name)
     index, other_index = get_rotation_index(name), get_rotation_index(other_name)

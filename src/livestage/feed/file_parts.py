@@ -2,7 +2,7 @@
 
 import contextlib
 import posixpath
-from collections.abc import Iterable
+from collections.abc import Sequence
 from pathlib import PurePosixPath
 from typing import NamedTuple
 
@@ -13,6 +13,7 @@ from livestage.feed.file_identity import FileIdentifier
 from livestage.feed.file_names import (
     correct_part_times,
     get_rotation_index,
+    get_stem,
     get_unrotated_stem,
     is_rotated,
     may_be_derived,
@@ -20,6 +21,7 @@ from livestage.feed.file_names import (
 )
 from livestage.feed.file_reader import Position
 from livestage.feed.file_status import Signature
+from livestage.feed.file_writers import WriterIndex
 from livestage.feed.notices import Notices
 from livestage.feed.positions import PositionTable
 from livestage.protocol.errors import InvalidInputError
@@ -44,6 +46,8 @@ class FileParts:
         self._parts_by_stem: dict[str, list[tuple[PartOrder, str]]] = {}
         self._timed_signatures: dict[str, Signature] | None = None
         self._writing_times_ns: dict[str, int] = {}
+        self._writer_signatures: dict[str, Signature] | None = None
+        self._writers = WriterIndex(())
 
     def get_writing_time_ns(self, name: str) -> int:
         if self._timed_signatures is not (signatures := self._identifier.signatures):
@@ -62,11 +66,13 @@ class FileParts:
 
     def find_earlier_position(self, name: str) -> Position | None:
         """Return that of the part that was written last before `name`, or else of the last part."""
-        order, stem = self._get_order(name), _get_base_stem(name)
+        order, stem = self._get_order(name), self._get_writers().get_base_stem(name)
+        # Without a known current file, the number in `name` may be that of its writer.
+        own_stem = None if self._get_writers().find_writers([name]) else get_stem(name)
         parts = [
-            (part_order <= order, part_order, file_id)
+            (own_stem in map(get_stem, position.list_names()), part_order <= order, part_order, file_id)
             for file_id, position in self._table.positions.items()
-            if position.anchor and stem in map(_get_base_stem, position.list_names())
+            if position.anchor and stem in map(self._get_writers().get_base_stem, position.list_names())
             if self._are_parts(name, position.list_names())
             for part_order in [self._get_position_order(position)]
         ]
@@ -117,25 +123,36 @@ class FileParts:
         if self._indexed_signatures is not self._identifier.signatures:
             self._indexed_signatures, self._parts_by_stem = self._identifier.signatures, {}
             for order, other in sorted((self._get_order(other), other) for other in self._indexed_signatures):
-                for stem in set(map(_get_base_stem, self._list_names(other))):
+                for stem in set(map(self._get_writers().get_base_stem, self._list_names(other))):
                     self._parts_by_stem.setdefault(stem, []).append((order, other))
-        return self._parts_by_stem.get(_get_base_stem(name), [])
+        return self._parts_by_stem.get(self._get_writers().get_base_stem(name), [])
 
     def _list_names(self, name: str) -> tuple[str, ...]:
         position = self._table.get_position(name)
         return position.list_names() if position else (name,)
 
-    def _are_parts(self, name: str, other_names: Iterable[str]) -> bool:
+    def _get_writers(self) -> WriterIndex:
+        if self._writer_signatures is not (signatures := self._identifier.signatures):
+            read_names = (
+                name for position in self._table.positions.values() for name in position.list_names()
+            )
+            self._writer_signatures, self._writers = signatures, WriterIndex({*signatures, *read_names})
+        return self._writers
+
+    def _are_parts(self, name: str, other_names: Sequence[str]) -> bool:
         listed_names = self._identifier.signatures
-        return any(
+        if not any(
             get_unrotated_stem(name) == get_unrotated_stem(other)
             or (is_rotated(other) and may_be_derived(other, name, listed_names))
             or (is_rotated(name) and may_be_derived(name, other, listed_names))
             for other in other_names
-        )
+        ):
+            return False
+        writers, other_writers = map(self._get_writers().find_writers, (self._list_names(name), other_names))
+        return writers == other_writers or not writers.isdisjoint(other_writers)
 
     def _get_order(self, name: str) -> PartOrder:
-        is_current = not is_rotated(name) and len(self._list_names(name)) == 1
+        is_current = self._get_writers().is_current(name) and len(self._list_names(name)) == 1
         return _get_part_order(name, self.get_writing_time_ns(name), is_current)
 
     def _get_position_order(self, position: Position) -> PartOrder:
@@ -147,7 +164,3 @@ class FileParts:
 
 def _get_part_order(name: str, writing_time_ns: int, is_current: bool) -> PartOrder:
     return PartOrder(is_current, writing_time_ns, -(get_rotation_index(name) or 0))
-
-
-def _get_base_stem(name: str) -> str:
-    return posixpath.basename(get_unrotated_stem(name))

@@ -3,6 +3,7 @@
 import contextlib
 import sys
 import time
+from collections import Counter
 from collections.abc import Iterator
 from dataclasses import replace
 from typing import NamedTuple
@@ -82,8 +83,7 @@ class SourceReader:
         identifier.should_follow = should_follow
         should_follow, error_count = should_follow and self.source.is_seekable, 0
         while True:
-            for error in identifier.scan_files().values():
-                raise error
+            self.resolve_scan_errors(identifier.scan_files())
             if not (identifier.signatures or table.positions or should_follow):
                 raise InvalidInputError(f"directory {str(self.source.path)!r} has no .csv or .tsv file")
             self._exhausted = {
@@ -110,6 +110,28 @@ class SourceReader:
             if not should_follow:
                 return
             time.sleep(POLL_INTERVAL_S)
+
+    def resolve_scan_errors(self, errors: dict[int, InvalidInputError]) -> None:
+        """Raise one of `errors`, unless a followed directory gets the rotated copy of each file in time.
+
+        `rsync` and logrotate's `renamecopy` give a name its next file before the earlier one reappears.
+        """
+        identifier, scan_counts = self.identifier, Counter[int]()
+        while errors:
+            for file_id, error in errors.items():
+                if not (
+                    identifier.should_follow
+                    and self.source.is_directory
+                    and scan_counts[file_id] * POLL_INTERVAL_S < INCOMPLETE_COPY_TIMEOUT_S
+                    and identifier.may_be_rotating(file_id)
+                ):
+                    raise error
+                scan_counts[file_id] += 1
+                self.notices.report_names(
+                    "waiting for the rotated copy of", [self.table.positions[file_id].name]
+                )
+            time.sleep(POLL_INTERVAL_S)
+            errors = identifier.scan_files()
 
     def reparse_files(self) -> None:
         """Parse each file from its start, now or when it returns, and compare the rows that were read."""

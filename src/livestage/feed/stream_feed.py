@@ -251,8 +251,7 @@ class StreamFeed:
                 f"{row_count} rows that were not submitted are read again from changed files"
             )
             errors = identifier.scan_files()
-        for error in errors.values():
-            raise error
+        self._reader.resolve_scan_errors(errors)
         if may_parse_differently and self._reader.source.is_seekable:
             self._rewind_files(table.get_present_ids())
             self._reader.reparse_files()

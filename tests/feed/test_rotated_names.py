@@ -1,0 +1,103 @@
+"""A rotated part belongs to its own writer, also in a mirror, where each file has a new inode."""
+
+import gzip
+import os
+
+import pytest
+
+from livestage.feed import source_reader, sources
+from livestage.feed.sources import SourceChangedError
+from tests.feed.receivers import HEADER, append_text, format_rows
+from tests.feed.test_file_identity import Trial, compress_file, copy_and_truncate, replace_file
+
+
+@pytest.fixture
+def trial(tmp_path, monkeypatch):
+    monkeypatch.setattr(sources, "SETTLE_TIME_S", 0)
+    return Trial(tmp_path, monkeypatch)
+
+
+def format_exchanged_rows(start, stop):
+    return "".join(f"{1000 + index},{index}\n" for index in range(start, stop))
+
+
+@pytest.mark.parametrize("stems", [("10.0.0.1", "10.0.0.2"), ("eth0", "eth0.100"), ("site1/a", "site2/a")])
+@pytest.mark.parametrize("part_name", ["{}.csv.1", "{}.1.csv", "old/{}.csv.1", "old/{}.csv-20240614"])
+def test_file_without_a_header_has_that_of_its_own_writer(trial, stems, part_name):
+    first, second = paths = [trial.spool / f"{stem}.csv" for stem in stems]
+    for path in paths:
+        (path.parent / "old").mkdir(parents=True, exist_ok=True)
+    first.write_text(HEADER + format_rows(0, 10))
+    second.write_text("value,time\n" + format_exchanged_rows(10, 20))
+    trial.run_feed()
+    for path in paths:
+        copy_and_truncate(path, part_name.format(path.stem))
+    append_text(first, format_rows(20, 30))
+    append_text(second, format_exchanged_rows(30, 40))
+    trial.run_feed()
+    assert sorted(trial.list_indices()) == list(range(40))
+
+
+def test_truncated_file_with_an_address_keeps_its_header_without_a_listed_part(trial):
+    path = trial.write_rows("10.0.0.1.csv", 0, 10)
+    os.utime(path, (0, 1))
+    (trial.spool / "10.0.0.2.csv").write_text("value,time\n" + format_exchanged_rows(10, 20))
+    trial.run_feed()
+    path.write_text(format_rows(20, 30))
+    trial.run_feed(new_files=["*"])
+    assert trial.list_indices() == list(range(30))
+
+
+@pytest.mark.parametrize("name", ["zold/10.0.0.2.csv.1.gz", "10.0.0.2.1.csv.gz"])
+def test_rotated_copy_beside_a_file_with_an_address_is_not_fed(trial, name):
+    path = trial.write_rows("10.0.0.2.csv", 0, 10)
+    trial.run_feed()
+    (trial.spool / name).write_bytes(gzip.compress(path.read_bytes()))
+    trial.run_feed()
+    assert trial.list_indices() == list(range(10))
+
+
+def test_file_with_an_address_and_one_row_is_continued_after_its_rotation(trial):
+    os.utime(path := trial.write_rows("10.0.0.2.csv", 0, 1), (0, 1))
+    trial.run_feed()
+    append_text(path, format_rows(1, 10))
+    compress_file(path.rename(f"{path}.1"))
+    trial.run_feed()
+    assert trial.list_indices() == list(range(10))
+
+
+@pytest.mark.parametrize("stem", ["a", "10.0.0.2"])
+@pytest.mark.parametrize("has_current_file", [False, True])
+def test_mirrored_parts_with_the_number_before_the_extension_are_continued(trial, stem, has_current_file):
+    for day in range(1, 5):
+        for index in range(not has_current_file, min(day, 3) + 1):
+            path = trial.spool / (f"{stem}.{index}.csv" if index else f"{stem}.csv")
+            path.touch()
+            replace_file(path, HEADER + format_rows(10 * (day - index), 10 * (day - index + 1)))
+        trial.run_feed()
+    assert sorted(trial.list_indices()) == list(range(40 + 10 * has_current_file))
+
+
+@pytest.mark.parametrize("part_name", ["a.csv.1", "a.csv-20240614"])
+@pytest.mark.parametrize("is_running", [False, True])
+def test_followed_directory_may_get_the_next_file_before_the_rotated_one(trial, part_name, is_running):
+    path = trial.write_rows("a.csv", 0, 10)
+    actions = [
+        lambda: replace_file(path, HEADER + format_rows(12, 20)),
+        lambda: None,
+        lambda: trial.write_rows(part_name, 0, 5),
+        lambda: trial.write_rows(part_name, 0, 12),
+    ]
+    if not is_running:
+        trial.run_feed()
+        actions.pop(0)()
+    trial.follow_spool(*actions)
+    assert trial.list_indices() == list(range(20))
+
+
+def test_replaced_file_stops_a_following_feed_if_no_rotated_copy_appears(trial, monkeypatch):
+    monkeypatch.setattr(source_reader, "INCOMPLETE_COPY_TIMEOUT_S", 1.0)
+    path = trial.write_rows("a.csv", 0, 10)
+    with pytest.raises(SourceChangedError, match=r"--new-file a\.csv"):
+        trial.follow_spool(*[lambda: replace_file(path, HEADER + format_rows(12, 20))] * 10)
+    assert trial.list_indices() == list(range(10))
