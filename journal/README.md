@@ -395,6 +395,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Holders renewed a cut-off coordinator's lease](bugs/holders-renewed-revocation-lease.md)
 - [Holders with slow disks could never roll back](bugs/slow-disk-prevents-rollback.md)
 - [Inputs that the feed cannot tell from ordinary ones (open)](bugs/feed-indistinguishable-inputs.md)
+- [Files named by a date and a device number were averaged](bugs/feed-device-number-after-date.md)
+- [A mirrored rotation stopped the feed](bugs/feed-mirrored-rotation-stopped.md)
+- [A file got the header of another writer, or was fed again](bugs/feed-part-of-another-writer.md)
 - [An unchanged file was refused when it was parsed again](bugs/feed-first-read-not-repeated.md)
 - [SQL dates were refused or misread by their first three rows](bugs/feed-sql-dates-refused.md)
 - [A `Total` footer stopped the feed after one empty cell](bugs/feed-total-footer-refused.md)
