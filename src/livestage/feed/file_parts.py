@@ -68,7 +68,7 @@ class FileParts:
         """Return that of the part that was written last before `name`, or else of the last part."""
         order, stem = self._get_order(name), self._get_writers().get_base_stem(name)
         # Without a known current file, the number in `name` may be that of its writer.
-        own_stem = None if self._get_writers().find_writers([name]) else get_stem(name)
+        own_stem = "" if self._get_writers().find_writers([name]) else get_stem(name)
         parts = [
             (own_stem in map(get_stem, position.list_names()), part_order <= order, part_order, file_id)
             for file_id, position in self._table.positions.items()
