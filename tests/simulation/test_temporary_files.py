@@ -1,17 +1,23 @@
-"""F3: a crash during a write leaves no temporary file once the node has restarted."""
+"""F3: a write that fails, or that a crash interrupts, leaves no file behind."""
 
 import contextlib
+import errno
 from collections.abc import Callable
 from functools import partial
+from unittest.mock import Mock
 
 import pytest
 
+from livestage.protocol.digests import compute_digest
 from livestage.protocol.revocations import RevocationList
+from livestage.protocol.state import StateDescriptor
 from livestage.protocol.witness import Witness
+from livestage.storage.checkpoints import CheckpointHeader, write_checkpoint_header
 from livestage.storage.files import sync_probe_file
 from livestage.storage.revocation_file import write_revocations
 from livestage.storage.witness_file import write_witness
-from livestage.storage.worker_disk import open_worker_disk
+from livestage.storage.worker_disk import get_checkpoint_path, get_partial_path, open_worker_disk
+from livestage.worker.partial_copy import PublishCopy
 from tests.simulation.disk import VirtualDisk
 from tests.simulation.scheduler import ProcessKilled
 from tests.simulation.simulation import create_simulation
@@ -64,3 +70,17 @@ def test_worker_deletes_only_its_own_temporary_files(write_file: Callable[[Virtu
     disk.is_read_only = False
     open_worker_disk(disk, "job")
     assert disk.list_directory("") == expected
+
+
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+def test_copy_whose_directory_sync_fails_adds_no_checkpoint(has_checkpoint: bool) -> None:
+    disk, path = VirtualDisk(), get_checkpoint_path(0, 17)
+    header = CheckpointHeader(0, 17, StateDescriptor(1, compute_digest(bytes(1))))
+    open_worker_disk(disk, "job")
+    write_checkpoint_header(disk, get_partial_path(0), header)
+    if has_checkpoint:
+        write_checkpoint_header(disk, path, header)
+    disk.sync_directory = Mock(side_effect=OSError(errno.EMFILE, "Too many open files"))
+    with pytest.raises(OSError, match="Too many open files"):
+        PublishCopy(header).run(disk)
+    assert (path in dict(disk.iterate_files())) == has_checkpoint

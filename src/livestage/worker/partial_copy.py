@@ -1,5 +1,6 @@
 """The chunks that a copy has so far, in memory and in the partial file from which a restart resumes."""
 
+import posixpath
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -105,7 +106,15 @@ class PublishCopy(CopyTask):
     def run(self, file_system: FileSystem) -> None:
         path, descriptor = get_partial_path(self.header.stage), self.header.descriptor
         file_system.truncate(path, get_image_offset(descriptor) + descriptor.size)
-        publish_file(file_system, path, get_checkpoint_path(self.header.stage, self.header.version))
+        checkpoint_path = get_checkpoint_path(self.header.stage, self.header.version)
+        directory, name = posixpath.split(checkpoint_path)
+        is_new = name not in file_system.list_directory(directory)
+        try:
+            publish_file(file_system, path, checkpoint_path)
+        except OSError:
+            if is_new:  # The rename may have succeeded, and `Checkpointer` would never delete that file.
+                file_system.delete(checkpoint_path)
+            raise
 
 
 class PartialCopy:
