@@ -1,20 +1,30 @@
 # Inputs that the feed cannot tell from ordinary ones (open)
 
-The README's known issues list these. Each has a counterpart with the same evidence and another right result. The feed reads the counterpart
-correctly, so any other result, or a stop, would break that.
+The README's known issues list these. In each row, two histories give the feed equal observations and have different right results, so no rule
+gets both right. The feed takes the ordinary history, since a stop would break plain use, and says so on standard error.
 
-| Open case | Counterpart |
-|---|---|
-| A writer exits within the last cell, `9,100` of `9,1009` | A complete file whose last row is `9,100`. Editors and `"\n".join` write no last terminator |
-| With `--follow`, a complete unterminated row is compressed | A writer that crashed within the row, and then a rotation. Feeding it trains on a wrong value, and a stop ends a live feed after each such crash. The feed names both readings, and the row stays available to a run without `--follow` |
-| `eth0.1.csv` of a VLAN has the bytes of `eth0.csv` | logrotate's `copy` with `extension .csv`, or a manual copy. Either may stay for any time, so no timeout decides |
-| A removed file of one row returns with another name, inode and time | The next poll of a spool with one file per poll and no timestamps, whose value is unchanged |
-| A longer file reuses an inode, without birth times and file handles | A writer that appends a last row and renames its file between two scans |
-| An unknown text column names consecutive series of similar levels | One series with an attribute that changes and never returns, such as a ticket or a build. Only the meaning of the title differs |
+| Observation | Ordinary history and its result | Other history and its result | Notice |
+|---|---|---|---|
+| A settled file without a writer ends with `9,100` and no terminator | An editor or `"\n".join` wrote the value 100. Feed it | The writer of `9,1009` was killed. Omit it | "a last line without a terminator is read as a complete row" |
+| `--follow` sees `9,100` unterminated, and then the same bytes in `a.csv.gz` | The writer of `9,1009` crashed, and logrotate ran. Omit it | The writer puts the terminator before each row. Feed it | "either a row or a cut one". A run without `--follow` feeds it |
+| `eth0.1.csv` has its own inode and the bytes of `eth0.csv`, for any time | logrotate's `copy` with `extension .csv`. Feed one | A collector wrote both for an idle port and its idle VLAN 1. Feed both | "is not read while", with `--new-file` |
+| `a.csv` with `value`, `7` is gone. `b.csv` has those bytes, and another inode and time | One file per poll, an unchanged value, and a cleanup. Feed it | `cp a.csv b.csv; rm a.csv`. Skip it | "has the bytes of the removed" |
+| Inode 1 was `a.csv` with `7`, and is `b.csv` with `7`, `8`. There is no birth time or handle | `echo 8 >> a.csv; mv a.csv b.csv`. Feed `8` | `rm a.csv`, and the new `b.csv` got its inode. Feed both rows | "continues after the 1 rows" |
+| A text column with an unknown title has A, B and C for a day each, at one level | One series with a ticket or a build. Keep one series | Three sites of a drive test. Make three | "changes within a series, and is not read as an id" |
+| The first read of `date,cell,hour,load` has only `2024-06-14 00:00:00,a,2,5` | An hourly SQL export, of 02:00 | Timestamps in UTC beside a local hour, of 00:00 | "takes its clock time from" |
 
-Two more cases lack evidence that the feed does not keep:
+The last row holds only for that read, since the next poll decides. Holding the first poll back would fix a growing file. But the next poll may be
+in another file, or never come, and a deleted file's held rows are in no read log. That would risk losing a poll of the common export to correct
+one poll of the rare one, and was not built.
 
-- **A copy with a few middle rows, a new inode and a rotated name** looks like a new part that was written and rotated between two runs. Only a
-  checksum for every few lines tells them apart, and the read log would then grow with the rows fed.
-- **A lost read log and a deleted file.** The cluster has the batches, but not the file and line of their rows, and `build_batch` cannot be
-  inverted. Finding the last batch in one file gives no position in the others. The feed refuses, and repeats no row.
+Two more cases are indistinguishable only with the state that the feed has:
+
+- **A copy with a few middle rows, a new inode and a rotated name.** A position has a bounded size, so two long files F and G share one, although
+  F has rows R that G lacks. Then `a.csv` is gone, and `a.csv.1` has R. After F, it is an edited copy to skip. After G, it is a new part to feed.
+  Only a checksum for every few lines tells them apart, and the read log would then grow with the rows fed. If both changes are in one scan, and the
+  part is numbered, the feed reports "does not continue it".
+- **A lost read log and a deleted file.** The job has the batches X and X, and only `b.csv` exists, with the rows of X twice. Either a deleted `a.csv`
+  gave the first batch, and half of `b.csv` is unfed, or there was no `a.csv`, and all of it was fed. With distinct rows and a single remaining file, a
+  search for the last batch would find the position. It gives none in other files, and `build_batch` cannot be inverted. The feed refuses, and repeats no row.
+
+`test_ambiguous_file_is_reported` and `test_unknown_column_with_consecutive_values_is_reported` cover the four notices that were missing.

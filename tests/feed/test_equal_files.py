@@ -200,6 +200,22 @@ def test_file_handle_distinguishes_a_reused_inode_without_birth_times(
     assert trial.list_indices() == expected
 
 
+@pytest.mark.parametrize(
+    ("row_count", "name", "rows", "notice"),
+    [
+        (1, "b.csv", format_rows(0, 1), "b.csv has the bytes of the removed a.csv"),
+        (500, "a.csv.1", format_rows(70, 100), "a.csv.1 does not continue it"),
+        (5, "b.csv", format_rows(5, 10)[:-2], "b.csv: a last line without a terminator is read"),
+    ],
+    ids=["one_row", "middle_rows", "cut_line"],
+)
+def test_ambiguous_file_is_reported(trial, row_count, name, rows, notice):
+    os.utime(path := trial.write_rows("a.csv", 0, row_count), (0, 1))
+    assert not any(notice in message for message in trial.run_feed())
+    replace_file(path, HEADER + rows, name)
+    assert any(notice in message for message in trial.run_feed())
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a renamed file that has grown")
 @pytest.mark.usefixtures("reused_inode")
 def test_longer_file_that_reuses_an_inode_is_fed_without_birth_times(trial):

@@ -320,6 +320,11 @@ def test_only_country_code_that_may_be_a_time_zone_is_refused_until_it_is_declar
         assert row.time == f"2024-06-15T{hour:02}:00:00Z"
 
 
+def test_unknown_column_with_consecutive_values_is_reported(tmp_path, capsys):
+    load_series(write_consecutive_sites(tmp_path, "enodeb", [1000, 1050, 1100]))
+    assert "column 'enodeb' changes within a series" in capsys.readouterr().err
+
+
 def test_feed_of_dates_in_1970_restarts_repeatedly(tmp_path):
     times = [datetime(1970, 1, 1) + timedelta(seconds=i // 2 * 300 + i % 2 * 5) for i in range(200)]
     source, cluster = sources.FileSource(write_times(tmp_path, "time", times)), FakeCluster()

@@ -258,8 +258,16 @@ class FileIdentifier:
             if name not in table.file_ids and self._is_rewritten_and_renamed(name, position):
                 table.set_positions({file_id: position.move_to(name, position.signature)})
                 self._rewritten_ids.add(file_id)
+        new_parts = {
+            get_unrotated_stem(name): name for name in sorted(free_names) if get_rotation_index(name)
+        }
         for file_id in sorted(displaced_ids - moved_ids):
             if table.file_ids.get(name := table.positions[file_id].name) != file_id or name not in free_names:
+                if not is_rotated(name) and (part := new_parts.get(get_unrotated_stem(name))):
+                    self._notices.report_once(
+                        f"{name} was removed, and {part} does not continue it. If that is an edited copy, "
+                        "its rows may be fed again"
+                    )
                 self._remove_file(file_id)
             elif error := self._handle_changed_file(
                 file_id,
@@ -474,7 +482,10 @@ class FileIdentifier:
                 self._unverified_ids.add(file_id)
                 raise StaleCursorError
             return False
-        self._notices.report_once(f"{name} is not read while {position.name} exists, of which it is a copy")
+        self._notices.report_once(
+            f"{name} is not read while {position.name} exists, of which it is a copy. If it has another "
+            f"writer, pass --new-file {format_pattern(name)}"
+        )
         return True
 
     def _may_be_equal_part(self, start: Position, position: Position) -> bool:
@@ -522,6 +533,12 @@ class FileIdentifier:
         is_same_time = not self._is_modified(name, position)
         is_coincidence = position.is_repetitive() and not (relation or is_same_time or name == position.name)
         if is_coincidence and row_count < HEAD_ROW_COUNT:
+            if start.content == position.content:
+                self._notices.report_once(
+                    f"{name} has the bytes of the removed {position.name}. It is too short to "
+                    "identify a copy, so it is fed, and so is each later such file",
+                    "equal short file",
+                )
             return False  # Files with one poll each, or with a few idle ones, are often equal.
         if not (relation or row_count > 1 or is_same_time or name == position.name):
             return False  # The same for a position from before format version 4, which has no sample.

@@ -261,7 +261,13 @@ class SourceReader:
             is_complete = False
         else:
             is_complete = not (self.source.has_writer(name) or self._parts.may_be_cut(position))
-        if not is_complete:
+        if is_complete:
+            self.notices.report_once(
+                f"{name}: a last line without a terminator is read as a complete row. If the writer may have "
+                "cut it, use --follow",
+                "unterminated line",
+            )
+        else:
             self.notices.report_names("waiting for the rest of", [name])
             if self.identifier.should_follow and is_compressed(name):
                 self.notices.report_once(

@@ -30,6 +30,7 @@ from livestage.forecasting.hidden_ids import (
     STATE_NAME,
     ColumnSample,
     compute_conflict_share,
+    find_consecutive_runs,
     has_concurrent_files,
     has_consecutive_series,
     has_recurring_runs,
@@ -252,11 +253,13 @@ class SeriesDataset:
         values = [name for name in items if items[name].role == Role.VALUE]
         for name in (name for name in items if items[name].role == Role.TEXT_LABEL):
             title = name.removeprefix(AUXILIARY_PREFIX)
-            if (
-                title in values
-                or STATE_NAME.search(title)
-                or not has_consecutive_series(samples[name], [samples[v] for v in values])
-            ):
+            if title in values or STATE_NAME.search(title) or not find_consecutive_runs(samples[name]):
+                continue
+            self._notices.report_once(
+                f"column {title!r} changes within a series, and is not read as an id. If its values are "
+                "separate series, name it with --id-column"
+            )
+            if not has_consecutive_series(samples[name], [samples[v] for v in values]):
                 continue
             labels, *measurements = (
                 self.store.sample_column(preview, identifiers, n, True) for n in (name, *values)

@@ -93,16 +93,23 @@ def has_concurrent_files(files: ColumnSample, measurement: ColumnSample) -> bool
     return len(files.times) > 0 and compute_conflict_share(files, False, [measurement]) > 0
 
 
-def has_consecutive_series(column: ColumnSample, measurements: Sequence[ColumnSample]) -> bool:
-    """Whether no value of `column` returns, and a measurement leaves its range at most changes."""
-    id_indices, times, labels = column
+def find_consecutive_runs(column: ColumnSample) -> tuple[IndexArray, int] | None:
+    """Return the rows at which `column` changes and its longest run, if it changes and no value returns."""
+    id_indices, _, labels = column
     changes = np.flatnonzero((np.diff(id_indices) == 0) & (np.diff(labels) != 0)) + 1
     if not 0 < len(changes) <= len(labels) / LEVEL_ROW_COUNT:
-        return False
+        return None
     starts = np.append(changes, np.flatnonzero(np.diff(id_indices, prepend=-1)))
     if len(set(zip(id_indices[starts].tolist(), labels[starts].tolist(), strict=True))) < len(starts):
+        return None
+    return changes, int(np.diff(np.sort(starts), append=len(labels)).max())
+
+
+def has_consecutive_series(column: ColumnSample, measurements: Sequence[ColumnSample]) -> bool:
+    """Whether no value of `column` returns, and a measurement leaves its range at most changes."""
+    if (runs := find_consecutive_runs(column)) is None:
         return False
-    run_length = int(np.diff(np.sort(starts), append=len(labels)).max())
+    (id_indices, times, _), (changes, run_length) = column, runs
     shift_counts = (
         sum(_has_level_shift(item, id_indices[row], times[row], run_length) for row in changes)
         for item in measurements
