@@ -26,6 +26,7 @@ from livestage.protocol.records import (
     StepSpec,
 )
 from livestage.protocol.summaries import summarize_commit
+from livestage.storage.batch_index import BATCH_INDEX_FILE, BatchIndexWriter, read_block
 from livestage.storage.files import LocalFileSystem
 from livestage.storage.log import LogEntry, LogWriter, compute_genesis_hash
 from livestage.storage.log_pending import write_pending_batch
@@ -40,6 +41,8 @@ class JobModel:
 
     timeout_s = 1.0
     time_offset_s = 0.0
+    index_directories = ()
+    """Those of the coordinators that have a batch index."""
     config = SimpleNamespace(coordinators=["c1"])
 
     def __init__(self, job_id):
@@ -175,7 +178,18 @@ class JobModel:
             )
         return directory
 
+    def write_index(self, directory):
+        """Add a coordinator that has indexed the log from `first_step` on."""
+        writer = BatchIndexWriter(LocalFileSystem(self.write_directory(directory)))
+        for start in writer.list_pending_segments(self.first_step, self.head):
+            writer.index_segment(start)
+        self.index_directories += (directory,)
+        return directory / BATCH_INDEX_FILE
+
     # The methods of `Client`.
+
+    def get_index_block(self, first_step, coordinator):
+        return read_block(LocalFileSystem(coordinator), first_step)
 
     def submit_batch(self, payload, producer, sequence):
         self._count_request()
@@ -216,7 +230,10 @@ class JobModel:
 
     def get_status(self):
         self.commit_queue()
-        return SimpleNamespace(head=self.head, tail=self.head, retrain_batch_count=0)
+        coordinators = [SimpleNamespace(name=path, is_live=True) for path in self.index_directories]
+        return SimpleNamespace(
+            head=self.head, tail=self.head, retrain_batch_count=0, coordinators=coordinators, leader=None
+        )
 
     def get_log_info(self):
         return SimpleNamespace(first_step=self.first_step)

@@ -12,6 +12,7 @@ from livestage.client.stopped_job import StoppedJob
 from livestage.protocol.errors import CorruptDataError, InvalidInputError
 from livestage.protocol.records import ROLLBACK_PRODUCER
 from livestage.storage import log_format
+from livestage.storage.batch_index import BatchIndexWriter
 from livestage.storage.files import LocalFileSystem
 from livestage.storage.snapshot_check import SnapshotSummary
 from tests.client.job_model import STATE_DIGEST, JobModel
@@ -231,13 +232,70 @@ def test_carry_over_repeats_no_batch_that_an_earlier_release_renumbered(
     assert result.losses and own.get_last_sequence("a") == 12
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a trim deletes the digests to compare with")
-def test_first_carry_over_after_a_trim_submits_the_batches_of_taken_sequence_numbers(tmp_path):
+NO_DIGESTS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no digests are left to compare with"
+)
+
+
+@pytest.mark.parametrize("has_index", [True, pytest.param(False, marks=NO_DIGESTS)])
+def test_first_carry_over_after_a_trim_submits_the_batches_of_taken_sequence_numbers(tmp_path, has_index):
     own = add_batches(JobModel("job"), range(1, 4))
     directory = add_batches(own.fork_history(2), [100]).write_directory(tmp_path / "other")
-    add_batches(own, range(4, 12)).first_step = 9
+    add_batches(own, range(4, 12))
+    if has_index:
+        own.write_index(tmp_path / "own")
+    own.first_step = 9
     carry_over_batches(own, [directory])
     assert 100 in list_numbers(own)
+
+
+def test_trim_of_an_indexed_log_does_not_change_a_carry_over_or_its_repeat(tmp_path):
+    for seed in range(SEED_COUNT // 2):
+        generator, backup = random.Random(seed), JobModel("job")
+        backup.run_random_operations(generator, generator.randrange(40))
+        own, other = backup.fork_history(2), backup.fork_history(3)
+        other.run_random_operations(generator, generator.randrange(50))
+        directories = [other.write_directory(tmp_path / f"{seed}-other")]
+        own.commit_queue()
+        for payload in other.payloads[len(backup.payloads) :]:
+            own.append_batch(generator.choice([payload, generator.randbytes(8)]), generator.choice("abc"))
+        untrimmed = copy.deepcopy(own)
+        for index in range(2):
+            for job in (own, untrimmed):
+                add_batches(job, range(5 * index, 5 * index + 5))
+            own.write_index(tmp_path / f"{seed}-{index}")
+            own.first_step = log_format.get_segment_start(own.head)
+            assert carry_over_batches(own, directories) == carry_over_batches(untrimmed, directories), seed
+            assert own.records == untrimmed.records, seed
+
+
+@pytest.mark.parametrize("fault", ["damaged", "other_history"])
+def test_carry_over_uses_only_intact_index_blocks_of_its_own_history(tmp_path, fault):
+    own = add_batches(JobModel("job"), range(1, 3))
+    other = add_batches(own.fork_history(2), [3, 100])
+    directories = [other.write_directory(tmp_path / "other")]
+    add_batches(own, range(3, 12))
+    if fault == "damaged":
+        flip_bit(own.write_index(tmp_path / "first"), own.records[2].batch_digest[:8])
+    else:
+        own.index_directories = (add_batches(other, range(20, 30)).write_index(tmp_path / "first").parent,)
+    without_intact_index = copy.deepcopy(own)
+    own.write_index(tmp_path / "second")
+    own.first_step = without_intact_index.first_step = 9
+    result = carry_over_batches(without_intact_index, directories)
+    assert result.batch_count == 0 and "does not show whether" in result.losses[0]
+    assert not carry_over_batches(own, directories).losses
+    assert list_numbers(own) == [*range(1, 12), 100]
+
+
+def test_restarted_index_writer_rewrites_only_a_damaged_block(tmp_path):
+    job = add_batches(JobModel("job"), range(1, 14))
+    path = job.write_index(tmp_path / "job")
+    expected = path.read_bytes()
+    flip_bit(path, job.records[5].batch_digest[:8])
+    writer = BatchIndexWriter(LocalFileSystem(path.parent))
+    assert list(filter(writer.index_segment, writer.list_pending_segments(1, job.head))) == [5]
+    assert path.read_bytes() == expected and not writer.list_pending_segments(1, job.head)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="version 0.1 stored no producer with a batch")

@@ -8,6 +8,7 @@ import pytest
 from safetensors.torch import save_file
 
 from livestage.client import AccessDeniedError, BackpressureError, Client, ConflictError, UnavailableError
+from livestage.client.trimmed_steps import iterate_trimmed_steps
 from livestage.protocol.config_files import load_config, save_config
 from livestage.protocol.messages import Role
 from livestage.protocol.nodes import CoordinatorConfig
@@ -119,6 +120,8 @@ def test_trimmed_log_verifies_replays_and_reaches_an_empty_coordinator(tmp_path)
             cluster.wait_until(lambda: base_path.read_bytes() == intact)
         results = read_json("log", "verify", cluster=cluster)
         assert [(r["first_step"], r["last_step"], r["problem"]) for r in results] == [(257, head, None)] * 3
+        trimmed_steps = iterate_trimmed_steps(client, client.get_commit_record(257))
+        assert [row.step for row in trimmed_steps] == list(range(256, 0, -1))
         assert_replay_matches_export(cluster, tmp_path / "copy")
         assert (
             "not empty" in run_command("log", "copy", tmp_path / "copy", cluster=cluster, exit_code=1).stderr

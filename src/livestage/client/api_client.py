@@ -296,6 +296,10 @@ class ApiClient:
             "GET", "/v1/log/entries", api.EntriesResponse, query, coordinator=coordinator
         ).entries
 
+    def get_index_block(self, first_step: int, coordinator: str) -> bytes:
+        """Return the unchecked block of `coordinator`'s batch index for the segment at `first_step`."""
+        return self._call("GET", "/v1/log/index", bytes, {"step": first_step}, coordinator=coordinator)
+
     def _iterate_history(self, path: str, page_type: type[list[Numbered]]) -> Iterator[Numbered]:
         before = api.MAX_INTEGER
         while items := self._call("GET", path, page_type, {"before": before}):

@@ -21,8 +21,10 @@ from livestage.client.batch_selection import (
 from livestage.client.errors import WaitTimeoutError
 from livestage.client.session import compute_deadline
 from livestage.client.stopped_job import StoppedJob, group_by_history
+from livestage.client.trimmed_steps import iterate_trimmed_steps
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.records import BatchRecord, CommitRecord
+from livestage.storage.batch_index import HASH_PREFIX_SIZE
 
 CARRIED_OVER_PRODUCER = "carried-over"
 POLL_INTERVAL_S = 0.05
@@ -96,6 +98,21 @@ def _find_common_step(other: StoppedJob, own_steps: range, find_own_record: _Rec
     return 0 if first_step == 1 else None
 
 
+def _find_trimmed_common_step(
+    client: ApiClient, other: StoppedJob, own_first: CommitRecord
+) -> tuple[int | None, list[bytes]]:
+    """Like `_find_common_step`, before `own_first`. Also return the batch digests of the steps between."""
+    digests, is_complete = list[bytes](), False
+    for row in iterate_trimmed_steps(client, own_first):
+        if row.step < other.first_step - 1:
+            break
+        if (_find_hash(other.find_record, row.step) or b"").startswith(row.record_hash):
+            return row.step, digests
+        digests.append(row.batch_digest)
+        is_complete = row.step == other.first_step == 1
+    return (0, digests) if is_complete else (None, [])
+
+
 def _list_missing_batches(
     client: ApiClient, other: StoppedJob, is_loss_accepted: bool, result: CarryOverResult
 ) -> list[PlannedBatch]:
@@ -107,6 +124,9 @@ def _list_missing_batches(
         return client.get_commit_record(step) if step in own_steps else None
 
     common_step = _find_common_step(other, own_steps, find_own_record)
+    own_first, trimmed_digests = find_own_record(own_steps.start), list[bytes]()
+    if common_step is None and own_first is not None:
+        common_step, trimmed_digests = _find_trimmed_common_step(client, other, own_first)
     base_step = common_step or 0
     selection = select_batches(
         other, base_step, lambda s: other.find_record(s) or (find_own_record(s) if s <= base_step else None)
@@ -124,6 +144,8 @@ def _list_missing_batches(
     result.rolled_back_steps += [record.step for record in selection.discarded_batches]
 
     digest_counts = Counter(record.batch_digest.hex() for record in selection.discarded_batches)
+    digests = {record.batch_digest[:HASH_PREFIX_SIZE]: record.batch_digest for record, _ in selection.batches}
+    digest_counts.update(digests[prefix].hex() for prefix in trimmed_digests if prefix in digests)
     carried_counts: Counter[str] = Counter()
     step = max(base_step + 1, own_steps.start)
     while step <= head:
@@ -136,7 +158,7 @@ def _list_missing_batches(
     first_comparable_step, has_trimmed_carry_over = 0, False
     if common_step is None and own_steps.start > 1:
         # The job's trimmed steps can be common ones, or be those of an earlier carry-over.
-        own_first, other_last = find_own_record(own_steps.start), other.find_record(other.head)
+        other_last = other.find_record(other.head)
         is_complete = own_first and other_last and own_first.committed_unix_s < other_last.committed_unix_s
         first_comparable_step = own_steps.start if is_complete else other.tail + 1
         carried_sequence = client.get_last_sequence(CARRIED_OVER_PRODUCER)

@@ -102,7 +102,7 @@ def _write_copy(
     head = max(info.head, client.get_status().head) if is_confirmed else info.head
 
     def list_sources() -> Sequence[str | None]:
-        return _list_live_coordinators(client) if is_confirmed else [None]
+        return list_live_coordinators(client) if is_confirmed else [None]
 
     with _create_directory_atomically(output_directory.resolve()) as directory:
         file_system = LocalFileSystem(directory)
@@ -138,7 +138,7 @@ def _write_copy(
     return writer.last_step
 
 
-def _list_live_coordinators(client: ApiClient) -> list[str]:
+def list_live_coordinators(client: ApiClient) -> list[str]:
     """The leader is first."""
     status = client.get_status()
     names = [item.name for item in status.coordinators if item.is_live]
@@ -160,7 +160,7 @@ def _try_coordinators(names: Sequence[str | None], download: Callable[[str | Non
 
 def _compare_manifests(client: ApiClient, manifest: JobManifest) -> None:
     """The manifest of a job that an earlier release started has no checksum."""
-    for name in _list_live_coordinators(client):
+    for name in list_live_coordinators(client):
         with contextlib.suppress(UnavailableError):
             other = client.session.send_request(
                 "GET",
@@ -174,7 +174,7 @@ def _compare_manifests(client: ApiClient, manifest: JobManifest) -> None:
 
 
 def _compare_initial_snapshots(client: ApiClient, manifest: JobManifest, checksum: bytes, path: Path) -> None:
-    for name in _list_live_coordinators(client):
+    for name in list_live_coordinators(client):
         if download_coordinator_initial_snapshot(client, manifest, path, name) != checksum:
             raise CorruptDataError(f"the {INITIAL_SNAPSHOT_FILE} of {name} differs from the leader's")
         path.unlink()
@@ -252,7 +252,7 @@ def download_initial_snapshot(client: ApiClient, path: Path) -> bytes:
     """Write an intact copy of the job's `initial_snapshot` to `path`, and return its checksum."""
     manifest = client.get_manifest()
     return _try_coordinators(
-        _list_live_coordinators(client),
+        list_live_coordinators(client),
         partial(download_coordinator_initial_snapshot, client, manifest, path),
     )
 

@@ -26,7 +26,9 @@ from livestage.protocol import api
 from livestage.protocol.errors import CorruptDataError, InvalidInputError, LivestageError
 from livestage.protocol.nodes import CoordinatorConfig
 from livestage.protocol.records import CommitRecord
-from livestage.storage.files import open_private_file
+from livestage.protocol.timeouts import TIMEOUTS
+from livestage.storage.batch_index import BatchIndexWriter, read_block
+from livestage.storage.files import LocalFileSystem, open_private_file
 from livestage.storage.log import BASE_SNAPSHOT_FILE, LOG_DIRECTORY, LogEntry
 from livestage.storage.snapshot_check import read_snapshot_step
 from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE
@@ -35,6 +37,8 @@ _UPLOAD_FILE = "upload.tmp"
 _BLOCK_BYTES = 1 << 20
 _SYNC_INTERVAL_BYTES = 16 << 20
 """Bounds the dirty pages that a sync of the live log can have to wait for."""
+_INDEX_PAUSE_S = 0.05
+"""Between two segments, so that indexing a long log leaves the interpreter to the event loop."""
 
 
 class _EntriesQuery(Struct, forbid_unknown_fields=True):
@@ -51,6 +55,7 @@ class LogRoutes:
         self._keeper = keeper
         self._coordinator = coordinator
         self._directory = Path(config.data_directory) / LOG_DIRECTORY
+        self._file_system = LocalFileSystem(Path(config.data_directory))
         self._base_path = self._directory / BASE_SNAPSHOT_FILE
         self._upload_lock = asyncio.Lock()
         (self._directory / _UPLOAD_FILE).unlink(missing_ok=True)
@@ -59,11 +64,28 @@ class LogRoutes:
         return [
             web.get("/v1/log", self._get_info),
             web.get("/v1/log/entries", self._get_entries),
+            web.get("/v1/log/index", self._get_index_block),
             web.get("/v1/log/base", partial(_send_file, self._base_path)),
             web.get("/v1/log/initial", partial(_send_file, self._directory / INITIAL_SNAPSHOT_FILE)),
             web.get("/v1/log/snapshot", self._get_snapshot),
             web.put("/v1/log/base", self._trim_log),
         ]
+
+    async def maintain_batch_index(self) -> None:
+        """Index each segment before a trim can delete it. A failed one is repeated while the log has it."""
+        writer = BatchIndexWriter(self._file_system)
+        while True:
+            await asyncio.sleep(TIMEOUTS.silence_s)
+            first_step, head = self._coordinator.get_first_log_step(), self._coordinator.get_head()
+            for start in writer.list_pending_segments(first_step, head):
+                with contextlib.suppress(OSError, CorruptDataError):
+                    if not await asyncio.to_thread(writer.index_segment, start):
+                        continue
+                await asyncio.sleep(_INDEX_PAUSE_S)
+
+    async def _get_index_block(self, request: web.Request) -> web.Response:
+        step = parse_query(request, _StepQuery).step
+        return create_msgpack_response(await asyncio.to_thread(read_block, self._file_system, step))
 
     def _read_base_step(self) -> int | None:
         try:

@@ -179,7 +179,8 @@ async def serve_api(
     application = web.Application(middlewares=[guard.handle_request])
     application.add_routes(ClusterRoutes(coordinator, config, notifier, probes, validations).list_routes())
     application.add_routes(StartRoutes(coordinator).list_routes())
-    application.add_routes(LogRoutes(coordinator, config, keeper).list_routes())
+    log_routes = LogRoutes(coordinator, config, keeper)
+    application.add_routes(log_routes.list_routes())
     history_routes = HistoryRoutes(coordinator, history, validations)
     application.add_routes(history_routes.list_routes())
     application.add_routes(web.get(path, _get_asset) for path in _ASSETS)
@@ -208,6 +209,7 @@ async def serve_api(
             probes.repeat_probes(),
             recorder.record_events(),
             history_routes.record_curve(),
+            log_routes.maintain_batch_index(),
             keeper.watch_disk(),
             keeper.scrub_initial_snapshot(),
             keeper.maintain_snapshots(),
