@@ -24,6 +24,8 @@ def create_view(recipient, **peers):
         is_holder=True,
         is_compute_bound=True,
         get_assignment=lambda step: None,
+        get_other_members=lambda: [peer for peer in peers["members"] if peer.name != recipient],
+        get_other_holders=lambda: [peer.name for peer in peers["members"] if peer.name != recipient],
         head=STEP - 1,
         step_time_s=STEP_TIME_S,
         step_period_s=STEP_TIME_S,

@@ -181,3 +181,12 @@ def test_next_step_avoids_only_a_source_that_caused_the_delay(
     subscriber.measure_switch_time(answers, TIMEOUTS.trend_s + 1)
     subscriber.start_step(STEP + 2)
     assert subscriber.subscription.source == "source0"
+
+
+def test_only_holder_stays_the_source_while_it_is_unresponsive() -> None:
+    subscriber = Subscriber(0, 2, 1)
+    source = subscriber.view.upstream[0]
+    subscriber.set_sources(replace(source, is_responsive=False))
+    assert subscriber.subscription.source == source.name
+    subscriber.set_sources(replace(source, is_holder=False, has_outputs=False))
+    assert subscriber.subscription.source is None

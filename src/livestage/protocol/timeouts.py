@@ -19,6 +19,8 @@ class Timeouts:
     """A retention floor that blocks a learner for this long was not raised by a demotion."""
     deadline_margin_s: float = 5.0
     """Nothing optional keeps a draining server during this time before its deadline."""
+    max_queue_s: float = 5.0
+    """The most that a timeout is extended for messages that are queued behind streams on a saturated link."""
     trend_s: float = 10.0
     """A slowdown or a lack of progress that lasts this long is taken to be permanent."""
     hang_s: float = 20.0

@@ -3,7 +3,7 @@
 import math
 from collections.abc import Collection
 
-from livestage.protocol.timeouts import TIMEOUTS
+from livestage.protocol.timeouts import OVERDUE_STEP_FACTOR, TIMEOUTS
 
 PROBE_INTERVAL_S = 0.075
 """Two intervals detect a broken link. See journal/one-failure-detector.md."""
@@ -20,6 +20,13 @@ class LinkProbes:
         self._payload_times: dict[str, float] = {}
         self.answer_times: dict[str, float] = {}
         self._longest_delay_s = 0.0
+
+    @property
+    def queue_allowance_s(self) -> float:
+        """How long a payload may be queued behind streams. It is 0 unless recent answers were queued."""
+        if self._longest_delay_s <= TIMEOUTS.retry_s:
+            return 0.0
+        return min(OVERDUE_STEP_FACTOR * self._longest_delay_s, TIMEOUTS.max_queue_s)
 
     def retain_members(self, names: Collection[str]) -> None:
         self._request_times = {name: time for name, time in self._request_times.items() if name in names}

@@ -3,8 +3,11 @@
 A commit waits for the first `QUORUM_SIZE` pipeline replicas, the *leading* ones. A leading holder that has
 further subscribers defers them until it has voted, so that they do not share its link with the streams and
 the vote that the commit waits for. In a sharded step, that vote can depend on any subscriber, so none waits.
+
+While commits wait for a copy from a stage's only holder, that holder sends only what the next commit needs.
 """
 
+import math
 from collections.abc import Mapping
 from dataclasses import dataclass
 
@@ -52,10 +55,14 @@ class Publication:
         """The holders that a retirement needs at the head, if deferral would keep them a step behind it."""
         self._voted_step = 0
         """No commit waits for this worker's streams up to this step."""
+        self._blocked_step = math.inf
+        """The step that cannot commit before a learner has copied this worker's state."""
 
     def handle_view(self, view: View) -> None:
         peers = view.downstream if self._direction is Direction.FORWARD else view.upstream
         self.record_vote(view.head)
+        is_copy_awaited = view.is_holder and view.get_other_members() and not view.get_other_holders()
+        self._blocked_step = view.head + 1 if is_copy_awaited else math.inf
         names = [peer.name for peer in peers]
         for name in self._peers:
             if name not in names:
@@ -72,6 +79,9 @@ class Publication:
     ) -> None:
         if isinstance(message, AnnounceRequest):
             if sender in self._peers:
+                outputs = {
+                    step: item for step, item in outputs.items() if not self._is_withheld(sender, item)
+                }
                 self._context.outbox.send(sender, self._create_announcement(outputs, message.step))
             return
         if isinstance(message, Unsubscribe):
@@ -108,6 +118,8 @@ class Publication:
                     return
                 if not (request.is_overdue or outputs.spec.is_sharded) and self._is_deferred(name, step):
                     return
+                if self._is_withheld(name, outputs):
+                    return
                 now = self._context.outbox.now
                 elapsed_s = now - outputs.start_time
                 for index in range(subscriber.index, len(payloads)):
@@ -130,6 +142,11 @@ class Publication:
             if subscriber.index < outputs.get_stream_length(self._stream):
                 return
             subscriber.step, subscriber.index = step + 1, 0
+
+    def _is_withheld(self, name: str, outputs: StepOutputs) -> bool:
+        if outputs.spec.step == self._blocked_step:
+            return not outputs.spec.is_sharded and name not in self._leading_peers
+        return outputs.spec.step > self._blocked_step
 
     def _is_deferred(self, name: str, step: int) -> bool:
         if name in self._leading_peers or name in self._successors or step <= self._voted_step:

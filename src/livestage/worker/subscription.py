@@ -131,7 +131,7 @@ class Subscription:
         is_lost = self.source not in (self._ranked_sources if was_usable else self._members)
         if is_lost or not self._retry_count:
             source = self._choose_source()
-            if source != self.source:
+            if source != self.source and not self._should_keep_source(view):
                 if is_lost and self.source in self._members:
                     self._record_switch(source)
                 self._subscribe(view, source)
@@ -207,6 +207,12 @@ class Subscription:
 
     def _choose_source(self) -> str | None:
         return min(self._ranked_sources, key=self._avoided_sources.__contains__, default=None)
+
+    def _should_keep_source(self, view: View) -> bool:
+        """A new subscription within a step repeats the payloads that are queued on a saturated link."""
+        if self._ranked_sources:
+            return self.source in self._ranked_sources and self._probes.queue_allowance_s > 0
+        return any(peer.name == self.source and peer.is_holder for peer in self._get_peers(view))
 
     def _send_poll(self, names: list[str]) -> None:
         self._announcements, self._poll_time = {}, self._outbox.now
@@ -303,6 +309,8 @@ class Subscription:
         timeout_s = compute_backoff(
             view.step_time_s + TIMEOUTS.lag_s, self._retry_count // 2, TIMEOUTS.demotion_s
         )
+        if not self._retry_count:
+            timeout_s += self._probes.queue_allowance_s
         self.phase = SubscriptionPhase.STREAMING
         self._deadline = self._outbox.now + timeout_s if self._position.is_awaited else math.inf
         self._postpone_probe()

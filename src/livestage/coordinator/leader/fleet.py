@@ -263,10 +263,12 @@ class Fleet:
         self._heartbeat_interval_s = (
             IDLE_HEARTBEAT_INTERVAL_S if is_idle else compute_heartbeat_interval(self._context.job)
         )
+        min_delay_s = 0.0
         if self._state.head == 0:  # No step has shown yet how long heartbeats queue behind the streams.
             self._heartbeat_interval_s = TIMEOUTS.silence_s
+            min_delay_s = 0.0 if is_idle else TIMEOUTS.demotion_s - TIMEOUTS.silence_s
         now = self._context.get_time()
-        self._common_delay.update_delay(now, sum(len(stage.holders) for stage in self.stages))
+        self._common_delay.update_delay(now, sum(len(stage.holders) for stage in self.stages), min_delay_s)
         return any([self._update_liveness(worker, now) for worker in self.workers.values() if worker.is_live])  # noqa: C419
 
     def apply_members(self, changed: Iterable[Member], removed: Iterable[str]) -> None:

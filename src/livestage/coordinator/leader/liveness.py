@@ -5,11 +5,14 @@ responsive <-> unresponsive (tensors are routed around it) <-> silent (it is rep
 
 import enum
 import statistics
+from typing import NamedTuple
 
-from livestage.protocol.timeouts import TIMEOUTS
+from livestage.protocol.timeouts import OVERDUE_STEP_FACTOR, TIMEOUTS
 
 _GAP_DECAY = 0.98
 """For each tick. A pause raises the worker's own timeout for a few seconds."""
+_GAP_LIFETIME_FACTOR = 20
+"""Longer gaps come from longer steps, and recur only in the steps with the largest batches."""
 
 
 class LivenessPhase(enum.IntEnum):
@@ -58,21 +61,38 @@ class Liveness:
             self.phase = LivenessPhase.RESPONSIVE
 
 
+class _GapSeries(NamedTuple):
+    longest_s: float
+    end_time: float
+    is_recurring: bool
+    """Whether several gaps exceeded `TIMEOUTS.retry_s`. One outage of the leader's link causes only one."""
+
+    def has_expired(self, now: float) -> bool:
+        lifetime_s = max(TIMEOUTS.trend_s, self.is_recurring * _GAP_LIFETIME_FACTOR * self.longest_s)
+        return now - self.end_time >= min(lifetime_s, TIMEOUTS.absence_s)
+
+
 class CommonDelay:
     """Gaps in most holders' heartbeats come from saturated links, which a failover would load further."""
 
     def __init__(self) -> None:
         self.delay_s = 0.0
         """It extends the timeouts of every worker."""
-        self._gaps: dict[str, tuple[float, float]] = {}
-        """Each holder's longest gap in a recent series, and the end of the last."""
+        self._series: dict[str, _GapSeries] = {}
 
     def record_gap(self, name: str, gap_s: float, interval_s: float, now: float) -> None:
         """A gap counts if it can make a worker with the heartbeat interval `interval_s` unresponsive."""
-        if TIMEOUTS.lag_s + interval_s - TIMEOUTS.tick_s < gap_s < TIMEOUTS.deadline_margin_s:
-            self._gaps[name] = (max(gap_s, self._gaps.get(name, (0.0, now))[0]), now)
+        if TIMEOUTS.lag_s + interval_s - TIMEOUTS.tick_s < gap_s < TIMEOUTS.max_queue_s:
+            old = self._series.get(name, _GapSeries(0.0, now, False))
+            is_recurring = old.is_recurring or min(gap_s, old.longest_s) > TIMEOUTS.retry_s
+            self._series[name] = _GapSeries(max(gap_s, old.longest_s), now, is_recurring)
 
-    def update_delay(self, now: float, holder_count: int) -> None:
-        self._gaps = {name: gap for name, gap in self._gaps.items() if now - gap[1] < TIMEOUTS.trend_s}
-        is_common = 2 * len(self._gaps) > holder_count
-        self.delay_s = statistics.median(gap_s for gap_s, _ in self._gaps.values()) if is_common else 0.0
+    def update_delay(self, now: float, holder_count: int, min_delay_s: float) -> None:
+        """A recurring gap counts several times, since it grows with each further subscriber of a holder."""
+        self._series = {name: item for name, item in self._series.items() if not item.has_expired(now)}
+        gaps_s = [
+            item.longest_s * (OVERDUE_STEP_FACTOR if item.is_recurring else 1)
+            for item in self._series.values()
+        ]
+        delay_s = statistics.median(gaps_s) if 2 * len(gaps_s) > holder_count else 0.0
+        self.delay_s = max(min_delay_s, min(delay_s, TIMEOUTS.max_queue_s))
