@@ -24,5 +24,5 @@ The cost: for 10 s after most holders had a gap of over 0.5 s, a crash is notice
 
 ## Open
 
-With 1.3 s or more, steps take 7 to 13 s where about 4 s would do, and some sources still change in each step. A window of unacknowledged
+With 1.3 s or more, steps took 7 to 13 s where about 4 s would do. [Further rules](bugs/saturated-links-cause-failovers.md) fixed that, except in a job's first steps. A window of unacknowledged
 payloads would bound the queue, but adds a message to every hop.

@@ -10,3 +10,5 @@ All were found by the review of admitted limits. In each, two histories leave th
 
 The first and the last need an index of all batches that survives trims and is copied to new coordinators. It would grow without a bound,
 which `log_retention_steps` exists to prevent, and would not help a log that is already trimmed. It was not built.
+
+Later, a local index fixed the first for [logs that this version trims](carry-over-after-own-trim.md).
