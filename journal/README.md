@@ -252,6 +252,12 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An update of a 0.1 job drew an import-seeded attribute again](bugs/update-redraws-import-seeded-attribute.md)
 - [An upgrade from ac6e081 quarantined a healthy holder](bugs/upgrade-quarantines-healthy-holders.md)
 - [Buffers stayed stale after an update under 5548648](bugs/legacy-update-leaves-stale-buffer.md)
+- [An unseeded `random.Random()` of an import differed between processes](bugs/unseeded-random-at-import.md)
+- [Wav2Vec2's classifier was refused, even in one stage](bugs/lazy-capturing-hooks-refused.md)
+- [A split point was refused because LayerDrop had skipped it](bugs/layerdrop-hides-split-point.md)
+- [A measured split crashed on Informer](bugs/none-in-module-list-crashes-split.md)
+- [`check` did not warn of a model that sorts its rows by length](bugs/constant-lengths-hide-microbatch-effect.md)
+- [A late gradient hook was ignored in a rare branch](bugs/late-hook-never-runs.md)
 - [A repeated carry-over trained on renumbered batches twice](bugs/repeated-carry-over-trains-twice.md)
 - [A repeated resubmit reported an omitted batch as accepted](bugs/repeated-resubmit-hides-omitted-batch.md)
 - [A repeated validation result was stored twice](bugs/repeated-validation-stored-twice.md)

@@ -7,5 +7,8 @@
   The independent test of that fix lost a moving average that a helper function updates in place (9.85 became 0.10). With every alias followed, an average that is updated through `self.buffers()` was still lost (9.85 became 0.11).
   Code can write a tensor without naming it, so the source cannot show that none does. Lost trained state is worse than a stale cache, which a renamed attribute avoids.
 - **Rejected:** dropping every created array loses lazily created averages. Digests of the layers' numbers would differ between holders if one is a start time.
-- **Not tried:** recording in each image whether a step has changed an array since its creation. A statistic of the first batch would also need to be told from a cache.
+- **Fix, for an update of options:** the command runs the example batch, and so needs no reading of the source. An attribute that a second step keeps, and that a third step creates again from other inputs, is a cache. The update is refused if the new revision computes other results with that cache than without it. No state is dropped, so a mistake of this test loses nothing.
+  `test_update_that_a_cache_would_ignore_is_refused` and `test_update_without_a_stale_cache_is_accepted` show it.
+- **Cost:** such an update builds each stage twice more, and runs up to five steps of four rows. State that starts from the changed option, and that only a rare branch updates, is refused too.
+- **Open:** a successor and a code update lack the old code. The new code with the old options would refuse the remedy, a renamed attribute. Comparing an export's attribute with a new one would refuse rarely updated state, also with unchanged options.
 - **Test:** `test_update_refills_a_cache_that_depends_on_an_option` and `test_cache_gets_the_new_option` are expected to fail. The other tests of `tests/compute/test_stale_caches.py` have the state that a fix must keep.

@@ -6,4 +6,4 @@
 - **Fix:** each new revision of such a job has the job key `uses_import_seeds`. Its images and exports record that, so a successor inherits it. A revision that 5548648 made keeps the build that it was trained with.
 - **Test:** `tests/compute/test_import_seeds.py`.
 - **Cost:** one job key, image value and metadata key, all only beside `compute_version`.
-- **Open:** an export without `compute_version` does not name the release that built its constants, so its successor needs the key in the job file: `test_successor_of_an_unmarked_export_keeps_the_constant`.
+- **An export without `compute_version`** does not name the release that built its constants, so either default is wrong for some job. If the model's import has changed a generator and the job file lacks the key, each stage is built both ways, and a constant that differs is refused: `test_successor_of_an_unmarked_export_keeps_the_constant_or_is_refused`. That costs three builds. Such a successor of a job of 5548648, which was right, now needs `uses_import_seeds = false`.

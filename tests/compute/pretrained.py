@@ -86,3 +86,33 @@ class TiedLanguageModel(WeightedLanguageModel):
     def get_inputs(self, batch):
         decoder_inputs = {"decoder_input_ids": batch["tokens"]} if self.architecture == "t5" else {}
         return super().get_inputs(batch) | decoder_inputs
+
+
+class AudioClassifier(ModuleModel):
+    """The library installs this class's hooks for hidden states in the first forward pass."""
+
+    def build_module(self):
+        sizes = {"hidden_size": 16, "num_hidden_layers": 2, "num_attention_heads": 2, "intermediate_size": 16}
+        convolutions = {
+            "conv_dim": (8,),
+            "conv_stride": (4,),
+            "conv_kernel": (8,),
+            "num_conv_pos_embeddings": 4,
+        }
+        rates = ("hidden_dropout", "activation_dropout", "attention_dropout", "layerdrop", "mask_time_prob")
+        config = transformers.Wav2Vec2Config(**sizes, **convolutions, **dict.fromkeys(rates, 0.0))
+        return transformers.Wav2Vec2ForSequenceClassification(config)
+
+    build_unsplit = build_module
+
+    def create_example_batch(self):
+        return {"audio": np.random.default_rng(0).standard_normal((4, 64), np.float32)}
+
+    def get_inputs(self, batch):
+        return batch["audio"]
+
+    def compute_loss(self, output, batch):
+        return (output.logits - batch["audio"][:, :2]).square().mean()
+
+    def create_optimizer(self, module):
+        return torch.optim.SGD(module.parameters(), 0.1)

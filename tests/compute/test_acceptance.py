@@ -42,7 +42,7 @@ def test_random_model_is_compared_and_accepted(model):
     ("job", "message"),
     [
         (create_job(module_class="Memory"), "step 2.*the loss.*attribute"),
-        (create_job(module_class="NodeHook"), "step 1.*gradient of 'first.linear.weight'.*hook"),
+        (create_job(module_class="WholeGradientClamp"), "step 1.*gradient of 'first.linear.weight'.*hook"),
         (create_job(models.GlobalNorm), "step 1.*new value of 'first.linear.weight'.*optimizer"),
     ],
 )
@@ -64,7 +64,7 @@ def paging(monkeypatch):
 
 def test_large_model_with_a_wrong_gradient_is_refused(paging):
     with pytest.raises(InvalidInputError, match=r"gradient of 'first\.linear\.weight'"):
-        build_manifest(create_job(module_class="NodeHook"))
+        build_manifest(create_job(module_class="WholeGradientClamp"))
 
 
 def test_large_model_with_a_wrong_update_is_refused(paging):

@@ -1,5 +1,6 @@
 import json
 
+import numpy as np
 import pytest
 
 from livestage.cli.main import main
@@ -66,3 +67,30 @@ def test_command_warns_that_the_microbatch_count_changes_the_result(tmp_path, ca
 def test_random_draws_and_rounding_are_no_microbatch_effect(layer):
     profile = profile_job(composed.create_job(layers=[layer], loss="contrastive"))
     assert profile.microbatch_effect is None
+
+
+class SortingLayer(components.Dense):
+    def forward(self, values, lengths):
+        if not lengths.all():
+            raise ValueError("lengths must be positive")
+        order = lengths.argsort(descending=True, stable=True)
+        return super().forward(values[order]), order
+
+
+class SortingModel(composed.Composed):
+    def build_stage(self, stage, stage_count):
+        return SortingLayer()
+
+    def create_example_batch(self):
+        return super().create_example_batch() | {"lengths": np.full(12, components.LENGTH)}
+
+    def get_inputs(self, batch):
+        return batch["features"], batch["lengths"]
+
+    def compute_loss(self, output, batch):
+        return (output[0] - batch["target"][output[1]]).square().mean()
+
+
+def test_microbatch_effect_is_found_in_a_model_that_rejects_a_length_of_zero():
+    job = composed.create_job(SortingModel, 1)
+    assert "the gradient of" in str(profile_job(job).microbatch_effect)

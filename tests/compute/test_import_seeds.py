@@ -13,7 +13,12 @@ from torch import nn
 from livestage.compute.executor import TorchStageExecutor
 from livestage.compute.guards.generators import get_python_generator_states, seed_default_generators
 from livestage.compute.manifest import build_manifest, build_revised_manifest
-from livestage.compute.model import generator_states_after_import, import_model_class, split_sequential
+from livestage.compute.model import (
+    generator_states_after_import,
+    import_model_class,
+    seeding_module_names,
+    split_sequential,
+)
 from livestage.compute.validation import ValidationExecutor
 from livestage.protocol.errors import InvalidInputError
 from tests.compute.components import WIDTH
@@ -44,6 +49,7 @@ JOB = replace(create_job(FeatureModel, 1, 1), compute_version=UNSET, build_versi
 def manifest(monkeypatch):
     numpy.random.seed(0)
     monkeypatch.setitem(generator_states_after_import, __name__, get_python_generator_states())
+    monkeypatch.setattr("livestage.compute.check.import_seeds.seeding_module_names", {__name__})
     return replace(build_manifest(JOB), config=JOB, microbatch_count=UNSET)
 
 
@@ -76,22 +82,15 @@ def test_successor_whose_split_changes_the_draws_is_refused(tmp_path, manifest):
         build_manifest(replace(JOB, initial_snapshot=str(snapshot), stage_count=2))
 
 
-@pytest.mark.parametrize(
-    "uses_import_seeds",
-    [
-        True,
-        pytest.param(
-            UNSET,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the export does not name its release"
-            ),
-        ),
-    ],
-)
-def test_successor_of_an_unmarked_export_keeps_the_constant(tmp_path, manifest, uses_import_seeds):
-    snapshot = LocalPipeline(manifest.config).export(tmp_path / "full", full_state=True)
-    job = replace(JOB, initial_snapshot=str(snapshot), uses_import_seeds=uses_import_seeds)
-    assert has_expected_matrix(TorchStageExecutor(build_manifest(job).config, 0))
+@pytest.mark.parametrize("full_state", [False, True])
+def test_successor_of_an_unmarked_export_keeps_the_constant_or_is_refused(tmp_path, manifest, full_state):
+    snapshot = LocalPipeline(manifest.config).export(tmp_path / "export", full_state=full_state)
+    job = replace(JOB, initial_snapshot=str(snapshot))
+    with pytest.raises(InvalidInputError, match=r"stage\.0\.matrix is drawn .* set uses_import_seeds"):
+        build_manifest(job)
+    for value in (False, True):
+        config = build_manifest(replace(job, uses_import_seeds=value)).config
+        assert has_expected_matrix(TorchStageExecutor(config, 0)) == value
 
 
 @pytest.mark.parametrize("statement", ["pass", "numpy.random.seed(1)", "numpy.random.rand()"])
@@ -105,7 +104,20 @@ def test_generator_states_after_an_import_do_not_depend_on_the_process(tmp_path,
         import_model_class("imported_model:FeatureModel")
         del sys.modules["imported_model"]
         states.append(generator_states_after_import.pop("imported_model"))
+        assert ("imported_model" in seeding_module_names) == (statement != "pass")
+        seeding_module_names.discard("imported_model")
     assert len(set(states)) == 1
+
+
+def test_unseeded_random_instances_of_an_import_draw_the_same_values_in_every_process(tmp_path, monkeypatch):
+    source = f"import random\nfrom {__name__} import FeatureModel\n"
+    (tmp_path / "instance_model.py").write_text(source + "VALUES = [random.Random().random() for _ in 'ab']")
+    monkeypatch.syspath_prepend(tmp_path)
+    values = []
+    for _ in range(2):
+        import_model_class("instance_model:FeatureModel")
+        values.append(sys.modules.pop("instance_model").VALUES)
+    assert values[0] == values[1] and len(set(values[0])) == 2
 
 
 def test_unseeded_generator_of_an_import_draws_the_value_of_5548648(tmp_path):

@@ -7,6 +7,7 @@ from typing import ClassVar
 
 import pytest
 import torch
+from msgspec import UNSET
 from msgspec.structs import replace
 from torch import nn
 
@@ -387,17 +388,7 @@ class RareNumberRead(models.Pair):
         return super().forward(values) * (self.first.scale if values.max() > 5 else 1)
 
 
-@pytest.mark.parametrize(
-    "module_class",
-    [
-        "RareHook",
-        "RareNumberRead",
-        pytest.param(
-            "RareNodeHook",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no mode sees the hook"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("module_class", ["RareHook", "RareNumberRead", "RareNodeHook"])
 def test_rare_branch_trains_as_unsplit_or_is_refused(tmp_path, module_class):
     with contextlib.suppress(InvalidInputError):
         assert_equals_unsplit(start_pipeline(create_job(Model, module_class=module_class)), BATCHES, tmp_path)
@@ -455,7 +446,6 @@ class HookBesideLog(models.Pair):
         return output
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hook never runs")
 def test_rare_hook_on_an_earlier_activation_trains_or_is_refused(tmp_path):
     with contextlib.suppress(InvalidInputError):
         assert_equals_unsplit(
@@ -492,3 +482,69 @@ def test_hook_in_a_third_stage_is_refused_only_with_a_partial_gradient(tmp_path,
     pipeline = start_pipeline(replace(job, stage_count=3, split_points=("second", "third")))
     with pytest.raises(InvalidInputError, match="a hook changes") if is_used else contextlib.nullcontext():
         assert_equals_unsplit(pipeline, BATCHES, tmp_path)
+
+
+class RareScalingHook(models.Pair):
+    """With `is_shared`, both stages use the hooked tensor, and otherwise only stage 0."""
+
+    def __init__(self, kind, is_shared, factor):
+        super().__init__()
+        self.kind, self.is_shared, self.factor = kind, is_shared, factor
+
+    def forward(self, values):
+        hidden = self.first(values).sin()
+        output = self.second(hidden.tanh())
+        if hidden.requires_grad and values.max() > 5:
+            if self.kind == "tensor":
+                hidden.register_hook(lambda gradient: gradient * self.factor)
+            else:
+                getattr(hidden.grad_fn, self.kind)(lambda gradients, *_: (gradients[0] * self.factor,))
+        return output + hidden if self.is_shared else output
+
+
+@pytest.mark.parametrize("factor", [1, 0.1])
+@pytest.mark.parametrize("is_shared", [False, True])
+@pytest.mark.parametrize("kind", ["tensor", "register_prehook", "register_hook"])
+def test_late_hook_halts_only_if_it_changes_the_gradient(tmp_path, kind, is_shared, factor):
+    job = create_job(Model, module_class="RareScalingHook", kind=kind, is_shared=is_shared, factor=factor)
+    pipeline = start_pipeline(job)
+    with (
+        contextlib.nullcontext() if factor == 1 else pytest.raises(InvalidInputError, match="a hook changes")
+    ):
+        assert_equals_unsplit(pipeline, BATCHES, tmp_path)
+
+
+class RareClamp(models.WholeGradientClamp):
+    threshold = 5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no stage has the hook and the whole gradient")
+def test_rare_clamp_of_the_whole_gradient_trains_or_is_refused(tmp_path):
+    with contextlib.suppress(InvalidInputError):
+        assert_equals_unsplit(start_pipeline(create_job(Model, module_class="RareClamp")), BATCHES, tmp_path)
+
+
+class OptionalLayers(models.Pair):
+    def __init__(self):
+        super().__init__()
+        self.pooling_layers = nn.ModuleList([None])
+
+
+def test_measured_split_ignores_none_in_a_module_list(tmp_path):
+    job = replace(create_job(Model, module_class="OptionalLayers"), split_points=UNSET)
+    assert_equals_unsplit(start_pipeline(job), BATCHES, tmp_path)
+
+
+class DroppedLayer(models.Pair):
+    def __init__(self):
+        super().__init__()
+        self.middle = Dense()
+
+    def forward(self, values):
+        hidden = self.first(values)
+        return self.second(hidden if torch.rand([]) < 0.8 else self.middle(hidden))
+
+
+def test_layer_that_is_skipped_at_random_can_be_a_split_point():
+    manifest = build_manifest(create_job(Model, split_point="middle", module_class="DroppedLayer"))
+    assert manifest.config.stage_layers == (("first",), ("second", "middle"))

@@ -2,8 +2,11 @@
 
 import pytest
 import torch
+from msgspec.structs import replace
 from torch import nn
 
+from livestage.compute.manifest import build_manifest, build_revised_manifest
+from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import LegacyRevision
 from tests.compute.components import LENGTH, WIDTH
 from tests.compute.pipeline import LocalPipeline
@@ -113,6 +116,24 @@ class IteratedAverage(nn.Module):
         return hidden - self.center
 
 
+class OptionKeyedCache(LazyLayer):
+    def get_table(self, hidden):
+        return self.tables.setdefault(self.gain, create_table(self.gain))
+
+
+class ConstantCache(LazyLayer):
+    def get_table(self, hidden):
+        if self.table is None:
+            self.table = create_table(0.5)
+        return self.table * self.gain
+
+
+class CacheBesideCounter(FunctionCache):
+    def get_table(self, hidden):
+        self.length += 1
+        return super().get_table(hidden) / self.length
+
+
 class LazyModel(Configured):
     source_modules = (__name__, *Configured.source_modules)
 
@@ -164,3 +185,30 @@ def test_buffer_that_is_updated_without_its_name_continues():
     expected = pipeline.executors[-1].module[-1].center.clone()
     update_pipeline(pipeline, gain=2.0)
     assert torch.equal(pipeline.executors[-1].module[-1].center, expected)
+
+
+def revise_gain(layer_class):
+    manifest = build_manifest(job := create_configured_job(LazyModel, layer_class=layer_class.__name__))
+    return build_revised_manifest(manifest, replace(job, options=job.options | {"gain": 2.0}))
+
+
+@pytest.mark.parametrize("layer_class", [RotaryCache, KeyedCache, FunctionCache, CacheBesideCounter])
+def test_update_that_a_cache_would_ignore_is_refused(layer_class):
+    with pytest.raises(InvalidInputError, match=r"of the old options in stage\S*\.(cosines|tables?),"):
+        revise_gain(layer_class)
+
+
+@pytest.mark.parametrize(
+    "layer_class",
+    [
+        OptionKeyedCache,
+        ConstantCache,
+        FirstBatchMean,
+        RandomTable,
+        DecayingTable,
+        HelperAverage,
+        IteratedAverage,
+    ],
+)
+def test_update_without_a_stale_cache_is_accepted(layer_class):
+    assert revise_gain(layer_class).config.options["gain"] == 2.0

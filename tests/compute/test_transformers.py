@@ -120,3 +120,9 @@ def test_sharded_language_model_with_padding_equals_the_unsplit_model(tmp_path, 
     job = replace(LANGUAGE_JOB, model="tests.compute.pretrained:WeightedLanguageModel", data_parallel_size=3)
     batches = [pretrained.create_token_batch(seed) for seed in range(2)]
     assert_equals_unsplit(start_pipeline(job), batches, tmp_path)
+
+
+def test_model_that_always_captures_hidden_states_equals_the_unsplit_model(tmp_path, pretrained):
+    job = replace(LANGUAGE_JOB, model="tests.compute.pretrained:AudioClassifier", stage_count=2)
+    pipeline = start_pipeline(replace(job, split_points=("wav2vec2.encoder.layers.1",)))
+    assert_equals_unsplit(pipeline, [pretrained.AudioClassifier().create_example_batch()] * 2, tmp_path)

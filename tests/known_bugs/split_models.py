@@ -127,7 +127,7 @@ class LateHook(Pair):
 
 
 class NodeHook(Pair):
-    """Like `LateHook`, but only a comparison with the unsplit model shows its effect."""
+    """Like `LateHook`, but on the tensor's `grad_fn`."""
 
     threshold = -torch.inf
 
@@ -136,6 +136,19 @@ class NodeHook(Pair):
         output = hidden.square() / 4 + self.second(hidden)
         if hidden.requires_grad and values.max() > self.threshold:
             hidden.grad_fn.register_prehook(lambda gradients: (gradients[0] / 10,))
+        return output
+
+
+class WholeGradientClamp(Pair):
+    """Only stage 0's part exceeds the limit, so only a comparison with the unsplit model shows the effect."""
+
+    threshold = -torch.inf
+
+    def forward(self, values):
+        hidden = self.first(values) / 1000
+        output = self.second(hidden * 1000) + hidden
+        if hidden.requires_grad and values.max() > self.threshold:
+            hidden.register_hook(lambda gradient: gradient.clamp(-0.5, 0.5))
         return output
 
 

@@ -9,7 +9,9 @@ from pathlib import Path
 import msgspec
 from torch import nn
 
+from livestage.compute.check.import_seeds import check_import_seeds_known
 from livestage.compute.check.job_trial import JobTrial
+from livestage.compute.check.stale_caches import check_no_stale_cache
 from livestage.compute.check.trial import report_model_errors
 from livestage.compute.executor import TorchStageExecutor, construct_model
 from livestage.compute.guards.global_variables import GlobalVariables
@@ -44,7 +46,10 @@ def build_manifest(config: JobConfig, on_stage: Callable[[int], None] | None = N
     result microbatches would falsify gets one microbatch. Holds one stage in memory at a time, and calls
     `on_stage` once for each.
     """
-    return _build_tested_manifest(resolve_build_version(config, config.initial_snapshot), on_stage)
+    manifest = _build_tested_manifest(resolve_build_version(config, config.initial_snapshot), on_stage)
+    with report_model_errors("the successor's constants"):
+        check_import_seeds_known(manifest.config)
+    return manifest
 
 
 def _build_tested_manifest(config: JobConfig, on_stage: Callable[[int], None] | None) -> JobManifest:
@@ -118,6 +123,8 @@ def build_revised_manifest(
     trial_config = replace(config, initial_snapshot=None, training_mode=config.training_mode is True)
     manifest = _build_tested_manifest(trial_config, on_stage)
     has_same_code = (config.model, manifest.fingerprint) == (old.model, current.fingerprint)
+    if has_same_code:  # Other code may have renamed the attributes.
+        check_no_stale_cache(replace(manifest.config, options=old.options), manifest.config)
     return replace(
         manifest,
         legacy_revision=describe_legacy_revision(current, config.options) if has_same_code else msgspec.UNSET,

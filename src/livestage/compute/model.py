@@ -20,6 +20,7 @@ from torch import nn
 from livestage.compute.columns import convert_column
 from livestage.compute.guards.generators import (
     get_python_generator_states,
+    intercept_instance_seeds,
     seed_default_generators,
     seed_generators,
     set_python_generator_states,
@@ -27,6 +28,7 @@ from livestage.compute.guards.generators import (
 from livestage.compute.guards.global_flags import lock_profile, read_flags, write_flags
 from livestage.compute.guards.host_inputs import LoadingInputs
 from livestage.compute.guards.interception import rebind_imported_functions
+from livestage.compute.partition.capturing_hooks import install_capturing_hooks
 from livestage.compute.partition.outline import other_layers, unsplit_builders
 from livestage.compute.partition.stage import build_module_stage
 from livestage.compute.partition.tied_parameters import ParameterUse, tie_parameters
@@ -132,6 +134,8 @@ class ModuleModel(PipelineModel):
     def _build_untied_module(self) -> nn.Module:
         root = self.build_module()
         untie_parameters(root, self._job_config.untied_parameters or ())
+        if self._job_config.has_compute_fixes:
+            install_capturing_hooks(root)
         return root
 
     def build_stage(self, stage: int, stage_count: int) -> nn.Module:
@@ -267,6 +271,8 @@ def create_tied_weights_error(first_name: str, second_name: str) -> InvalidInput
 
 generator_states_after_import: dict[str, tuple[Any, Any]] = {}
 """By the name of a model's module."""
+seeding_module_names: set[str] = set()
+"""The models' modules whose import has seeded or used the default generator of NumPy or `random`."""
 
 
 @contextlib.contextmanager
@@ -283,13 +289,17 @@ def import_model_class(model_name: str) -> type[PipelineModel]:
         raise InvalidInputError(f"model is {model_name!r}; expected 'package.module:ClassName'")
     # With `uses_import_seeds`, a build continues from the import's generators, so they must be equal in every
     # process. A process can import the model before it reads the revision that has that key.
-    if module_name not in sys.modules:
+    if is_first_import := module_name not in sys.modules:
+        intercept_instance_seeds()
         # `seed_generators` would also replace the entropy of new generators, on which running jobs depend.
         with torch.random.fork_rng(devices=[]):
             seed_default_generators(0)
+    states = get_python_generator_states() if is_first_import else None
     try:
         with isolate_from_host(model_name, seed=0):
             model_class = getattr(importlib.import_module(module_name), class_name, None)
+        if is_first_import and states != get_python_generator_states():
+            seeding_module_names.add(module_name)
         if module_name not in generator_states_after_import:
             generator_states_after_import[module_name] = get_python_generator_states()
     except ImportError as error:

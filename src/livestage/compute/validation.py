@@ -47,7 +47,11 @@ class ValidationExecutor(TorchStageExecutor):
             manifest.config, matmul_precision="float32", uses_import_seeds=resolve_import_seeds(manifest)
         )
         super().__init__(
-            config, stage, revision_number=manifest.revision or 0, legacy_revision=manifest.legacy_revision
+            config,
+            stage,
+            revision_number=manifest.revision or 0,
+            legacy_revision=manifest.legacy_revision,
+            initial_options_patch=manifest.initial_options_patch,
         )
 
     def prepare(self) -> None:

@@ -1,7 +1,7 @@
 """Compares a step in microbatches with the same step on the whole batch, one stage in memory at a time."""
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -78,12 +78,32 @@ def _find_effect(
 ) -> str | None:
     if example.spec.microbatch_count == 1:
         return None
-    try:
-        return compare(config, vary_rows(example))
-    except LivestageError:
-        raise
-    except Exception:  # The model rejects the varied values.
-        return compare(config, example)
+    for variant in iterate_variants(example):
+        if variant != example:
+            try:
+                return compare(config, variant)
+            except LivestageError:
+                raise
+            except Exception:  # The model rejects the varied values.
+                continue
+    return compare(config, example)
+
+
+def iterate_variants(example: ExampleStep, seed: int = 0) -> Iterator[ExampleStep]:
+    """Yield `vary_rows`, then steps with fewer changes for a model that rejects it, and last `example`.
+
+    An integer can be a length, which must be positive. So it is first changed by at most 1, and then kept.
+    """
+    yield (varied := vary_rows(example, seed))
+    for distance in (1, 0):
+        arrays = decode_batch(varied.batch)
+        for name, array in decode_batch(example.batch).items():
+            if array.dtype.kind != "f" and not np.array_equal(array, arrays[name]):
+                arrays[name] = (array + np.where(array > 1, -distance, distance) * arrays[name]).astype(
+                    array.dtype
+                )
+        yield ExampleStep.create(arrays, example.spec.microbatch_count)
+    yield example
 
 
 def vary_rows(example: ExampleStep, seed: int = 0) -> ExampleStep:

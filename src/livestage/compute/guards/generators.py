@@ -4,6 +4,7 @@ import contextlib
 import functools
 import itertools
 import random
+import sys
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextvars import ContextVar
 from typing import Any
@@ -13,6 +14,7 @@ import numpy.random.bit_generator
 import torch
 from torch.utils._pytree import tree_leaves
 
+from livestage.compute.guards.host_inputs import find_loading_seed
 from livestage.compute.guards.interception import intercept_function, set_type_attribute
 from livestage.protocol.digests import compute_digest
 
@@ -146,23 +148,32 @@ def has_drawn_since_restart(global_generators: Sequence[tuple[str, Generator]]) 
 def _replace_entropy_sources() -> None:
     """Outside `seed_generators`, the replacements behave as the originals do."""
     read_system_bits: Callable[[int], int] = vars(numpy.random.bit_generator)["randbits"]
-    seed_instance = random.Random.seed
+    intercept_instance_seeds()
     seed_from_system = torch.Generator.seed
 
     def read_bits(bit_count: int) -> int:
         return read_system_bits(bit_count) if (entropy := _entropy.get()) is None else next(entropy)
-
-    def seed(self: random.Random, a: Any = None, version: int = 2) -> None:
-        seed_instance(self, next(entropy) if a is None and (entropy := _entropy.get()) else a, version)
 
     def seed_torch_generator(self: torch.Generator) -> int:
         entropy = _entropy.get()
         return seed_from_system(self) if entropy is None else self.manual_seed(next(entropy)).initial_seed()
 
     def seed_default_instance(original: Any, *arguments: Any, **options: Any) -> None:
-        seed(original.__self__, *arguments, **options)
+        random.Random.seed(original.__self__, *arguments, **options)
 
     set_type_attribute(torch.Generator, "seed", seed_torch_generator)
     intercept_function(random, "seed", seed_default_instance)
     vars(numpy.random.bit_generator)["randbits"] = read_bits
+
+
+@functools.cache
+def intercept_instance_seeds() -> None:
+    """Give an unseeded `random.Random` a seed within `seed_generators`, and in the model's import."""
+    seed_instance = random.Random.seed
+
+    def seed(self: random.Random, a: Any = None, version: int = 2) -> None:
+        if a is None:
+            a = next(entropy) if (entropy := _entropy.get()) else find_loading_seed(sys._getframe(1))
+        seed_instance(self, a, version)
+
     random.Random.seed = seed  # type: ignore[method-assign]

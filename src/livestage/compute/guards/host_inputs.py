@@ -8,6 +8,7 @@ give that result too.
 import contextlib
 import datetime
 import functools
+import itertools
 import os
 import platform
 import random
@@ -90,6 +91,8 @@ class LoadingInputs(SubstitutedInputs):
     def __init__(self, seed: int, model_name: str) -> None:
         super().__init__(seed, 0)
         self._package = model_name.partition(":")[0].partition(".")[0]
+        self.generator_seeds = (f"{seed}/generator/{index}" for index in itertools.count())
+        """They advance no clock, because running jobs depend on the other substitutes."""
 
     def read_value(self, name: str, caller: FrameType, value: Any, substitute: "_Substitute") -> Any:
         if _get_package(caller) != self._package:
@@ -126,6 +129,13 @@ def _filter_value(name: str, caller: FrameType | None, value: Any, substitute: _
     if caller is None or _get_package(caller) in _INFRASTRUCTURE_PACKAGES:
         return value
     return inputs.read_value(name, caller, value, substitute)
+
+
+def find_loading_seed(caller: FrameType) -> Any:
+    """Return a seed for a generator that `caller` creates, if it is the model's code during a load."""
+    if not isinstance(inputs := _active.get(), LoadingInputs):
+        return None
+    return _filter_value("random.Random", caller, None, lambda _: next(inputs.generator_seeds))
 
 
 def _intercept_source(

@@ -35,6 +35,8 @@ from livestage.storage.snapshots import SnapshotReader
 
 _TRACE_COUNT = 2
 """The first run's times include imports and other one-time work."""
+_MAX_RETRY_COUNT = 30
+"""Further runs while a split point is not called. LayerDrop skips layers at random."""
 
 
 def resolve_stage_layers(config: JobConfig) -> JobConfig:
@@ -52,8 +54,11 @@ def resolve_stage_layers(config: JobConfig) -> JobConfig:
                 config = model._job_config = replace(config, untied_parameters=groups)
             _check_no_overlaps(_create_trace(model, config))
             for _ in range(_TRACE_COUNT if config.stage_layers is UNSET else 0):
-                trace = _create_trace(model, config)  # A filled cache would hide the tensors that fill it.
-                trace.record_forward(lambda root: call_module(root, _create_inputs(model)))
+                trace = _record_trace(model, config)
+            for _ in range(_MAX_RETRY_COUNT if config.stage_layers is UNSET else 0):
+                if not _has_skipped_split_point(trace, config.split_points or ()):
+                    break
+                trace = _record_trace(model, config)
         stage_layers = _plan_layers(trace, config) if config.stage_layers is UNSET else config.stage_layers
         with report_model_errors("the split module"):
             check_split_output(
@@ -72,6 +77,19 @@ def _build_without_parameters(model: ModuleModel, config: JobConfig) -> nn.Modul
 
 def _create_trace(model: ModuleModel, config: JobConfig) -> ModuleTrace:
     return ModuleTrace(_build_without_parameters(model, config))
+
+
+def _record_trace(model: ModuleModel, config: JobConfig) -> ModuleTrace:
+    trace = _create_trace(model, config)  # A filled cache would hide the tensors that fill it.
+    trace.record_forward(lambda root: call_module(root, _create_inputs(model)))
+    return trace
+
+
+def _has_skipped_split_point(trace: ModuleTrace, names: Sequence[str]) -> bool:
+    modules = dict(trace.root.named_modules(remove_duplicate=False))
+    return any(
+        name in modules and trace.call_positions.keys().isdisjoint(modules[name].modules()) for name in names
+    )
 
 
 def _find_untied_parameters(model: ModuleModel, config: JobConfig) -> tuple[tuple[str, ...], ...]:
@@ -185,7 +203,7 @@ def _list_candidates(trace: ModuleTrace, stage_count: int) -> list[int]:
         module
         for container in trace.root.modules()
         if isinstance(container, nn.ModuleList)
-        for block in container
+        for block in container.children()
         for module in block.modules()
         if module is not block
     }

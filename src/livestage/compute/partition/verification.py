@@ -13,6 +13,10 @@ from livestage.compute.partition.stage import ModuleStage
 from livestage.protocol.errors import InvalidInputError
 
 _TOLERANCE = 1e-4
+_SIDE_CHANNEL_ADVICE = (
+    "a layer passes a value on through an attribute, a hook or a shared object; "
+    "return the value from the layer"
+)
 
 
 def check_split_output(
@@ -32,12 +36,16 @@ def check_split_output(
         return [leaf for leaf in leaves if isinstance(leaf, torch.Tensor)]
 
     expected = compute_output([[name for names in stage_layers for name in names]])
-    actual = compute_output(stage_layers)
-    if len(actual) != len(expected) or not all(map(_is_close, actual, expected)):
+    try:
+        actual = compute_output(stage_layers)
+    except InvalidInputError as error:
+        if isinstance(error.__cause__, InvalidInputError):
+            raise
         raise InvalidInputError(
-            "the output differs from the unsplit module's, so a layer passes a value on through an "
-            "attribute, a hook or a shared object; return the value from the layer"
-        )
+            f"{error}The unsplit module runs, so probably {_SIDE_CHANNEL_ADVICE}"
+        ) from error
+    if len(actual) != len(expected) or not all(map(_is_close, actual, expected)):
+        raise InvalidInputError(f"the output differs from the unsplit module's, so {_SIDE_CHANNEL_ADVICE}")
 
 
 def _is_close(first: torch.Tensor, second: torch.Tensor) -> bool:
