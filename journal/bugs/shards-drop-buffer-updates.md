@@ -7,6 +7,7 @@
 - **Tried and undone:** a `TorchFunctionMode` found the buffers that the passes only add to in place, and every shard's increment was applied. That gave 24. But the independent test of the fix showed that any such mode makes PyTorch drop the `weight` of `l1_loss`, also in an upgraded job, and that `n = n + k` and `n[i] += k` were missed.
 - **Rejected:** comparing the shards' values misses equal counts. Refusing each buffer that the example batch does not change would halt averages that start late, which the manual allows. Adding the increments needs the repetitions in every step and in replay.
 - **Regression:** a repetition on an all-zero batch hung a loss that draws until two labels differ, and triggered a `sys.exit`. Only floating-point inputs are now scaled, so a sum of integer inputs is missed. `SystemExit` is caught.
+- **Tried and not kept:** refusing a count without an average in its module, if inputs divided by 1024 leave it unchanged. That found the rare count, but also halted a model in which every shard counts, and whose result is right. A halt only if shard 0 did not count needs that result in the pieces, which replay computes without the repetitions. Without them, a step counter under LayerDrop would halt too.
 - **Open:** a flag or a count of calls or rows in a rare branch looks like the count of an average. A buffer that has already left its built value is not tested.
 - **Test:** `test_accumulating_buffer_that_only_a_later_batch_changes_is_refused`, `test_average_and_its_count_are_those_of_shard_0` and `test_search_for_accumulators_changes_no_bit` in `tests/compute/test_shards.py`.
 - **Cost:** that step runs the shard's passes three to five times. A sharded stage with buffers, other than those of PyTorch's normalization layers, keeps a copy of a shard's payloads.

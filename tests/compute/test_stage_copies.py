@@ -536,15 +536,17 @@ def test_measured_split_ignores_none_in_a_module_list(tmp_path):
 
 
 class DroppedLayer(models.Pair):
-    def __init__(self):
+    def __init__(self, skipped_range):
         super().__init__()
-        self.middle = Dense()
+        self.middle, self.skipped_range = Dense(), skipped_range
 
     def forward(self, values):
-        hidden = self.first(values)
-        return self.second(hidden if torch.rand([]) < 0.8 else self.middle(hidden))
+        hidden, (low, high) = self.first(values), self.skipped_range
+        return self.second(hidden if low <= torch.rand([]) < high else self.middle(hidden))
 
 
-def test_layer_that_is_skipped_at_random_can_be_a_split_point():
-    manifest = build_manifest(create_job(Model, split_point="middle", module_class="DroppedLayer"))
+@pytest.mark.parametrize("skipped_range", [(0, 0.995), (0.2, 1)])
+def test_layer_that_is_skipped_at_random_can_be_a_split_point(skipped_range):
+    job = create_job(Model, split_point="middle", module_class="DroppedLayer", skipped_range=skipped_range)
+    manifest = build_manifest(job)
     assert manifest.config.stage_layers == (("first",), ("second", "middle"))

@@ -1,6 +1,7 @@
 """Assigns an unmodified module's layers to stages. The manifest keeps the result, so it is computed once."""
 
 import bisect
+import contextlib
 import difflib
 import itertools
 from collections import defaultdict
@@ -13,6 +14,7 @@ import torch
 from msgspec import UNSET
 from msgspec.structs import replace
 from torch import nn
+from torch.overrides import TorchFunctionMode
 
 from livestage.compute.check.overlaps import get_memory_range, iterate_overlaps
 from livestage.compute.check.trial import report_model_errors
@@ -39,6 +41,14 @@ _MAX_RETRY_COUNT = 30
 """Further runs while a split point is not called. LayerDrop skips layers at random."""
 
 
+class _LargeScalarDraws(TorchFunctionMode):
+    """The usual LayerDrop, `torch.rand([]) < probability`, then skips no layer."""
+
+    def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        result = func(*args, **kwargs or {})
+        return result.fill_(0.999) if func is torch.rand and result.numel() == 1 else result
+
+
 def resolve_stage_layers(config: JobConfig) -> JobConfig:
     """Return `config` with `stage_layers`, if its model is a `ModuleModel`."""
     model = construct_model(config)
@@ -55,10 +65,11 @@ def resolve_stage_layers(config: JobConfig) -> JobConfig:
             _check_no_overlaps(_create_trace(model, config))
             for _ in range(_TRACE_COUNT if config.stage_layers is UNSET else 0):
                 trace = _record_trace(model, config)
-            for _ in range(_MAX_RETRY_COUNT if config.stage_layers is UNSET else 0):
+            for retry_index in range(_MAX_RETRY_COUNT if config.stage_layers is UNSET else 0):
                 if not _has_skipped_split_point(trace, config.split_points or ()):
                     break
-                trace = _record_trace(model, config)
+                with _LargeScalarDraws() if retry_index == 0 else contextlib.nullcontext():
+                    trace = _record_trace(model, config)
         stage_layers = _plan_layers(trace, config) if config.stage_layers is UNSET else config.stage_layers
         with report_model_errors("the split module"):
             check_split_output(
