@@ -164,9 +164,6 @@ def test_slow_neighbor_does_not_make_a_needed_holder_safe_to_stop():
         assert not is_stop_approved(simulation, leaver)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a drain ignores a neighbor with an overdue probe"
-)
 def test_drain_keeps_the_holder_that_a_slow_neighbor_needs():
     with create_simulation(settings=FIVE_SHARDED_SERVERS) as simulation:
         leaver, neighbor = cut_neighbor_from_staying_holders(simulation)
@@ -176,7 +173,6 @@ def test_drain_keeps_the_holder_that_a_slow_neighbor_needs():
         assert get_worker_status(simulation, leaver).role is not Role.RELEASED
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a passed probe reports links")
 def test_frozen_executor_in_an_adjacent_stage_blocks_no_stop():
     with create_simulation(settings=FIVE_SHARDED_SERVERS) as simulation:
         cluster = simulation.cluster
@@ -186,9 +182,29 @@ def test_frozen_executor_in_an_adjacent_stage_blocks_no_stop():
         assert is_stop_approved(simulation, cluster.get_holders(0)[0])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the forecast uses only a running drain's links"
-)
+def test_drain_keeps_the_holder_that_a_neighbor_with_a_reported_disk_stall_needs():
+    with create_simulation(settings=FIVE_SHARDED_SERVERS) as simulation:
+        leaver, neighbor = cut_neighbor_from_staying_holders(simulation)
+        neighbor.disk_slowdown = HUNG_DISK_SLOWDOWN
+        call_method(simulation, "drain_workers", [leaver.name], 120.0, False)
+        wait_for_setup(simulation, lambda: get_worker_status(simulation, neighbor).problem, "a disk problem")
+        simulation.scheduler.run_for(4)
+        assert get_worker_status(simulation, leaver).role is not Role.RELEASED
+
+
+@pytest.mark.parametrize("is_frozen", [False, True], ids=["control", "frozen"])
+def test_linked_neighbor_with_a_frozen_executor_does_not_replace_an_unlinked_one(is_frozen):
+    with create_simulation(settings=replace(FIVE_SHARDED_SERVERS, server_count=6)) as simulation:
+        simulation.warm_up()
+        stop_feed(simulation)
+        (leaver, *others), (unlinked, linked, _) = map(simulation.cluster.get_holders, (0, 1))
+        cut_links(simulation, others, [unlinked])
+        simulation.cluster.executors[linked.name].should_hang = is_frozen
+        assert is_stop_approved(simulation, leaver) != is_frozen
+        (status,) = call_method(simulation, "drain_workers", [leaver.name], 120.0, True)
+        assert (status.risk is not None) == is_frozen
+
+
 def test_dry_run_reports_missing_adjacent_links():
     with create_simulation(settings=FIVE_SHARDED_SERVERS) as simulation:
         leaver, _ = cut_neighbor_from_staying_holders(simulation)

@@ -60,9 +60,9 @@ class Readiness:
 
     def has_reached_holders(self, report: Heartbeat, request_time: float, names: Set[str]) -> bool:
         """Return whether one of `names`, which hold an adjacent stage, has answered since `request_time`."""
-        passed = report.passed_probe
-        return passed is None or (
-            self._has_passed(passed, request_time) and not names.isdisjoint(passed.reached_holders)
+        return report.answered_probe is None or (
+            self._has_passed(report.answered_probe, request_time)
+            and not names.isdisjoint(report.reached_holders)
         )
 
     def find_coordinator_problem(

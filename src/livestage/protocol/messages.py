@@ -42,8 +42,6 @@ class ReadinessProbe(Struct, frozen=True, array_like=True):
     incarnation: int = 0
     request_time: float = 0.0
     """On the clock of the leader's `incarnation`."""
-    reached_holders: tuple[str, ...] = ()
-    """In a worker's answer: the holders of adjacent stages that have answered it since the request."""
 
 
 # Worker to coordinator.
@@ -172,6 +170,10 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     """Asks the leader to repeat the last view, which shows that its revocation list is current."""
     has_silent_gradient_source: bool = False
     """A member of the stage from which this worker awaits a piece or a sum does not answer its polls."""
+    answered_probe: ReadinessProbe | None = None
+    """The newest probe that a holder of each adjacent stage has answered. `None` from earlier releases."""
+    reached_holders: tuple[str, ...] = ()
+    """The holders of adjacent stages that have answered since `answered_probe` was requested."""
 
 
 class ReportRevocations(Message, frozen=True):

@@ -326,6 +326,8 @@ class WorkerMachine:
             version,
             failure,
             self._readiness.passed_probe,
+            self._readiness.neighbors.answered_probe,
+            self._readiness.neighbors.reached_holders,
         )
         if state != self._reported_state:
             self._reported_state = state
@@ -377,6 +379,8 @@ class WorkerMachine:
             counters=report.counters,
             compute_version=COMPUTE_VERSION,
             passed_probe=self._readiness.passed_probe,
+            answered_probe=self._readiness.neighbors.answered_probe,
+            reached_holders=self._readiness.neighbors.reached_holders,
             # The step record of a rollback has the whole state.
             is_disk_stalled=self._readiness.is_disk_stalled and not (view and view.rollback),
             revocation_tag=self._revocations.durable_list.tag,

@@ -1,9 +1,7 @@
-"""Runs readiness probes: a sync on the step records' lane, and polls of the executor and adjacent stages."""
+"""Runs readiness probes: a poll of the adjacent stages, then a sync and a ping of the executor."""
 
 import math
 from collections.abc import Sequence
-
-from msgspec.structs import replace
 
 from livestage.protocol.environment import FileSystem, Lane
 from livestage.protocol.messages import ReadinessProbe, View
@@ -22,10 +20,35 @@ class SyncProbeFile(DiskTask):
         sync_probe_file(file_system)
 
 
+class NeighborProber:
+    """The first part of a probe. Its result depends on neither this worker's disk nor its executor."""
+
+    def __init__(self, outbox: Outbox) -> None:
+        self.answered_probe = self._started_probe = ReadinessProbe()
+        self.reached_holders: tuple[str, ...] = ()
+        self._outbox = outbox
+        self._start_time = self._retry_time = -math.inf
+
+    def continue_probe(self, requested: ReadinessProbe, links: Sequence[NeighborLink]) -> None:
+        now = self._outbox.now
+        if self.answered_probe == self._started_probe:
+            if requested not in (self._started_probe, ReadinessProbe()):
+                self._started_probe, self._start_time, self._retry_time = requested, now, now
+            elif now >= self._start_time + TIMEOUTS.demotion_s:  # Until then, further holders can answer.
+                return
+        if all(link.has_answer_since(self._start_time) for link in links):
+            names = sorted(name for link in links for name in link.list_answering_holders(self._start_time))
+            self.answered_probe, self.reached_holders = self._started_probe, tuple(names)
+        elif now >= self._retry_time and self.answered_probe != self._started_probe:
+            self._retry_time = now + TIMEOUTS.retry_s
+            for link in links:
+                link.poll_stage()
+
+
 class ReadinessProber:
     def __init__(self, outbox: Outbox) -> None:
+        self.neighbors = NeighborProber(outbox)
         self.passed_probe = self._started_probe = ReadinessProbe()
-        self._has_passed = True
         self._outbox = outbox
         self._start_time = self._retry_time = -math.inf
         self._is_syncing = self._has_synced = self._has_executor_replied = False
@@ -45,30 +68,20 @@ class ReadinessProber:
 
     def continue_probe(self, view: View, links: Sequence[NeighborLink], stepper: Stepper) -> None:
         """A probe is repeated until it passes. Only then does a newer one start, so none is starved."""
-        now, requested = self._outbox.now, view.probe
-        if self._has_passed:
-            if requested in (self._started_probe, ReadinessProbe()):
-                if now < self._start_time + TIMEOUTS.demotion_s:  # Further holders can answer later.
-                    self._record_pass(links)
+        self.neighbors.continue_probe(view.probe, links)
+        now, requested = self._outbox.now, self.neighbors.answered_probe
+        if self.passed_probe == self._started_probe:
+            if requested == self._started_probe:
                 return
-            self._started_probe, self._has_synced, self._has_passed = requested, False, False
-            self._start_time = self._retry_time = now
-            self._has_executor_replied = False
+            self._started_probe, self._start_time, self._retry_time = requested, now, now
+            self._has_synced = self._has_executor_replied = False
         self._has_executor_replied |= stepper.is_executor_responsive(self._start_time, view)
-        has_answers = all(link.has_answer_since(self._start_time) for link in links)
-        if self._has_synced and has_answers and self._has_executor_replied:
-            self._record_pass(links)
+        if self._has_synced and self._has_executor_replied:
+            self.passed_probe = self._started_probe
         elif now >= self._retry_time:
             self._retry_time = now + TIMEOUTS.retry_s
-            if not has_answers:
-                for link in links:
-                    link.poll_stage()
             if not self._has_executor_replied:
                 stepper.ping_executor()
             if not (self._has_synced or self._is_syncing):
                 self._is_syncing = True
                 self._outbox.start_task(SyncProbeFile())
-
-    def _record_pass(self, links: Sequence[NeighborLink]) -> None:
-        names = sorted(name for link in links for name in link.list_answering_holders(self._start_time))
-        self.passed_probe, self._has_passed = replace(self._started_probe, reached_holders=tuple(names)), True

@@ -4,11 +4,7 @@ from dataclasses import dataclass, field
 
 from livestage.coordinator.context import Context
 from livestage.coordinator.leader.fleet import Fleet
-from livestage.coordinator.leader.neighbor_links import (
-    find_dependent_stage,
-    list_adjacent_stages,
-    probe_adjacent_stages,
-)
+from livestage.coordinator.leader.neighbor_links import find_dependent_stage, probe_adjacent_stages
 from livestage.coordinator.placement.roster import Roster
 from livestage.coordinator.readiness import PROBE_OVERDUE_S
 
@@ -57,24 +53,25 @@ class DrainProbes:
                 stage.dependent_stage = self._probe_links(index, probe)
 
     def observe_overdue_probes(self, roster: Roster) -> None:
-        """Record in `roster` only the evidence that is overdue, as a forecast needs it."""
+        """Record in `roster` only the evidence that is overdue, as a forecast needs it.
+
+        The drains of a dry run exist only in `roster`. Its caller has probed their stages and neighbors.
+        """
+        fleet, readiness = self._fleet, self._context.readiness
+        leavers = {name for name, server in roster.servers.items() if server.member.drain}
         for index, stage in enumerate(roster.stages):
-            self._observe_readiness(roster, index, self._context.readiness.find_overdue_time(index))
+            overdue_time = readiness.find_overdue_time(index)
+            self._observe_readiness(roster, index, overdue_time)
             stage.dependent_stage = self._probes[index].blocking_stage if index in self._probes else None
+            holders = fleet.stages[index].get_live_holders()
+            if overdue_time and any(w.member.name in leavers and not w.member.drain for w in holders):
+                stage.dependent_stage = find_dependent_stage(fleet, readiness, index, leavers, overdue_time)
 
     def _probe_links(self, index: int, probe: _StageProbe) -> int | None:
         """Return the dependent stage. Only a new probe shows a new holder or a restored link."""
         fleet, readiness, now = self._fleet, self._context.readiness, self._context.get_time()
         sources = {worker.member.name for worker in fleet.stages[index].get_live_holders()} - probe.leavers
-        dependent = find_dependent_stage(
-            fleet, readiness, index, probe.leavers, probe.request_time, should_ignore_overdue=True
-        )
-        if dependent is None:  # The adjacent stages must keep their links without their own leavers too.
-            neighbors = (w for i in list_adjacent_stages(fleet, index) for w in fleet.stages[i].holders)
-            all_leavers = probe.leavers | {worker.member.name for worker in neighbors if worker.member.drain}
-            dependent = find_dependent_stage(
-                fleet, readiness, index, all_leavers, probe.request_time, should_ignore_overdue=True
-            )
+        dependent = find_dependent_stage(fleet, readiness, index, probe.leavers, probe.request_time)
         has_new_source = not sources <= probe.sources
         if dependent is None or not sources:
             probe.blocking_stage, probe.sources = None, set()

@@ -2,7 +2,7 @@
 
 from collections.abc import Set
 
-from livestage.coordinator.leader.fleet import Fleet, count_hosts
+from livestage.coordinator.leader.fleet import Fleet, WorkerState, count_hosts
 from livestage.coordinator.readiness import Readiness
 from livestage.protocol.quorum import QUORUM_SIZE
 
@@ -17,32 +17,31 @@ def probe_adjacent_stages(fleet: Fleet, readiness: Readiness, stage: int) -> Non
 
 
 def find_dependent_stage(
-    fleet: Fleet,
-    readiness: Readiness,
-    stage: int,
-    leaving: Set[str],
-    request_time: float,
-    *,
-    should_ignore_overdue: bool = False,
+    fleet: Fleet, readiness: Readiness, stage: int, leaving: Set[str], request_time: float
 ) -> int | None:
-    """Return an adjacent stage whose commits may need `leaving`. It must have a probe from `request_time`.
-
-    With `should_ignore_overdue`, an adjacent holder whose probe is overdue needs no link.
-    """
+    """Return an adjacent stage whose commits may need `leaving`. It must have a probe from `request_time`."""
     sources = {worker.member.name for worker in fleet.stages[stage].get_live_holders()} - leaving
     for index in list_adjacent_stages(fleet, stage):
-        overdue_time = readiness.find_overdue_time(index) if should_ignore_overdue else 0.0
-        working = [
-            worker
-            for worker in fleet.stages[index].get_live_holders()
-            if worker.member.name not in leaving
-            and readiness.find_holder_problem(worker.report, overdue_time) is None
-        ]
-        linked = [
-            worker
-            for worker in working
-            if worker.report and readiness.has_reached_holders(worker.report, request_time, sources)
-        ]
-        if count_hosts(linked) < min(QUORUM_SIZE, count_hosts(working)):
+        holders = [w for w in fleet.stages[index].get_live_holders() if w.member.name not in leaving]
+        staying = [worker for worker in holders if not worker.member.drain]
+        if not all(_has_enough_links(item, readiness, sources, request_time) for item in (holders, staying)):
             return index
     return None
+
+
+def _has_enough_links(
+    holders: list[WorkerState], readiness: Readiness, sources: Set[str], request_time: float
+) -> bool:
+    """Return whether a quorum of `holders` is ready and reaches `sources`, or none loses its last link.
+
+    A holder with a faulty disk or executor needs its link too, since the fault can end.
+    """
+    ready, unlinked = [], []
+    for worker in holders:
+        if worker.report is None or not worker.report.has_reached_neighbors:
+            continue
+        if not readiness.has_reached_holders(worker.report, request_time, sources):
+            unlinked.append(worker)
+        elif readiness.find_holder_problem(worker.report, request_time) is None:
+            ready.append(worker)
+    return count_hosts(ready) >= min(QUORUM_SIZE, count_hosts(ready + unlinked))
