@@ -6,7 +6,6 @@ import pytest
 
 from tests.known_bugs.stalls import assert_commits_resume
 from tests.simulation.profiles import run_seed
-from tests.simulation.scenarios import wait_for_setup
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import create_simulation
 from tests.simulation.test_worker_outages import LONG_COPIES, cut_links
@@ -62,29 +61,3 @@ def test_cut_stage_boundary_with_shards_and_one_spare() -> None:
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="the copy races with the streams for the link")
 def test_survivor_with_a_slow_link_serves_many_sharded_neighbors() -> None:
     assert run_seed(3520423).violation is None
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="three stalled learners block a fourth")
-@pytest.mark.parametrize("fault", ["cut_links", "hung_disk"])
-def test_crash_with_three_spares_that_start_no_copy(fault: str) -> None:
-    with create_simulation(settings=replace(LONG_COPIES, server_count=8)) as simulation:
-        cluster = simulation.cluster
-        simulation.warm_up()
-        holders = cluster.get_holders(0) + cluster.get_holders(1)
-        spares = [node for node in cluster.workers if node not in holders]
-        cluster.kill_node(healthy_spare := spares.pop())
-        simulation.scheduler.run_for(5)
-        if fault == "cut_links":
-            cut_links(simulation, spares, [*holders, healthy_spare])
-        else:
-            for node in spares:
-                node.disk_slowdown = 1e6
-        fault_time = simulation.scheduler.now
-        cluster.kill_node(holders[0])
-        wait_for_setup(
-            simulation,
-            lambda: all(simulation.history.members[node.name].stage == 0 for node in spares),
-            "three learners",
-        )
-        cluster.start_node(healthy_spare)
-        assert_commits_resume(simulation, fault_time)

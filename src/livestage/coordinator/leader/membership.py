@@ -18,7 +18,12 @@ from livestage.coordinator.leader.revisions import Revisions
 from livestage.coordinator.leader.step_clock import StepClock
 from livestage.coordinator.members import DrainKind, Member
 from livestage.coordinator.placement import promotion, retirement
-from livestage.coordinator.placement.planner import can_start_learner, find_donor_stage, plan_assignments
+from livestage.coordinator.placement.planner import (
+    can_start_learner,
+    find_donor_stage,
+    plan_assignments,
+    remove_stalled_learners,
+)
 from livestage.coordinator.placement.roster import Roster
 from livestage.coordinator.placement.slots import arrange_slots
 from livestage.coordinator.schema import StoredState
@@ -265,6 +270,7 @@ class Membership:
 
 def _place_servers(roster: Roster) -> None:
     """Another stage deletes a server's files, so a member retires first."""
+    remove_stalled_learners(roster)
     for name, stage in plan_assignments(roster).items():
         server = roster.servers[name]
         roster.growing_stages.add(stage)
@@ -273,6 +279,7 @@ def _place_servers(roster: Roster) -> None:
         if (
             server.member.stage in (None, stage)
             or roster.is_unusable_learner(server)
+            or roster.is_surplus_learner(server)
             or not roster.has_state_to_keep(roster.get_stage(server))
         ):
             roster.assign_stage(server, stage, "learner_added")

@@ -16,6 +16,7 @@ from livestage.coordinator.schema import StoredState
 from livestage.protocol.catch_up import ASSUMED_LINK_BYTES_PER_S, CatchUpEstimate
 from livestage.protocol.errors import check_invariant
 from livestage.protocol.messages import NO_VERSION, CopyProgress, Role
+from livestage.protocol.state import choose_chunk_size
 from livestage.protocol.status import MigrationStatus
 from livestage.protocol.timeouts import TIMEOUTS, compute_backoff
 
@@ -24,6 +25,8 @@ DIVERGENCE_FACTOR = 5
 """A learner that works but comes no closer to the head gets this many times as long as an idle one."""
 MIN_SPEEDUP_FACTOR = 1.5
 """A slow copy replaces one with fewer remaining bytes only if it would end sooner by this factor."""
+COPY_START_TIMEOUT_S = 2.0
+"""A stage with one holder gets another learner if a copy has not started after this long."""
 _NO_PROGRESS = CopyProgress(0, 0, 0, NO_VERSION, (), CatchUpEstimate())
 
 
@@ -49,6 +52,9 @@ class Migration:
     is_deferred: bool = False
     exclusive_s: float = 0.0
     """For how long the stage's only holder has sent chunks to this learner first."""
+    unstarted_s: float = 0.0
+    """For how long commits have waited for the start of this learner's copy."""
+    is_start_overdue: bool = False
     activity: object = None
     activity_time: float = -math.inf
     """When `activity` last changed. Unlike `active_time`, it does not advance while the learner waits."""
@@ -60,6 +66,10 @@ class Migration:
     def is_reported(self) -> bool:
         """Neither a learner that has not been heard nor one that initializes itself is migrating."""
         return self.progress.received_bytes > 0 if self.is_initial else self.progress is not _NO_PROGRESS
+
+    @property
+    def is_stalled(self) -> bool:
+        return self.phase is not MigrationPhase.CONVERGING or self.is_start_overdue
 
     @property
     def is_slow(self) -> bool:
@@ -81,6 +91,17 @@ class _Failure(NamedTuple):
     retry_time: float
 
 
+class Stall(NamedTuple):
+    """The last migration that was stalled when its learner was removed."""
+
+    stage: int | None = None
+    end_time: float = -math.inf
+    repeat_count: int = 0
+
+
+_NO_STALL = Stall()
+
+
 def _has_disk_error(worker: WorkerState) -> bool:
     return worker.report is not None and worker.report.disk_error is not None
 
@@ -93,6 +114,7 @@ class Migrations:
         self._fleet = fleet
         self._ended: deque[MigrationStatus] = deque(maxlen=MAX_ENDED_MIGRATIONS)
         self._failures: dict[str, _Failure] = {}
+        self._stalls: dict[str, Stall] = {}
         for member in state.members:
             self.handle_member(member)
 
@@ -107,15 +129,16 @@ class Migrations:
     def is_cooling_down(self, name: str) -> bool:
         return name in self._failures and self._context.get_time() < self._failures[name].retry_time
 
+    def get_last_stall(self, name: str) -> Stall:
+        return self._stalls.get(name, _NO_STALL)
+
     def is_deferred(self, name: str) -> bool:
         return name in self.running and self.running[name].is_deferred
 
     def is_alternative_needed(self, name: str) -> bool:
         """Return whether the stage of learner `name` should get another learner."""
         migration = self.running.get(name)
-        return migration is not None and (
-            migration.phase is not MigrationPhase.CONVERGING or migration.is_slow
-        )
+        return migration is not None and (migration.is_stalled or migration.is_slow)
 
     def is_loading(self, worker: WorkerState) -> bool:
         """Return whether a learner is a restarted holder that makes progress with the state on its disk."""
@@ -146,6 +169,8 @@ class Migrations:
         failure = self._failures.get(name)
         if failure is not None and (member.role is Role.HOLDER or member.incarnation != failure.incarnation):
             del self._failures[name]
+        if member.role is Role.HOLDER and member.stage == self.get_last_stall(name).stage:
+            self._stalls.pop(name, None)
         if migration is not None:
             if member.role is Role.LEARNER and member.migration_version == migration.member.migration_version:
                 return
@@ -170,6 +195,10 @@ class Migrations:
             migration.lowest_remaining_bytes, migration.converging_time = progress.remaining_bytes, now
 
     def handle_tick(self) -> None:
+        min_time = self._context.get_time() - TIMEOUTS.max_backoff_s
+        self._stalls = {name: stall for name, stall in self._stalls.items() if stall.end_time > min_time}
+        for name, migration in self.running.items():
+            self._check_copy_start(migration, self._fleet.workers[name])
         for stage in {migration.stage for migration in self.running.values()}:
             self._defer_copies(stage)
         for name, migration in self.running.items():
@@ -205,6 +234,25 @@ class Migrations:
         if unproductive_s > TIMEOUTS.absence_s or migration.progress.is_abandoned:
             return MigrationPhase.FAILED
         return MigrationPhase.STALLED if unproductive_s > TIMEOUTS.trend_s else MigrationPhase.CONVERGING
+
+    def _check_copy_start(self, migration: Migration, worker: WorkerState) -> None:
+        """A copy has not started while it has no source, or has received chunks and written none.
+
+        If the holder reaches no adjacent stage either, its link is the likely cause, not the learner.
+        """
+        holders, progress = self._fleet.stages[migration.stage].get_live_holders(), migration.progress
+        source = holders[0].report if len(holders) == 1 and self._state.head else None
+        is_awaited = source is not None and source.has_reached_neighbors and not migration.is_deferred
+        has_checkpoint = worker.heartbeat is not None and worker.heartbeat.disk_stage == migration.stage
+        chunk_size = choose_chunk_size(self._context.manifest.stages[migration.stage].state_bytes)
+        is_receiving = bool(progress.sources) and progress.received_bytes < 2 * chunk_size
+        if is_awaited and not (has_checkpoint or progress.chunk_bytes or is_receiving):
+            migration.unstarted_s += TIMEOUTS.tick_s
+        else:
+            migration.unstarted_s = 0.0
+        repeat_count = self.get_last_stall(worker.member.name).repeat_count
+        timeout_s = compute_backoff(COPY_START_TIMEOUT_S, repeat_count)
+        migration.is_start_overdue = migration.unstarted_s > timeout_s
 
     def _find_link_phase(self, migration: Migration, worker: WorkerState) -> MigrationPhase:
         """A learner that cannot reach an adjacent stage is no replacement, even at the head."""
@@ -248,7 +296,7 @@ class Migrations:
             migration.is_deferred = worker in waiting
 
     def _can_progress(self, worker: WorkerState) -> bool:
-        is_converging = self.get_phase(worker.member.name) is MigrationPhase.CONVERGING
+        is_converging = not self.running[worker.member.name].is_stalled
         is_behind = worker.version < self._state.head
         return worker.is_live and is_behind and is_converging and not _has_disk_error(worker)
 
@@ -269,6 +317,10 @@ class Migrations:
         if migration.is_reported:
             ended_unix_s = self._context.environment.get_unix_time()
             self._ended.append(self._create_status(migration, ended_unix_s, member.role is Role.HOLDER))
+        is_removed = member.role is not Role.HOLDER and not member.is_retiring
+        if migration.is_stalled and is_removed and member.incarnation == migration.member.incarnation:
+            repeat_count = self.get_last_stall(member.name).repeat_count + 1
+            self._stalls[member.name] = Stall(migration.stage, self._context.get_time(), repeat_count)
         is_replaced = migration.phase is MigrationPhase.STALLED and member.is_retiring and not member.drain
         if is_replaced or (migration.phase is MigrationPhase.FAILED and member.role is not Role.HOLDER):
             count = self._failures[member.name].repeat_count + 1 if member.name in self._failures else 0

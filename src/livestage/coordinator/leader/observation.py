@@ -7,7 +7,7 @@ from livestage.coordinator.leader.committer import Committer
 from livestage.coordinator.leader.fleet import WorkerState
 from livestage.coordinator.leader.migrations import Migrations
 from livestage.coordinator.members import DrainKind, Member
-from livestage.coordinator.placement.roster import Roster, Server
+from livestage.coordinator.placement.roster import CopyState, Roster, Server
 from livestage.protocol.job import JobManifest
 from livestage.protocol.messages import NO_VERSION, Heartbeat, Role
 from livestage.protocol.quorum import get_host
@@ -21,6 +21,9 @@ def observe_worker(worker: WorkerState, migrations: Migrations, stage_count: int
     member, heartbeat, report = worker.member, worker.heartbeat, worker.report
     server = Server(member, worker.is_live, worker.liveness.get_silent_s(now))
     server.is_cooling_down = migrations.is_cooling_down(member.name)
+    server.last_stall_stage, server.last_stall_time, _ = migrations.get_last_stall(member.name)
+    if (migration := migrations.running.get(member.name)) is not None and heartbeat is not None:
+        server.copy = CopyState(migration.progress.chunk_bytes, migration.is_stalled, migration.is_deferred)
     if heartbeat is None:
         server.is_refused = member.role is Role.SPARE  # Nothing is known of its disk or fingerprint yet.
     else:

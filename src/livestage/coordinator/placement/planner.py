@@ -21,6 +21,7 @@ class _StagePlan:
         self.index = index
         self.holders = stage.get_staying_holders()
         self.learners = [server for server in stage.learners if server.is_staying]
+        self.surplus_learners = roster.list_surplus_learners(index)
         self.source_count = len(stage.get_live_holders())
         self.is_lost = roster.is_stage_lost(stage)
         self.count = len(self.holders) + len(self.learners)
@@ -39,6 +40,9 @@ class _StagePlan:
         if roster.is_sharded:
             self.essential_count = QUORUM_SIZE + min(2, roster.extra_holders.get(index, 0))
         self.awaited_count = len(find_replacement_delays(roster, stage))
+        copies = [s.copy for s in stage.learners if s.is_live and s.is_stalled and s.copy is not None]
+        self.stalled_count = sum(copy.is_stalled for copy in copies)
+        self.has_slow_copy = len(copies) > self.stalled_count
         self.copy_capacity = math.inf
         if roster.head > 0:
             # One copy for each source. A recovery's source is a client.
@@ -83,6 +87,10 @@ class _StagePlan:
         self.address_hosts[get_host(server.member.address)] += 1
 
     def remove_member(self, server: Server) -> None:
+        if server in self.surplus_learners:
+            self.surplus_learners.remove(server)
+        if not server.is_staying:
+            return
         (self.holders if server.member.role is Role.HOLDER else self.learners).remove(server)
         self.count -= 1
         self.hosts -= Counter([server.host])
@@ -195,6 +203,16 @@ def _find_standby_donor(roster: Roster) -> int | None:
     return None
 
 
+def remove_stalled_learners(roster: Roster) -> None:
+    """Let a stage with one holder try a further server, without exceeding `MAX_STALLED_LEARNERS`."""
+    for index, stage in enumerate(roster.stages):
+        if len(stage.get_live_holders()) == 1 and not any(s.is_staying for s in stage.learners):
+            stalled = [s for s in roster.list_surplus_learners(index) if s.copy and s.copy.is_stalled]
+            if stalled and _StagePlan(roster, index).copy_capacity <= 0:
+                roster.make_spare(stalled[-1], "learner_removed")
+                stalled[-1].last_stall_stage, stalled[-1].last_stall_time = index, math.inf
+
+
 def plan_assignments(roster: Roster) -> dict[str, int]:
     """Return the new stage of each server that should become a learner, the most urgent first."""
     plans = [_StagePlan(roster, index) for index in range(len(roster.stages))]
@@ -228,11 +246,7 @@ def plan_assignments(roster: Roster) -> dict[str, int]:
             for server, owner in reservations.items()
             if plan.is_short and not owner.is_short and server.member.name not in assignments
         }
-        chosen = (
-            _choose_spare(plan, returning, spares | surplus)
-            or _take_from_lost_stage(plan, plans, roster)
-            or _take_from_largest_stage(plan, plans, roster)
-        )
+        chosen = _choose_server(plan, _choose_spare(plan, returning, spares | surplus), plans, roster)
         if chosen is not None:
             spares.pop(chosen.member.name, None)
             assignments[chosen.member.name] = plan.index
@@ -254,18 +268,43 @@ def can_start_learner(roster: Roster, stage_index: int) -> bool:
     return not any(0 <= age_s < LEARNER_START_INTERVAL_S for age_s in ages_s)
 
 
+def _choose_server(
+    plan: _StagePlan, spare: Server | None, plans: list[_StagePlan], roster: Roster
+) -> Server | None:
+    """Return the best `spare`, or another stage's member if there is none or its last copy stalled."""
+    if spare is None:
+        return (
+            _take_from_lost_stage(plan, plans, roster)
+            or _take_from_largest_stage(plan, plans, roster)
+            or _take_surplus_learner(plan, plans, min_written_bytes=0)
+        )
+    if spare.last_stall_stage is None or not plan.is_short:
+        return spare
+    if (learner := _take_surplus_learner(plan, plans, min_written_bytes=1)) is not None:
+        return learner
+    is_source_faulty = any(
+        s.last_stall_stage == plan.index and s.member.role is Role.HOLDER for s in roster.servers.values()
+    )
+    if spare.last_stall_stage != plan.index or plan.stalled_count < MAX_STALLED_LEARNERS or is_source_faulty:
+        return spare
+    return _take_from_largest_stage(plan, plans, roster, should_skip_stalled=True) or spare
+
+
 def _choose_spare(plan: _StagePlan, returning: list[Server], spares: dict[str, Server]) -> Server | None:
     """Return the first spare, in rank order, with the lowest cost for this stage."""
     host_count = len(plan.source_hosts)
     # A spare that was heard since the stage's other holders fell silent has survived their crash.
     max_silent_s = TIMEOUTS.silence_s - TIMEOUTS.lag_s if host_count == 1 else math.inf
-    best, best_cost = None, (True, True, math.inf, math.inf)
+    best, best_cost = None, (True, True, math.inf, True, math.inf, math.inf)
     blocks_commits = host_count < QUORUM_SIZE or (plan.is_stuck and host_count == QUORUM_SIZE)
     for server in filter(plan.accepts_server, itertools.chain(returning, spares.values())):
         if server.is_cooling_down and (plan.learners or not blocks_commits):
             continue
+        has_stalled = plan.is_short and server.last_stall_stage is not None
         cost = (
             server.has_disk_error or server.is_cooling_down,
+            has_stalled,
+            server.last_stall_time if has_stalled else 0.0,
             server.silent_s > max_silent_s,
             plan.count_on_host(server),
             plan.zones.get(server.member.zone, 0),
@@ -287,7 +326,20 @@ def _take_from_lost_stage(plan: _StagePlan, plans: list[_StagePlan], roster: Ros
     return None
 
 
-def _take_from_largest_stage(plan: _StagePlan, plans: list[_StagePlan], roster: Roster) -> Server | None:
+def _take_surplus_learner(plan: _StagePlan, plans: list[_StagePlan], min_written_bytes: int) -> Server | None:
+    """A stage with a slow copy takes none, or two such stages would take each other's in turn."""
+    for source in plans if plan.is_short and not (plan.is_lost or plan.has_slow_copy) else ():
+        for server in () if source is plan else filter(plan.accepts_server, source.surplus_learners):
+            has_progress = server.copy is not None and server.copy.written_bytes >= min_written_bytes
+            if has_progress and server.last_stall_stage != plan.index:
+                source.remove_member(server)
+                return server
+    return None
+
+
+def _take_from_largest_stage(
+    plan: _StagePlan, plans: list[_StagePlan], roster: Roster, should_skip_stalled: bool = False
+) -> Server | None:
     # One at a time, or two stuck stages would take each other's learners in turn.
     # With shards, a holder that is cut off from an adjacent stage gets no inputs from its own.
     connected = [server for server in plan.holders if server.has_reached_neighbors]
@@ -317,7 +369,8 @@ def _take_from_largest_stage(plan: _StagePlan, plans: list[_StagePlan], roster: 
             (p.essential_count if roster.is_sharded else 0) - p.count,
         ),
     ):
-        if servers := list(filter(plan.accepts_server, _list_movable_members(source, roster, is_short))):
+        movable = filter(plan.accepts_server, _list_movable_members(source, roster, is_short))
+        if servers := [s for s in movable if not (should_skip_stalled and s.last_stall_stage == plan.index)]:
             server = min(
                 servers,
                 key=lambda s: (

@@ -6,7 +6,7 @@ The rules in `promotion.py`, `retirement.py` and `planner.py` read a roster, and
 import math
 from collections.abc import Iterable
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
@@ -15,6 +15,15 @@ from livestage.protocol.errors import InvariantError
 from livestage.protocol.messages import NO_VERSION, Role
 from livestage.protocol.quorum import QUORUM_SIZE, get_host
 from livestage.protocol.timeouts import TIMEOUTS
+
+
+class CopyState(NamedTuple):
+    """A learner's copy under its current assignment."""
+
+    written_bytes: int
+    is_stalled: bool
+    """Unlike `Server.is_stalled`, false for a copy that is only slow."""
+    is_deferred: bool
 
 
 @dataclass(slots=True, eq=False)
@@ -59,6 +68,10 @@ class Server:
     """A learner has made no progress for so long that the stage needs another."""
     lacks_copy_source: bool = False
     """This learner has no checkpoint, and no peer offers the rest of its copy."""
+    copy: CopyState | None = None
+    last_stall_stage: int | None = None
+    last_stall_time: float = -math.inf
+    """From which stage and when this server was recently removed with a stalled copy. Only orders servers."""
     host: str = ""
     """Workers with equal values count as one copy. `Roster.add_server` sets it."""
 
@@ -206,6 +219,37 @@ class Roster:
             and any(map(self._is_stage_reclaimed, self.stages))
         )
 
+    def list_surplus_learners(self, index: int) -> list[Server]:
+        """Return the idle alternatives of a stage that commits wait for, the most advanced first.
+
+        The stage keeps its running copies, the most advanced ones that it needs, and every checkpoint.
+        """
+        stage = self.stages[index]
+        if self.head == 0 or index in self.recovering_stages or len(stage.get_live_holders()) > 1:
+            return []
+        copies = {
+            s: s.copy
+            for s in stage.learners
+            if s.copy is not None and s.is_live and not (s.member.drain or s.has_disk_error)
+        }
+        retried = {s for s in copies if s.last_stall_stage == index and not copies[s].written_bytes}
+        stalled = retried | {s for s in copies if copies[s].is_stalled}
+        learners = sorted(
+            copies, key=lambda s: (-copies[s].written_bytes, s in stalled, s.member.migration_version)
+        )
+        has_holder = any(not holder.member.drain for holder in stage.get_live_holders() or stage.holders)
+        is_lost = self.is_stage_lost(stage)
+        return [
+            s
+            for s in learners[QUORUM_SIZE - has_holder :]
+            if (s.lacks_copy_source if is_lost else s in stalled or copies[s].is_deferred)
+            and s.disk_stage != index
+            and not s.member.has_unconfirmed_exit
+        ]
+
+    def is_surplus_learner(self, server: Server) -> bool:
+        return server.member.stage is not None and server in self.list_surplus_learners(server.member.stage)
+
     def _is_stage_reclaimed(self, stage: StageServers) -> bool:
         """Return whether `stage` has no staying member, and a live holder whose drain has a deadline."""
         has_deadline = any(server.member.drain_deadline is not None for server in stage.get_live_holders())
@@ -248,6 +292,7 @@ class Roster:
             self.update_member(server, None, last_version=NO_VERSION, exit_head=NO_VERSION)
         self._make_learner(server, event, stage=stage, epoch=self.version)
         server.version, server.is_verified, server.is_stalled = NO_VERSION, False, False
+        server.copy = None
 
     def demote_holder(self, server: Server, event: str | None) -> None:
         self._record_exit(server)

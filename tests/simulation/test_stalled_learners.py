@@ -1,0 +1,116 @@
+"""P4: servers that start no copy delay no healthy one, and their replacement starves no other stage."""
+
+from dataclasses import replace
+
+import pytest
+
+from tests.known_bugs.stalls import assert_commits_resume
+from tests.simulation.node import Node
+from tests.simulation.scenarios import wait_for_setup
+from tests.simulation.settings import Settings
+from tests.simulation.simulation import Simulation, create_simulation
+from tests.simulation.test_worker_outages import LONG_COPIES, TWO_SPARES, cut_links
+
+
+def list_spares(simulation: Simulation) -> list[Node]:
+    members = simulation.history.members
+    return [node for node in simulation.cluster.workers if members[node.name].stage is None]
+
+
+def assert_drain_makes_two_copies(simulation: Simulation, stage: int, deadline_s: float) -> None:
+    leavers = [node.name for node in simulation.cluster.get_holders(stage)]
+    simulation.operator.drain_workers(leavers, deadline_s)
+    simulation.scheduler.run_for(deadline_s)
+    status = simulation.cluster.get_status()
+    copies = {w.name for w in status.workers if w.stage == stage and w.durable_version == status.head}
+    assert len(copies.difference(leavers)) == 2
+
+
+@pytest.mark.parametrize("fault", ["cut_links", "hung_disk"])
+def test_crash_with_three_spares_that_start_no_copy(fault: str) -> None:
+    with create_simulation(settings=replace(LONG_COPIES, server_count=8)) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        holders = cluster.get_holders(0) + cluster.get_holders(1)
+        spares = [node for node in cluster.workers if node not in holders]
+        cluster.kill_node(healthy_spare := spares.pop())
+        simulation.scheduler.run_for(5)
+        if fault == "cut_links":
+            cut_links(simulation, spares, [*holders, healthy_spare])
+        else:
+            for node in spares:
+                node.disk_slowdown = 1e6
+        fault_time = simulation.scheduler.now
+        cluster.kill_node(holders[0])
+        wait_for_setup(
+            simulation,
+            lambda: all(simulation.history.members[node.name].stage == 0 for node in spares),
+            "three learners",
+        )
+        cluster.start_node(healthy_spare)
+        assert_commits_resume(simulation, fault_time)
+
+
+def test_crash_with_six_unreachable_spares() -> None:
+    with create_simulation(settings=replace(TWO_SPARES, server_count=11)) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        cut_links(simulation, sorted(list_spares(simulation), key=lambda n: n.name)[:-1], cluster.workers)
+        cluster.kill_node(cluster.get_holders(0)[0])
+        assert_commits_resume(simulation)
+
+
+def test_stage_takes_a_holder_of_another_stage_if_every_spare_is_unreachable() -> None:
+    with create_simulation(settings=replace(TWO_SPARES, server_count=9, holders_per_stage=3)) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        cut_links(simulation, list_spares(simulation), cluster.workers)
+        for node in cluster.get_holders(0)[:2]:
+            cluster.kill_node(node)
+        assert_commits_resume(simulation)
+
+
+@pytest.mark.parametrize("delay_s", [8, 35])
+@pytest.mark.parametrize("is_offline", [False, True], ids=["live", "offline"])
+def test_drain_takes_the_stalled_learners_of_another_stage(delay_s: float, is_offline: bool) -> None:
+    with create_simulation(settings=Settings(server_count=7, holders_per_stage=2)) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        crashed, survivor = cluster.get_holders(0)
+        cut_links(simulation, [survivor], list_spares(simulation))
+        cluster.kill_node(crashed)
+        simulation.scheduler.run_for(delay_s)
+        if is_offline:
+            cluster.kill_node(survivor)
+            simulation.scheduler.run_for(2)
+        assert_drain_makes_two_copies(simulation, 1, deadline_s=5)
+
+
+def test_drain_prefers_deferred_learners_to_spares_whose_copies_stalled() -> None:
+    settings = replace(TWO_SPARES, server_count=10, link_bytes_per_s=(1e6,))
+    with create_simulation(settings=settings) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        crashed, survivor = cluster.get_holders(0)
+        cut_links(simulation, list_spares(simulation)[:3], cluster.workers)
+        survivor.egress.bytes_per_s = 1.5e4
+        cluster.kill_node(crashed)
+        simulation.scheduler.run_for(27)
+        assert_drain_makes_two_copies(simulation, 1, deadline_s=10)
+
+
+def test_unreachable_survivor_does_not_keep_taking_holders_of_other_stages() -> None:
+    """The survivor of stage 0 reaches only two holders of stage 1, so its link seems to work."""
+    settings = Settings(shape=replace(Settings().shape, stage_count=3), server_count=15, holders_per_stage=4)
+    with create_simulation(settings=settings) as simulation:
+        cluster, coverage = simulation.cluster, simulation.scheduler.coverage
+        simulation.warm_up()
+        survivor, *crashed = cluster.get_holders(0)
+        neighbors = cluster.get_holders(1)[:2]
+        cut_links(simulation, [survivor], [node for node in cluster.workers if node not in neighbors])
+        for node in crashed:
+            cluster.kill_node(node)
+        simulation.scheduler.run_for(20)
+        move_count = coverage["member_moving"]
+        simulation.scheduler.run_for(25)
+        assert coverage["member_moving"] == move_count
