@@ -118,6 +118,24 @@ def test_crash_with_a_stale_spare() -> None:
         assert_commits_resume(simulation)
 
 
+def test_crash_with_a_stale_spare_whose_syncs_take_longer_than_its_steps() -> None:
+    settings = Settings(
+        shape=ModelShape(1, 3, False, 64, 0.01, 0),
+        server_count=3,
+        holders_per_stage=2,
+        step_period_s=0.1,
+        retained_record_bytes=8 << 20,
+    )
+    with create_simulation(settings=settings) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        convert_to_spares(simulation, [spare := cluster.get_holders(0)[0]])
+        spare.sync_s = 0.1
+        simulation.scheduler.run_for(25)
+        cluster.kill_node(cluster.get_holders(0)[-1])
+        assert_commits_resume(simulation)
+
+
 def test_two_crashes_with_former_holders_as_spares() -> None:
     with create_simulation(settings=LONG_COPIES) as simulation:
         cluster = simulation.cluster

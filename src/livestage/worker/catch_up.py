@@ -55,6 +55,7 @@ class OwnState(NamedTuple):
     step_compute_s: float
     can_replay: bool
     """False if the inputs of the next step cannot be had, or keep giving a wrong result."""
+    record_write_s: float = 0.0
 
 
 class CatchUp:
@@ -213,7 +214,9 @@ class CatchUp:
             return True
         # Step records can be too small to measure the link, so their rate is only a lower bound.
         copy_s = self._context.state_bytes / max(self._get_rate(), ASSUMED_LINK_BYTES_PER_S)
-        replay = CatchUpEstimate(0.0, view.head - own.version, own.step_compute_s)
+        lag_steps = view.head - own.version
+        write_s = own.record_write_s * max(0, missing_steps) / lag_steps
+        replay = CatchUpEstimate(0.0, lag_steps, own.step_compute_s + write_s)
         if holder_count < QUORUM_SIZE or view.is_urgent:
             return replay.work_s > max(MAX_BLOCKING_REPLAY_S, MIN_GAIN_FACTOR * copy_s)
         return (

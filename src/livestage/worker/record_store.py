@@ -1,7 +1,9 @@
 """The step records on a worker's disk: writing, reading, serving and pruning them."""
 
 import math
+import statistics
 import weakref
+from collections import deque
 from dataclasses import dataclass
 
 from livestage.protocol.environment import FileSystem, Lane
@@ -19,6 +21,9 @@ MIN_RETAINED_BYTES = 8 << 20
 MAX_RETAINED_RECORDS = 4096
 LEARNER_RETENTION_FACTOR = 4
 _MAX_QUEUED_READS = 256
+_LATENCY_SAMPLE_COUNT = 5
+_SLOW_DISK_BYTES_PER_S = 10e6
+"""The time of a write at this rate is no latency, since a copy of the state would be as slow."""
 
 
 def get_retained_bytes(state_bytes: int) -> int:
@@ -122,6 +127,10 @@ class RecordStore:
         """The write of `_writing_step` is a `_WriteStagedRecord`, which leaves that step's file unchanged."""
         self._write_retry_time = self._read_retry_time = self._prune_time = -math.inf
         self._queued_read_count = 0
+        self._write_latencies_s = deque([0.0] * _LATENCY_SAMPLE_COUNT, _LATENCY_SAMPLE_COUNT)
+        self._write_start_time = 0.0
+        self.write_latency_s = 0.0
+        """The median of recent writes, without the time for their bytes. Each replayed step takes it."""
 
     @property
     def discarded_bytes(self) -> int:
@@ -140,6 +149,7 @@ class RecordStore:
             return True
         if self._writing_step is None and outbox.now >= self._write_retry_time:
             self._writing_step, self._is_staging = step, record.spec.rollback is not None
+            self._write_start_time = outbox.now
             outbox.start_task(_WriteStagedRecord(record) if self._is_staging else _WriteRecord(record))
         return False
 
@@ -207,6 +217,9 @@ class RecordStore:
             self._stored[step], self.sizes[step], self.record_bytes = record, result, result
             report.clear_write_errors(FileKind.STEP_RECORD)
             report.add_counts(record_bytes=result)
+            duration_s = self._context.outbox.now - self._write_start_time
+            self._write_latencies_s.append(max(0.0, duration_s - result / _SLOW_DISK_BYTES_PER_S))
+            self.write_latency_s = statistics.median(self._write_latencies_s)
 
     def _finish_read(self, step: int, result: StepRecord | Exception, view: View) -> None:
         if isinstance(result, StepRecord):

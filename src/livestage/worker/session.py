@@ -409,4 +409,5 @@ class StageSession:
             records.record_bytes,
             stepper.last_replay_s,
             self._inputs.can_replay(stepper, self._commits),
+            records.write_latency_s,
         )
