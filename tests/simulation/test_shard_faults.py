@@ -12,6 +12,7 @@ from livestage.protocol.job import JobConfig
 from livestage.protocol.messages import SUM_SHARD, Direction, GradientPayload, Message, StreamPayload, Vote
 from livestage.worker.session import StageSession
 from livestage.worker.stepper import Stepper
+from tests.known_bugs.stalls import assert_commits_resume
 from tests.simulation.executor import ModelShape
 from tests.simulation.faults import flip_payload_bit
 from tests.simulation.mutation import Substitution, mutate
@@ -295,3 +296,25 @@ def test_scenario_fails_without_the_rule(name: str) -> None:
     substitutions, run_scenario, expected_violation = MUTATIONS[name]
     with mutate(*substitutions), pytest.raises(Violation, match=expected_violation):
         run_scenario()
+
+
+def test_two_lagging_survivors_do_not_wait_for_each_other() -> None:
+    settings = replace(
+        SHARDED,
+        shape=replace(SHARDED.shape, stage_count=1),
+        server_count=4,
+        max_lag_steps=64,
+        step_period_s=0.2,
+    )
+    with create_simulation(settings=settings) as simulation:
+        cluster, history = simulation.cluster, simulation.history
+        simulation.warm_up()
+        holders, head = cluster.get_holders(0), history.head
+        for node in holders[2:]:
+            node.disk_slowdown = 1e6
+        wait_for_setup(simulation, lambda: history.head >= head + 35, "35 commits without the survivors")
+        assert len(cluster.get_holders(0)) == 4
+        for crashed, survivor in zip(holders[:2], holders[2:], strict=True):
+            cluster.kill_node(crashed)
+            survivor.disk_slowdown = 1.0
+        assert_commits_resume(simulation)

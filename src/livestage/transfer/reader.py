@@ -28,8 +28,10 @@ class Read:
     first_refusal_s: float | None = None
     refused_duration_s: float = 0.0
     """From the first to the last answer that a source lacks the object, since data last arrived."""
+    refusing_sources: set[str] = field(default_factory=set)
 
-    def record_refusal(self, now_s: float) -> None:
+    def record_refusal(self, source: str, now_s: float) -> None:
+        self.refusing_sources.add(source)
         if self.first_refusal_s is None:
             self.first_refusal_s = now_s
         self.refused_duration_s = now_s - self.first_refusal_s
@@ -102,7 +104,7 @@ class RangeReader:
         self._silent_until_s.pop(sender, None)
         size, payload = response.object_size, response.payload
         if size is None or not payload or len(payload) != min(request.length, size - request.offset):
-            request.read.record_refusal(now_s)
+            request.read.record_refusal(sender, now_s)
             self._fail_request(response.request_id)
         else:
             del self._requests[response.request_id]

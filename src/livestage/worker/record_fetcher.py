@@ -127,6 +127,10 @@ class RecordFetcher:
         refused_s = 0.0 if fetch.download is None else fetch.download.read.refused_duration_s
         return refused_s >= TIMEOUTS.demotion_s or fetch.mismatch_count >= MAX_ATTEMPT_COUNT
 
+    def is_refused_by_all(self, step: int, sources: list[str]) -> bool:
+        download = self._fetches[step].download if step in self._fetches else None
+        return download is not None and download.read.refusing_sources.issuperset(sources)
+
     def handle_offer(self, peer: str, step: int) -> None:
         if step in self._fetches:
             self._fetches[step].offering_peers = (peer,)

@@ -215,12 +215,13 @@ class StepInputs:
         if progress != self._progress:
             self._progress, self._progress_time = progress, now
         has_usual_source = uses_streams or bool(view.get_other_holders())
+        is_survivor = view.is_urgent or self.record_fetcher.is_refused_by_all(step, view.get_other_holders())
         if (
             now - self._progress_time >= TIMEOUTS.silence_s
             or stepper.failed_attempt_count
             or not has_usual_source
             # A lagging survivor that lacked the previous step's record lacks this one too.
-            or (view.is_urgent and 0 < self._fallback_step == step - 1)
+            or (is_survivor and 0 < self._fallback_step == step - 1)
         ):
             self._fallback_step = step
         return InputSource.BOTH if step == self._fallback_step else usual_source
