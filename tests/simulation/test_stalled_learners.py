@@ -9,7 +9,7 @@ from tests.simulation.node import Node
 from tests.simulation.scenarios import wait_for_setup
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import Simulation, create_simulation
-from tests.simulation.test_worker_outages import LONG_COPIES, TWO_SPARES, cut_links
+from tests.simulation.test_worker_outages import LONG_COPIES, TWO_SPARES, crash_holder, cut_links
 
 
 def list_spares(simulation: Simulation) -> list[Node]:
@@ -114,3 +114,14 @@ def test_unreachable_survivor_does_not_keep_taking_holders_of_other_stages() -> 
         move_count = coverage["member_moving"]
         simulation.scheduler.run_for(25)
         assert coverage["member_moving"] == move_count
+
+
+def test_retries_of_unreachable_spares_do_not_defer_a_slow_copy() -> None:
+    """The only possible copy takes about 48 s."""
+    with create_simulation(settings=replace(TWO_SPARES, server_count=7)) as simulation:
+        cluster, history = simulation.cluster, simulation.history
+        simulation.warm_up()
+        crash_holder(simulation).ingress.bytes_per_s /= 4
+        cut_links(simulation, list_spares(simulation), cluster.workers)
+        head = history.head
+        assert simulation.scheduler.run_until(lambda: history.head > head, 55)

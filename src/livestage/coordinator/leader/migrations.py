@@ -285,6 +285,10 @@ class Migrations:
                 w for w in stage.learners if w is not first and (w in candidates or _has_disk_error(w))
             ]
             migration = self.running[first.member.name]
+            if not migration.progress.chunk_bytes and first.version == NO_VERSION:  # It may never start.
+                waiting = [
+                    w for w in waiting if _has_disk_error(w) or not self.running[w.member.name].is_slow
+                ]
             if migration.progress.chunk_bytes and migration.progress.sources:
                 migration.exclusive_s += TIMEOUTS.tick_s
         for worker in stage.learners:
