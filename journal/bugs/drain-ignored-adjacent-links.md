@@ -7,4 +7,4 @@
 - **Test:** `test_holder_through_which_the_adjacent_stage_is_reached_is_released_after_its_replacement`. On real processes, `drain` exited with 1 during the cut, and the release followed its end. Two tests that act as if crashes had followed the probe now also stub its link evidence.
 - **Follow-up:** the independent test showed that a neighbor with a faulty executor blocked the drain, and that drains in adjacent stages counted each other's leavers. A neighbor whose probe is overdue no longer counts as working, and the links must also suffice without the neighbors' leavers. `tests/simulation/test_drain_neighbors.py` shows both.
 - **Cost:** a release waits for a sync on the holders of up to two more stages.
-- **Open:** `--dry-run` does not foresee this risk, since it cannot know the links of a successor (`test_dry_run_reports_missing_adjacent_links`). A drain also ignores a [slow neighbor](slow-neighbor-skips-link-check.md).
+- **Later:** `--dry-run` reports this risk from the probe that precedes it (`test_dry_run_reports_missing_adjacent_links`). A [slow neighbor](slow-neighbor-skips-link-check.md) counts again.

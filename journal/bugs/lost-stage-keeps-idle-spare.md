@@ -8,3 +8,4 @@
 - **Test:** `test_reclaimed_stage_takes_the_stateless_learner_of_a_lost_stage`.
 - **Cost:** that learner's partial copy is discarded.
 - **Open:** a survivor that returns after over 10 s then has no learner, so training waits for a server, even if the notice had allowed both copies (`test_paused_survivor_keeps_its_learner[reclaimed_stage]`). The fix stays, since a lost stage is worse. A drain without a deadline loses no stage, so it takes no learner.
+- **Why no placement of the learner helps:** in that test, two servers stay for two stages. Returning the learner loses the reclaimed stage at its deadline. Training could continue until then only if a leaver became a holder of the other stage, which was not attempted.

@@ -8,3 +8,4 @@
 - **Second failed attempt:** the deadline also had to leave the copy's time at the lowest measured rate. The independent test lost the stage again, with a spare slower than every measured link.
 - **Open:** both are undone, since no rate is known before the copy starts, and a lost stage is worse than this stall.
 - **Test:** `test_drain_with_a_notice_of_under_three_steps` is expected to fail. A fix must also pass `test_copy_over_an_unmeasured_link_is_not_postponed`.
+- **Rejected without a trial:** copying at once, and again after the commit instead of a promotion. A learner does not bound the retention floor, so its first copy could be useless if both holders stop during the second.
