@@ -8,7 +8,7 @@ from tests.known_bugs.stalls import assert_commits_resume
 from tests.simulation.node import Node
 from tests.simulation.scenarios import wait_for_setup
 from tests.simulation.settings import Settings
-from tests.simulation.simulation import Simulation, create_simulation
+from tests.simulation.simulation import RESUME_LIMIT_S, Simulation, create_simulation
 from tests.simulation.test_worker_outages import LONG_COPIES, TWO_SPARES, crash_holder, cut_links
 
 
@@ -125,3 +125,21 @@ def test_retries_of_unreachable_spares_do_not_defer_a_slow_copy() -> None:
         cut_links(simulation, list_spares(simulation), cluster.workers)
         head = history.head
         assert simulation.scheduler.run_until(lambda: history.head > head, 55)
+
+
+def test_holder_in_a_crash_loop_does_not_cancel_its_replacement() -> None:
+    settings = replace(TWO_SPARES, shape=replace(TWO_SPARES.shape, step_compute_s=0.8), server_count=5)
+    with create_simulation(settings=settings) as simulation:
+        cluster, history, scheduler = simulation.cluster, simulation.history, simulation.scheduler
+        simulation.warm_up()
+        holder, deadline = cluster.get_holders(0)[0], scheduler.now + RESUME_LIMIT_S
+        cluster.kill_node(holder)
+        scheduler.run_for(4)
+        head = history.head
+        while history.head == head:
+            assert scheduler.now < deadline, f"{scheduler.coverage['learner_cancelled']} cancelled copies"
+            cluster.start_node(holder)
+            scheduler.run_until(lambda: holder in cluster.get_holders(0), 3)
+            scheduler.run_for(0.3)
+            cluster.kill_node(holder)
+            scheduler.run_for(4)

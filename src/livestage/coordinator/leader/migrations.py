@@ -55,6 +55,8 @@ class Migration:
     unstarted_s: float = 0.0
     """For how long commits have waited for the start of this learner's copy."""
     is_start_overdue: bool = False
+    blocked_head: int = NO_VERSION
+    """The head when the stage last lacked a second holder."""
     activity: object = None
     activity_time: float = -math.inf
     """When `activity` last changed. Unlike `active_time`, it does not advance while the learner waits."""
@@ -132,6 +134,13 @@ class Migrations:
     def get_last_stall(self, name: str) -> Stall:
         return self._stalls.get(name, _NO_STALL)
 
+    def is_replacement_pending(self, name: str) -> bool:
+        """Only a commit shows that a holder that has returned does not fail again in the next step."""
+        return (
+            name in self.running
+            and 0 < self.running[name].blocked_head == self._state.head < self._state.tail
+        )
+
     def is_deferred(self, name: str) -> bool:
         return name in self.running and self.running[name].is_deferred
 
@@ -199,6 +208,8 @@ class Migrations:
         self._stalls = {name: stall for name, stall in self._stalls.items() if stall.end_time > min_time}
         for name, migration in self.running.items():
             self._check_copy_start(migration, self._fleet.workers[name])
+            if self._fleet.stages[migration.stage].is_short_of_holders():
+                migration.blocked_head = self._state.head
         for stage in {migration.stage for migration in self.running.values()}:
             self._defer_copies(stage)
         for name, migration in self.running.items():

@@ -21,6 +21,7 @@ def observe_worker(worker: WorkerState, migrations: Migrations, stage_count: int
     member, heartbeat, report = worker.member, worker.heartbeat, worker.report
     server = Server(member, worker.is_live, worker.liveness.get_silent_s(now))
     server.is_cooling_down = migrations.is_cooling_down(member.name)
+    server.is_replacement_pending = migrations.is_replacement_pending(member.name)
     server.last_stall_stage, server.last_stall_time, _ = migrations.get_last_stall(member.name)
     if (migration := migrations.running.get(member.name)) is not None and heartbeat is not None:
         server.copy = CopyState(migration.progress.chunk_bytes, migration.is_stalled, migration.is_deferred)

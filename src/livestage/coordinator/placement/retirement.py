@@ -181,11 +181,12 @@ def _trim_learners(roster: Roster, stage: StageServers, is_full: bool) -> None:
         is_gone = not server.is_live and server.silent_s > (
             timeout_s if server.has_state else TIMEOUTS.demotion_s
         )
+        is_needed = server.is_replacement_pending and not (server.copy and server.copy.is_stalled)
         if server.member.role is Role.RELEASED and is_gone:
             roster.update_member(server, None, stage=None, last_version=NO_VERSION)
         elif server.member.role is Role.LEARNER and is_gone:
             roster.retire_member(server, "offline_learner_removed")
-        elif server.member.role is Role.LEARNER and is_full and server.is_live:
+        elif server.member.role is Role.LEARNER and is_full and server.is_live and not is_needed:
             roster.retire_member(server, "learner_cancelled")
 
 

@@ -68,6 +68,8 @@ class Server:
     """A learner has made no progress for so long that the stage needs another."""
     lacks_copy_source: bool = False
     """This learner has no checkpoint, and no peer offers the rest of its copy."""
+    is_replacement_pending: bool = False
+    """A step waits, and none has committed since this learner's stage lacked a second holder."""
     copy: CopyState | None = None
     last_stall_stage: int | None = None
     last_stall_time: float = -math.inf
