@@ -18,6 +18,7 @@ from tests.coordinator.calls import call_method, get_followers
 from tests.known_bugs.stalls import measure_normal_step
 from tests.operations.facts import create_facts
 from tests.operations.test_health import create_alert_test, run_promtool
+from tests.simulation.disk import VirtualDisk
 from tests.simulation.executor import ModelShape
 from tests.simulation.network import LinkFault
 from tests.simulation.scenarios import resume_feed, stop_feed, wait_for_setup
@@ -308,6 +309,17 @@ def test_leader_is_neither_stopped_nor_removed_right_after_a_fault_of_a_follower
         assert (
             isinstance(results[-1], ConflictError) == leader.process.machine.is_leader == (fault is not None)
         )
+
+
+@pytest.mark.parametrize("is_worker", [True, False], ids=["holder", "coordinator"])
+def test_idle_node_whose_data_directory_has_become_empty_does_not_count(is_worker):
+    with create_simulation() as simulation:
+        simulation.warm_up()
+        stop_feed(simulation)
+        simulation.scheduler.run_for(3)
+        stopped, faulty = simulation.cluster.get_holders(0)[:2] if is_worker else get_followers(simulation)
+        faulty.disk.directories = VirtualDisk().directories
+        assert not is_stop_approved(simulation, stopped)
 
 
 def test_holder_of_an_earlier_release_counts_without_a_probe():

@@ -9,6 +9,7 @@ from livestage.protocol.environment import Environment, FileSystem, Lane
 from livestage.protocol.messages import ReadinessProbe
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.storage.files import sync_probe_file
+from livestage.storage.log_pending import PENDING_DIRECTORY
 
 T = TypeVar("T")
 
@@ -54,4 +55,6 @@ class DiskLane:
 
         if not self._is_probing and probe not in (self.passed_probe, ReadinessProbe()):
             self._is_probing = True
-            self.submit_function(partial(sync_probe_file, file_system), finish_probe, finish_probe)
+            self.submit_function(
+                partial(sync_probe_file, file_system, PENDING_DIRECTORY), finish_probe, finish_probe
+            )

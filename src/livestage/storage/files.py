@@ -65,8 +65,12 @@ def write_file_atomically(file_system: FileSystem, path: str, parts: Sequence[Bu
         raise
 
 
-def sync_probe_file(file_system: FileSystem) -> None:
-    """Write, sync and delete a temporary file, which shows that the disk can store data."""
+def sync_probe_file(file_system: FileSystem, required_directory: str = "") -> None:
+    """Write, sync and delete a temporary file, which shows that the disk can store data.
+
+    The mount point of a lost volume is writable too, but lacks `required_directory`.
+    """
+    file_system.list_directory(required_directory)
     path = PROBE_FILE + TEMPORARY_SUFFIX
     try:
         file_system.write(path, 0, [b"\0"])

@@ -7,6 +7,7 @@ from livestage.protocol.environment import FileSystem, Lane
 from livestage.protocol.messages import ReadinessProbe, View
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.storage.files import sync_probe_file
+from livestage.storage.worker_disk import CHECKPOINT_DIRECTORY
 from livestage.worker.actions import DiskTask, Outbox, Task
 from livestage.worker.context import NeighborLink
 from livestage.worker.stepper import Stepper
@@ -17,7 +18,7 @@ class SyncProbeFile(DiskTask):
     is_cancellable = False
 
     def run(self, file_system: FileSystem) -> None:
-        sync_probe_file(file_system)
+        sync_probe_file(file_system, CHECKPOINT_DIRECTORY)
 
 
 class NeighborProber:
