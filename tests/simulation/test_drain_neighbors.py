@@ -10,7 +10,7 @@ from tests.simulation.scenarios import stop_feed
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import create_simulation
 from tests.simulation.test_planned_changes import are_released, assert_drain_ends
-from tests.simulation.test_worker_outages import TWO_SPARES, cut_links
+from tests.simulation.test_worker_outages import TWO_SPARES, convert_to_spares, cut_links
 
 
 @pytest.mark.parametrize(
@@ -46,6 +46,25 @@ def test_paused_survivor_keeps_its_learner(
         simulation.scheduler.run_for(pause_s)
         survivor.process.resume()
         assert_commits_resume(simulation)
+
+
+def test_reclaimed_stage_takes_the_learner_whose_old_disk_cannot_restore_a_lost_stage() -> None:
+    with create_simulation(settings=Settings(server_count=5, holders_per_stage=2)) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        convert_to_spares(simulation, [spare := cluster.get_holders(0)[0]])
+        simulation.scheduler.run_for(5)
+        for node in cluster.get_holders(0):
+            cluster.kill_node(node)
+        simulation.scheduler.run_for(5)
+        leavers = cluster.get_holders(1)
+        simulation.operator.drain_workers([node.name for node in leavers], 15)
+        simulation.scheduler.run_for(15)
+        assert spare in cluster.get_holders(1)
+        for node in leavers:
+            cluster.replace_disk(node)
+        cluster.start_stopped_nodes()
+        simulation.require_progress("the_return")
 
 
 def test_frozen_executor_in_an_adjacent_stage_blocks_no_drain() -> None:

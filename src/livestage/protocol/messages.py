@@ -63,6 +63,8 @@ class CopyProgress(Struct, frozen=True, array_like=True):
     estimate: CatchUpEstimate
     is_abandoned: bool = False
     """The learner has stopped copying, since its copies did not get it to the head."""
+    is_state_obsolete: bool = False
+    """The learner has replayed its own disk, whose checkpoints and step records end below the floor."""
 
 
 class StepFailure(Struct, frozen=True, array_like=True):

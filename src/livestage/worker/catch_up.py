@@ -188,6 +188,7 @@ class CatchUp:
             record_sources if copy is None else copy.get_sources(),
             estimate,
             self.phase is CatchUpPhase.ABANDONED,
+            own.last_record_step <= own.version + 1 and own.version != NO_VERSION and not own.can_reach_floor,
         )
 
     def check_invariants(self) -> None:

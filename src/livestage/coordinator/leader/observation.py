@@ -43,6 +43,7 @@ def observe_learner(server: Server, report: Heartbeat, stage: int, committer: Co
     if report.progress is not None and report.progress.estimate.copy_s > 0:
         server.copy_sources = report.progress.sources
         server.lacks_copy_source = not server.copy_sources and report.disk_stage is None
+    server.is_state_obsolete = report.progress is not None and report.progress.is_state_obsolete
     if report.durable_version != NO_VERSION:
         server.version, server.base_version = report.durable_version, report.base_version
         # A new leader presumes workers live, also one that can send but not receive.

@@ -68,6 +68,8 @@ class Server:
     """A learner has made no progress for so long that the stage needs another."""
     lacks_copy_source: bool = False
     """This learner has no checkpoint, and no peer offers the rest of its copy."""
+    is_state_obsolete: bool = False
+    """This learner's disk ends below the retention floor, so it cannot restore its stage."""
     is_replacement_pending: bool = False
     """A step waits, and none has committed since this learner's stage lacked a second holder."""
     copy: CopyState | None = None
@@ -211,10 +213,13 @@ class Roster:
         A stage whose holder is only paused, or reads its disk, soon needs `server` itself.
         """
         member = server.member
-        if not server.lacks_copy_source or member.has_unconfirmed_exit or member.role is not Role.LEARNER:
+        lacks_state = server.lacks_copy_source or (server.is_state_obsolete and not server.copy_sources)
+        if not lacks_state or member.has_unconfirmed_exit or member.role is not Role.LEARNER:
             return False
         stage = self.get_stage(server)
-        copies = stage.holders + [other for other in stage.learners if other.disk_stage == member.stage]
+        copies = stage.holders + [
+            s for s in stage.learners if s.disk_stage == member.stage and not s.is_state_obsolete
+        ]
         return (
             self.is_stage_lost(stage)
             and all(other.silent_s >= TIMEOUTS.trend_s for other in copies)
