@@ -10,6 +10,6 @@
   - At the limit, the newest stalled learner is removed for the next spare, or for a third holder of another stage. The two older ones keep their full time, so a copy that only starts late is not restarted.
   - A removed learner has no cooldown, which could starve a drain. It ranks last, and its timeout doubles.
   - A stage with under two staying hosts can take another stage's idle alternatives. Before, three of them could starve a reclaimed stage for 60 s.
-- **Wrong first version:** each retry of an unreachable spare paused a slow copy, which then did not end in time. It now pauses only for a learner that has written a chunk.
+- **Wrong first version:** each retry of an unreachable spare paused a slow copy, which then did not end in time. It now pauses only for a learner that has written a chunk. And seed 153 showed that a learner whose alternative finished within 10 s was cancelled without a reported failure.
 - **Test:** `tests/simulation/test_stalled_learners.py`, and `test_unreachable_survivor_leaves_spares_for_a_drain`.
 - **Cost:** a copy that starts after over 2 s can cause needless learners. Each bad spare still costs 2 s, or 10 s if it fails after its first chunk.

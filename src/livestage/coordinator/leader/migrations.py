@@ -336,7 +336,7 @@ class Migrations:
         if migration.is_stalled and is_removed and member.incarnation == migration.member.incarnation:
             repeat_count = self.get_last_stall(member.name).repeat_count + 1
             self._stalls[member.name] = Stall(migration.stage, self._context.get_time(), repeat_count)
-        is_replaced = migration.phase is MigrationPhase.STALLED and member.is_retiring and not member.drain
+        is_replaced = migration.is_stalled and member.is_retiring and not member.drain
         if is_replaced or (migration.phase is MigrationPhase.FAILED and member.role is not Role.HOLDER):
             count = self._failures[member.name].repeat_count + 1 if member.name in self._failures else 0
             problem, cooldown_s = migration.describe_failure(), compute_backoff(TIMEOUTS.restart_s, count)
