@@ -446,6 +446,11 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Short gaps in all heartbeats caused failovers on saturated links](bugs/short-heartbeat-gaps-cause-failovers.md)
 - [Snapshots were deleted for one that could not be taken](bugs/snapshots-deleted-without-replacement.md)
 - [Spares that reached no holder delayed a healthy one](bugs/unreachable-spares-delay-recovery.md)
+- [A spare with an old disk replayed for minutes instead of copying](bugs/replay-estimate-omits-syncs.md)
+- [Two lagging survivors of a sharded stage waited for each other](bugs/lagging-survivors-wait-for-each-other.md)
+- [A holder in a crash loop cancelled each copy to a spare](bugs/crash-loop-cancels-replacement.md)
+- [A lost stage kept a spare whose old disk could not restore it](bugs/lost-stage-keeps-stale-spare.md)
+- [A node whose volume had disappeared passed its readiness probe](bugs/lost-volume-passes-probe.md)
 - [Spares with full disks delayed a healthy one](bugs/full-spares-delay-recovery.md)
 - [Steps committed on one server after a holder moved](bugs/moved-holder-disables-two-servers.md)
 - [The API port had no handshake limits](bugs/api-port-handshake-limits.md)
