@@ -232,6 +232,52 @@ def test_carry_over_repeats_no_batch_that_an_earlier_release_renumbered(
     assert result.losses and own.get_last_sequence("a") == 12
 
 
+@pytest.mark.parametrize("is_trimmed", [False, True])
+@pytest.mark.parametrize("is_retrained", [False, True])
+def test_carry_over_submits_batches_whose_bytes_another_producer_has_submitted(
+    tmp_path, is_retrained, is_trimmed
+):
+    own = add_batches(JobModel("job"), [1, 2], "epoch-1")
+    other = add_batches(own.fork_history(2), [1, 2], "epoch-2")
+    if is_retrained:
+        other.commit_rollback(2, [3, 4], is_old_release=False)
+    directories = [other.write_directory(tmp_path / "other")]
+    add_batches(own, range(1, 9), "epoch-3")
+    if is_trimmed:
+        own.write_index(tmp_path / "own")
+        own.first_step = 9
+    assert [carry_over_batches(own, directories).batch_count for _ in range(2)] == [2, 0]
+    assert list_numbers(own) == [1, 2, *range(1, 9), 1, 2]
+
+
+def test_interruption_and_repeat_do_not_change_a_carry_over_of_equal_batches(tmp_path):
+    for seed in (*range(SEED_COUNT), 702):
+        generator, backup = random.Random(seed), JobModel("job")
+        generator.randbytes = lambda _: generator.choice([b"1", b"2", b"3"])  # noqa: B023
+        backup.run_random_operations(generator, generator.randrange(30))
+        own, other = backup.fork_history(2), backup.fork_history(3)
+        for job in (own, other):
+            job.run_random_operations(generator, generator.randrange(40))
+        directories = [other.write_directory(tmp_path / str(seed))]
+        carry_over_batches(expected := copy.deepcopy(own), directories)
+        run_with_interruption(own, generator, lambda: carry_over_batches(own, directories))  # noqa: B023
+        assert carry_over_batches(own, directories).batch_count == 0, seed
+        assert sorted(own.payloads) == sorted(expected.payloads), seed
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a carried-over batch does not name its first producer"
+)
+def test_carry_over_submits_a_batch_that_equals_a_renumbered_one_of_another_history(tmp_path):
+    own = add_batches(JobModel("job"), [1])
+    directories = [
+        add_batches(own.fork_history(number), [100], producer).write_directory(tmp_path / producer)
+        for number, producer in ((2, "a"), (3, "b"))
+    ]
+    add_batches(own, [2])
+    assert [carry_over_batches(own, [directory]).batch_count for directory in directories] == [1, 1]
+
+
 NO_DIGESTS = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="no digests are left to compare with"
 )

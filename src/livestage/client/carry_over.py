@@ -9,6 +9,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from livestage.client.api_client import ApiClient
+from livestage.client.batch_matching import CARRIED_OVER_PRODUCER, BatchMatcher
 from livestage.client.batch_selection import (
     PlannedBatch,
     describe_steps,
@@ -24,9 +25,8 @@ from livestage.client.stopped_job import StoppedJob, group_by_history
 from livestage.client.trimmed_steps import iterate_trimmed_steps
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.records import BatchRecord, CommitRecord
-from livestage.storage.batch_index import HASH_PREFIX_SIZE
+from livestage.storage.batch_index import RETRAIN_PREFIX, IndexRow, compute_producer_key
 
-CARRIED_OVER_PRODUCER = "carried-over"
 POLL_INTERVAL_S = 0.05
 
 _RecordFinder = Callable[[int], CommitRecord | None]
@@ -100,23 +100,23 @@ def _find_common_step(other: StoppedJob, own_steps: range, find_own_record: _Rec
 
 def _find_trimmed_common_step(
     client: ApiClient, other: StoppedJob, own_first: CommitRecord
-) -> tuple[int | None, list[bytes]]:
-    """Like `_find_common_step`, before `own_first`. Also return the batch digests of the steps between."""
-    digests, is_complete = list[bytes](), False
+) -> tuple[int | None, list[IndexRow]]:
+    """Like `_find_common_step`, before `own_first`. Also return the steps between the two."""
+    rows, is_complete = list[IndexRow](), False
     for row in iterate_trimmed_steps(client, own_first):
         if row.step < other.first_step - 1:
             break
         if (_find_hash(other.find_record, row.step) or b"").startswith(row.record_hash):
-            return row.step, digests
-        digests.append(row.batch_digest)
+            return row.step, rows
+        rows.append(row)
         is_complete = row.step == other.first_step == 1
-    return (0, digests) if is_complete else (None, [])
+    return (0, rows) if is_complete else (None, [])
 
 
 def _list_missing_batches(
     client: ApiClient, other: StoppedJob, is_loss_accepted: bool, result: CarryOverResult
 ) -> list[PlannedBatch]:
-    """Compare the two histories' batches by digest. One that the running job has skipped stays skipped."""
+    """Compare the two histories' batches. One that the running job has skipped stays skipped."""
     head = _wait_for_queued_batches(client)
     own_steps = range(client.get_log_info().first_step, head + 1)
 
@@ -124,9 +124,9 @@ def _list_missing_batches(
         return client.get_commit_record(step) if step in own_steps else None
 
     common_step = _find_common_step(other, own_steps, find_own_record)
-    own_first, trimmed_digests = find_own_record(own_steps.start), list[bytes]()
+    own_first, trimmed_rows = find_own_record(own_steps.start), list[IndexRow]()
     if common_step is None and own_first is not None:
-        common_step, trimmed_digests = _find_trimmed_common_step(client, other, own_first)
+        common_step, trimmed_rows = _find_trimmed_common_step(client, other, own_first)
     base_step = common_step or 0
     selection = select_batches(
         other, base_step, lambda s: other.find_record(s) or (find_own_record(s) if s <= base_step else None)
@@ -143,14 +143,18 @@ def _list_missing_batches(
         )
     result.rolled_back_steps += [record.step for record in selection.discarded_batches]
 
-    digest_counts = Counter(record.batch_digest.hex() for record in selection.discarded_batches)
-    digests = {record.batch_digest[:HASH_PREFIX_SIZE]: record.batch_digest for record, _ in selection.batches}
-    digest_counts.update(digests[prefix].hex() for prefix in trimmed_digests if prefix in digests)
+    abandoned_batches = [*selection.discarded_batches, *(record for record, _ in selection.batches)]
+    matcher = BatchMatcher(abandoned_batches, common_step)
+    for record in selection.discarded_batches:
+        matcher.add_own_batch(record.batch_digest, compute_producer_key(record.producer))
+    for row in trimmed_rows:
+        matcher.add_own_batch(row.batch_digest, row.producer_key)
     carried_counts: Counter[str] = Counter()
     step = max(base_step + 1, own_steps.start)
     while step <= head:
         commits = client.get_commits(step)
-        digest_counts.update(commit.batch_digest for commit in commits)
+        for commit in commits:
+            matcher.add_own_batch(bytes.fromhex(commit.batch_digest), compute_producer_key(commit.producer))
         carried_counts.update(item.batch_digest for item in commits if item.producer == CARRIED_OVER_PRODUCER)
         step += len(commits)
 
@@ -163,17 +167,23 @@ def _list_missing_batches(
         first_comparable_step = own_steps.start if is_complete else other.tail + 1
         carried_sequence = client.get_last_sequence(CARRIED_OVER_PRODUCER)
         has_trimmed_carry_over = not is_complete and carried_sequence > carried_counts.total()
-    batches, unknown_steps = [], []
-    for record, is_counted in selection.batches:
-        # An earlier release could carry a batch over, and leave its sequence number free.
+
+    def is_taken(record: BatchRecord) -> bool:
+        """An earlier release could carry a batch over, and leave its sequence number free."""
         may_be_carried = has_trimmed_carry_over or record.batch_digest.hex() in carried_counts
-        is_taken = may_be_carried or record.sequence <= last_sequences[record.producer]
-        # Without the common step, an equal digest can be that of an earlier batch with the same bytes.
-        is_new = common_step is None and not is_taken and not _is_renumbered(record)
-        is_missing = is_counted and (is_new or not digest_counts[record.batch_digest.hex()])
-        if is_counted and not is_missing:
-            digest_counts[record.batch_digest.hex()] -= 1
-        elif is_missing and is_taken and record.step < first_comparable_step:
+        return may_be_carried or record.sequence <= last_sequences[record.producer]
+
+    # Without the common step, an equal digest can be that of an earlier batch with the same bytes.
+    comparable = {
+        index: record
+        for index, (record, is_counted) in enumerate(selection.batches)
+        if is_counted and (common_step is not None or is_taken(record) or _is_renumbered(record))
+    }
+    matched_indexes = comparable.keys() - matcher.find_unmatched_indexes(comparable)
+    batches, unknown_steps = [], []
+    for index, (record, is_counted) in enumerate(selection.batches):
+        is_missing = is_counted and index not in matched_indexes
+        if is_missing and is_taken(record) and record.step < first_comparable_step:
             is_missing = False
             unknown_steps.append(record.step)
         batches.append(PlannedBatch(record, is_missing))
@@ -187,7 +197,7 @@ def _list_missing_batches(
 
 def _is_renumbered(record: BatchRecord) -> bool:
     """Return whether the batch was first acknowledged with another producer."""
-    return record.producer == CARRIED_OVER_PRODUCER or record.producer.startswith("retrain-")
+    return record.producer == CARRIED_OVER_PRODUCER or record.producer.startswith(RETRAIN_PREFIX)
 
 
 def _get_last_sequences(client: ApiClient, batches: Sequence[PlannedBatch]) -> Counter[str]:

@@ -1,4 +1,4 @@
-"""The record hashes and batch digests of a log's complete segments, in a file that no trim shortens.
+"""The record hashes, batch digests and producers of a log's complete segments, which no trim deletes.
 
 Each segment has a block at a fixed offset. A block that is absent or damaged fails its checksum.
 """
@@ -9,14 +9,17 @@ from typing import NamedTuple
 
 from livestage.protocol.digests import DIGEST_SIZE, compute_digest
 from livestage.protocol.environment import FileSystem
+from livestage.protocol.records import CommitRecord
 from livestage.storage import log_format
 from livestage.storage.log_segments import LogSegments
 
 BATCH_INDEX_FORMAT_VERSION = 1
 BATCH_INDEX_FILE = "batches.index"
 HASH_PREFIX_SIZE = 16
+RETRAIN_PREFIX = "retrain-"
+_PRODUCER_KEY_SIZE = 8
 _HEADER = struct.Struct(f"<IQ{HASH_PREFIX_SIZE}s")
-_ROW = struct.Struct(f"{HASH_PREFIX_SIZE}s{HASH_PREFIX_SIZE}s")
+_ROW = struct.Struct(f"{HASH_PREFIX_SIZE}s{HASH_PREFIX_SIZE}s{_PRODUCER_KEY_SIZE}s")
 
 
 class IndexRow(NamedTuple):
@@ -25,11 +28,23 @@ class IndexRow(NamedTuple):
     step: int
     record_hash: bytes
     batch_digest: bytes
+    producer_key: bytes
 
 
 class IndexBlock(NamedTuple):
     previous_hash: bytes
     rows: list[IndexRow]
+
+
+def compute_producer_key(producer: str) -> bytes:
+    """The producers of all runs of `rollback --retrain` have the same key."""
+    name = RETRAIN_PREFIX if producer.startswith(RETRAIN_PREFIX) else producer
+    return compute_digest(name.encode())[:_PRODUCER_KEY_SIZE]
+
+
+def _encode_row(record: CommitRecord) -> bytes:
+    batch = record.batch
+    return _ROW.pack(record.compute_hash(), batch.batch_digest, compute_producer_key(batch.producer))
 
 
 def _get_block_size() -> int:
@@ -88,7 +103,7 @@ class BatchIndexWriter:
         if not is_current:
             records = list(map(segments.read_record, steps))
             body = _HEADER.pack(BATCH_INDEX_FORMAT_VERSION, first_step, records[0].previous_hash)
-            body += b"".join(_ROW.pack(item.compute_hash(), item.batch.batch_digest) for item in records)
+            body += b"".join(map(_encode_row, records))
             self._file_system.write(
                 BATCH_INDEX_FILE, _get_block_offset(first_step), [body, compute_digest(body)]
             )
