@@ -534,6 +534,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`history carry-over` omitted batches after the job's trim](bugs/carry-over-after-own-trim.md)
 - [False failovers kept saturated links overloaded](bugs/saturated-links-cause-failovers.md)
 - [A survivor's streams starved its copy](bugs/survivor-streams-starve-its-copy.md)
+- [`history carry-over` dropped batches whose bytes another producer had submitted](bugs/carry-over-drops-equal-batches.md)
 - [Three answers that need data which no longer exists (open)](bugs/answers-that-need-deleted-records.md)
 - [`history carry-over` mixed the directories of two histories](bugs/carry-over-mixes-two-histories.md)
 - [`history carry-over` omitted the batches behind a damaged copy of the store](bugs/carry-over-damaged-store-copy.md)
