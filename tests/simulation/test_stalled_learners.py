@@ -51,8 +51,19 @@ def test_crash_with_three_spares_that_start_no_copy(fault: str) -> None:
         assert_commits_resume(simulation, fault_time)
 
 
-def test_crash_with_six_unreachable_spares() -> None:
-    with create_simulation(settings=replace(TWO_SPARES, server_count=11)) as simulation:
+@pytest.mark.parametrize(
+    "settings",
+    [
+        pytest.param(replace(TWO_SPARES, server_count=11), id="six"),
+        pytest.param(
+            replace(LONG_COPIES, server_count=13),
+            id="eight",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="spares are tried in series"),
+        ),
+    ],
+)
+def test_crash_with_many_unreachable_spares(settings: Settings) -> None:
+    with create_simulation(settings=settings) as simulation:
         cluster = simulation.cluster
         simulation.warm_up()
         cut_links(simulation, sorted(list_spares(simulation), key=lambda n: n.name)[:-1], cluster.workers)
