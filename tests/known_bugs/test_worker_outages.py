@@ -5,7 +5,6 @@ from dataclasses import replace
 import pytest
 
 from tests.known_bugs.stalls import assert_commits_resume
-from tests.simulation.profiles import run_seed
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import create_simulation
 from tests.simulation.test_worker_outages import LONG_COPIES, cut_links
@@ -56,8 +55,3 @@ def test_cut_stage_boundary_with_shards_and_one_spare() -> None:
         simulation.warm_up()
         cut_links(simulation, cluster.get_holders(0), cluster.get_holders(1))
         assert_commits_resume(simulation)
-
-
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the copy races with the streams for the link")
-def test_survivor_with_a_slow_link_serves_many_sharded_neighbors() -> None:
-    assert run_seed(3520423).violation is None

@@ -7,6 +7,7 @@ import pytest
 from livestage.protocol.state import MIN_CHUNK_SIZE
 from tests.known_bugs.stalls import assert_commits_resume, assert_no_stall
 from tests.simulation.executor import ModelShape
+from tests.simulation.profiles import run_seed
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import create_simulation
 from tests.simulation.test_shard_faults import SHARDED
@@ -85,6 +86,10 @@ def test_first_step_on_saturated_links_replaces_no_holder() -> None:
         simulation.start()
         simulation.require_progress("start")
         assert simulation.scheduler.coverage["worker_silent"] == 0
+
+
+def test_survivor_with_a_slow_link_serves_many_sharded_neighbors() -> None:
+    assert run_seed(3520423).violation is None
 
 
 SHARD_STREAMS = pytest.mark.xfail(
