@@ -19,7 +19,13 @@ from livestage.coordinator.errors import UnavailableError
 from livestage.protocol.config_files import load_config, save_config
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.nodes import split_address
-from livestage.protocol.revocations import OBSOLETE_KEYS_FILE, ObsoleteKeys, get_revoked_name
+from livestage.protocol.revocations import (
+    OBSOLETE_KEYS_FILE,
+    ObsoleteKeys,
+    format_key_id,
+    get_revoked_name,
+    is_before_cutoff,
+)
 from livestage.provisioning.fleet import (
     FLEET_NAME,
     FleetConfig,
@@ -214,3 +220,36 @@ def test_reissue_withdraws_recorded_and_unrecorded_keys(tmp_path):
     assert "To revoke the old keys of laptop, w1, copy" in output
     keys = load_config(tmp_path / "fleet/nodes/c1" / OBSOLETE_KEYS_FILE, ObsoleteKeys)
     assert sorted(map(get_revoked_name, keys.replaced)) == ["laptop", "w1"]
+
+
+@pytest.mark.parametrize("is_recorded", [True, False])
+@pytest.mark.parametrize("is_removed", [True, False])
+def test_key_of_a_moved_directory_is_withdrawn_after_an_update(tmp_path, is_recorded, is_removed):
+    workers = tuple(FleetWorker(name=f"w{index}", host=f"127.0.1.{index}") for index in (1, 2, 3))
+    fleet = FleetConfig(coordinators=(FleetCoordinator(name="c1", host="127.0.0.1"),), workers=workers)
+    create_fleet(directory := tmp_path / "fleet", MANIFEST, fleet)
+    if not is_recorded:
+        (directory / "authority/key-ids.toml").unlink()
+    node_directory, keys_path = directory / "nodes/w1", directory / "authority" / OBSOLETE_KEYS_FILE
+    node_directory.rename(tmp_path / "first")
+    fleet = replace(fleet, workers=(replace(workers[0], host="127.0.1.9"), *workers[1:]))
+    assert update_fleet(directory, fleet) == ["w1"] and not keys_path.exists()
+    node_directory.rename(tmp_path / "second")
+
+    def is_withdrawn(key_directory):
+        certificate = x509.load_pem_x509_certificate((key_directory / "node.crt").read_bytes())
+        keys, start_time = load_config(keys_path, ObsoleteKeys), certificate.not_valid_before_utc.timestamp()
+        return any(
+            entry == format_key_id("w1", certificate.serial_number)
+            or is_before_cutoff(entry, "w1", start_time)
+            for entry in (keys.removed if is_removed else keys.replaced)
+        )
+
+    if is_removed:
+        update_fleet(directory, replace(fleet, workers=workers[1:]))
+    update_fleet(directory, fleet, [] if is_removed else ["w1"])
+    assert list(map(is_withdrawn, (tmp_path / "first", tmp_path / "second", node_directory))) == [
+        True,
+        True,
+        False,
+    ]

@@ -166,6 +166,7 @@ def update_fleet(directory: Path, fleet: FleetConfig, reissued_names: Sequence[s
         for credential in credentials:
             if credential.name in reissued_names:
                 load_authority(directory / credential.authority_name).check_validity()
+        record_key_ids(directory, list_credentials(directory, previous))
         withdraw_credentials(directory, replaced, removed)
         for name in added_names.intersection(worker.name for worker in fleet.workers):
             _delete_coordinator_files(directory / "nodes" / name)

@@ -1,5 +1,7 @@
 """Records the certificates that an update of the fleet withdraws, for the coordinators to revoke."""
 
+import contextlib
+import itertools
 import time
 from collections.abc import Collection
 from pathlib import Path
@@ -37,31 +39,33 @@ def copy_obsolete_keys(directory: Path, coordinator_directories: Collection[Path
 
 
 def record_key_ids(directory: Path, credentials: Collection[Credential]) -> None:
-    """Keep the key ids with the authority, since a node's directory can be moved away or lost."""
-    save_config(path := directory / _KEY_IDS_PATH, _read_key_ids(directory, credentials))
+    """Keep the ids of each name's keys with the authority, since its directory can be moved away or lost."""
+    save_config(path := directory / _KEY_IDS_PATH, _collect_key_ids(directory, credentials))
     sync_paths([path, path.parent])
 
 
 def _add_key_ids(
     directory: Path, key_ids: tuple[str, ...], credentials: Collection[Credential]
 ) -> tuple[str, ...]:
-    """Earlier releases recorded no key ids, so a name whose certificate is gone gets a cutoff instead."""
-    entries = _read_key_ids(directory, credentials)
-    if unrecorded_names := sorted({item.name for item in credentials} - entries.keys()):
+    return tuple(dict.fromkeys(itertools.chain(key_ids, *_collect_key_ids(directory, credentials).values())))
+
+
+def _collect_key_ids(directory: Path, credentials: Collection[Credential]) -> dict[str, list[str]]:
+    """Return all key ids of each name. Rewriting a moved directory issues a key, and the old one stays valid.
+
+    Earlier releases recorded no key ids, so a name whose certificate is gone gets a cutoff instead.
+    """
+    path = directory / _KEY_IDS_PATH
+    recorded = load_config(path, dict[str, list[str]]) if path.exists() else {}
+    key_ids: dict[str, list[str]] = {}
+    for credential in (item for item in credentials if item.authority_name == AUTHORITY_DIRECTORY):
+        entries = key_ids[credential.name] = recorded.get(credential.name, [])
+        with contextlib.suppress(InvalidInputError):
+            certificate = read_certificates(get_tls_paths(credential.directory).certificate)[0]
+            if (key_id := format_key_id(credential.name, certificate.serial_number)) not in entries:
+                entries.append(key_id)
+    if unrecorded_names := [name for name, entries in key_ids.items() if not entries]:
         time.sleep(1)  # Certificates count whole seconds, and all earlier ones must precede the cutoff.
         cutoff = int(time.time() - MAX_CLOCK_SKEW.total_seconds())
-        entries |= {name: format_key_cutoff(name, cutoff) for name in unrecorded_names}
-    return tuple(dict.fromkeys([*key_ids, *entries.values()]))
-
-
-def _read_key_ids(directory: Path, credentials: Collection[Credential]) -> dict[str, str]:
-    path = directory / _KEY_IDS_PATH
-    recorded, key_ids = load_config(path, dict[str, str]) if path.exists() else {}, {}
-    for credential in (item for item in credentials if item.authority_name == AUTHORITY_DIRECTORY):
-        try:
-            certificate = read_certificates(get_tls_paths(credential.directory).certificate)[0]
-            key_ids[credential.name] = format_key_id(credential.name, certificate.serial_number)
-        except InvalidInputError:
-            if credential.name in recorded:
-                key_ids[credential.name] = recorded[credential.name]
+        key_ids |= {name: [format_key_cutoff(name, cutoff)] for name in unrecorded_names}
     return key_ids
