@@ -19,7 +19,8 @@ from livestage.protocol.errors import LivestageError
 from livestage.protocol.manifest_file import CopyRecord, encode_manifest
 from livestage.replay.runner import replay_states
 from livestage.storage import log_format
-from livestage.storage.log import BASE_SNAPSHOT_FILE
+from livestage.storage.files import LocalFileSystem
+from livestage.storage.log import BASE_SNAPSHOT_FILE, LogWriter
 from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE
 from livestage.testbed.cluster import LocalCluster
 from tests.commands import run_command
@@ -186,3 +187,18 @@ def test_equal_damage_to_every_initial_snapshot_is_found_without_the_model(tmp_p
         assert "differs from the initial_snapshot" in result.stdout
         cluster.wait_for_status(lambda status: "initial snapshot" in str(status.coordinators[0].disk_problem))
         run_command("log", "copy", tmp_path / "copy", cluster=cluster, exit_code=1)
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_trim_during_the_verification_is_no_damage_and_hides_none(tmp_path, monkeypatch, is_damaged):
+    monkeypatch.setattr(log_format, "STEPS_PER_SEGMENT", 4)
+    write_copy(directory := tmp_path / "copy", "base")
+    source = DirectoryLog(directory, check_initial_state)
+    writer = LogWriter(LocalFileSystem(directory), source.get_manifest(), "")
+    if is_damaged:
+        path = directory / log_format.get_segment_path("", STEP_COUNT)
+        data = path.read_bytes()
+        path.write_bytes(data[:-1] + bytes([data[-1] ^ 1]))
+    (result,) = verify_sources([source], lambda *_: writer.trim_segments())
+    expected = (9, STEP_COUNT - is_damaged, is_damaged)
+    assert (result.first_step, result.last_step, result.problem is not None) == expected, result.problem

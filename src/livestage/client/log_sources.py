@@ -10,11 +10,12 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from livestage.client.client import Client
+from livestage.client.errors import UnavailableError
 from livestage.client.log_transfer import download_base_snapshot, download_coordinator_initial_snapshot
 from livestage.client.stopped_job import find_missing_witness
 from livestage.coordinator.log.replica import ARCHIVED_BATCH_SLACK
 from livestage.coordinator.schema import StoredState
-from livestage.protocol.errors import CorruptDataError, LivestageError
+from livestage.protocol.errors import CorruptDataError, InvalidInputError, LivestageError
 from livestage.protocol.job import JobManifest
 from livestage.protocol.records import CommitRecord
 from livestage.storage.files import LocalFileSystem
@@ -32,6 +33,8 @@ from livestage.storage.snapshot_check import check_snapshot, read_snapshot_step
 from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE
 from livestage.storage.store_copy_file import CopyContents, read_store_copy
 
+MAX_VERIFICATION_ATTEMPT_COUNT = 5
+
 InitialStateCheck = Callable[[JobManifest, Path, bool], None]
 """Builds version 0 from an initial snapshot. The flag says whether an absent model is an error."""
 
@@ -42,6 +45,9 @@ class LogSource(Protocol):
     def get_manifest(self) -> JobManifest: ...
 
     def get_steps(self) -> range: ...
+
+    def read_trim_state(self) -> tuple[int, int | None]:
+        """Return the current first step, and a number that changes with the base snapshot."""
 
     def read_record(self, step: int) -> CommitRecord: ...
 
@@ -69,6 +75,13 @@ class DirectoryLog:
 
     def get_steps(self) -> range:
         return range(self._reader.first_step, self._reader.last_step + 1)
+
+    def read_trim_state(self) -> tuple[int, int | None]:
+        """Open the log again, since it can be that of a running coordinator."""
+        path = self._directory / BASE_SNAPSHOT_FILE
+        modification_time_ns = path.stat().st_mtime_ns if path.exists() else None
+        self._reader = LogReader.open_directory(self._directory)
+        return self._reader.first_step, modification_time_ns
 
     def read_record(self, step: int) -> CommitRecord:
         return self._reader.read_record(step)
@@ -120,6 +133,10 @@ class ClusterLog:
     def get_steps(self) -> range:
         info = self._client.get_log_info(self._coordinator)
         return range(info.first_step, info.head + 1)
+
+    def read_trim_state(self) -> tuple[int, int | None]:
+        info = self._client.get_log_info(self._coordinator)
+        return info.first_step, info.base_step
 
     def read_record(self, step: int) -> CommitRecord:
         record = self._client.get_commit_record(step, self._coordinator)
@@ -189,30 +206,66 @@ def verify_sources(
     for source in sources:
         results.append(result := VerificationResult(source.name))
         try:
-            required_step, steps = source.find_required_step(), source.get_steps()
-            steps = range(steps.start, max(steps.stop, required_step + 1))
-            result.first_step = steps.start
-            for entry in _iterate_checked_entries(source, steps):
-                result.last_step = entry.record.step
-                on_progress(result.last_step - steps.start + 1, len(steps))
-            _check_base_snapshot(source, steps)
-            manifest = source.get_manifest()
-            needs_initial_snapshot = steps.start == 1 and manifest.config.initial_snapshot is not None
-            checksum = source.check_initial_snapshot() if needs_initial_snapshot else None
-            log = _VerifiedLog(source, steps, manifest, checksum)
-            for other in verified:
-                _compare_logs(log, other)
-            verified.append(log)
+            verified.append(_verify_with_retries(source, result, verified, on_progress))
         except LivestageError as error:
             result.problem = str(error)
     return results
+
+
+def _verify_with_retries(
+    source: LogSource,
+    result: VerificationResult,
+    verified: list[_VerifiedLog],
+    on_progress: Callable[[int, int], None],
+) -> _VerifiedLog:
+    """An error is evidence of damage only if no trim has changed the log during that attempt."""
+    for _ in range(MAX_VERIFICATION_ATTEMPT_COUNT):
+        required_step, trim_state = source.find_required_step(), source.read_trim_state()
+        try:
+            log = _verify_log(source, required_step, result, on_progress)
+            for other in verified:
+                _compare_logs(log, other)
+            return log
+        except (CorruptDataError, InvalidInputError):
+            if source.read_trim_state() == trim_state:
+                raise
+    raise UnavailableError(
+        f"not verified: a trim changed the log in each of {MAX_VERIFICATION_ATTEMPT_COUNT} attempts; "
+        "verify over a faster link, or raise log_retention_steps"
+    )
+
+
+def _verify_log(
+    source: LogSource, required_step: int, result: VerificationResult, on_progress: Callable[[int, int], None]
+) -> _VerifiedLog:
+    steps = source.get_steps()
+    steps = range(steps.start, max(steps.stop, required_step + 1))
+    result.first_step, result.last_step = steps.start, 0
+    for entry in _iterate_checked_entries(source, steps):
+        result.last_step = entry.record.step
+        on_progress(result.last_step - steps.start + 1, len(steps))
+    _check_base_snapshot(source, steps)
+    manifest = source.get_manifest()
+    needs_initial_snapshot = steps.start == 1 and manifest.config.initial_snapshot is not None
+    checksum = source.check_initial_snapshot() if needs_initial_snapshot else None
+    return _VerifiedLog(source, steps, manifest, checksum)
+
+
+def _read_untrimmed_hash(source: LogSource, step: int) -> bytes | None:
+    """Return `None` if a trim has deleted `step` since `source` was verified."""
+    try:
+        return source.read_record(step).compute_hash()
+    except (CorruptDataError, InvalidInputError):
+        if step < source.read_trim_state()[0]:
+            return None
+        raise
 
 
 def _compare_logs(log: _VerifiedLog, other: _VerifiedLog) -> None:
     """The hash of the last common step covers all earlier ones."""
     step = min(log.steps.stop, other.steps.stop) - 1
     if step in log.steps and step in other.steps:
-        hashes = {item.source.read_record(step).compute_hash() for item in (log, other)}
+        hashes = {_read_untrimmed_hash(item.source, step) for item in (log, other)} - {None}
         if len(hashes) > 1:
             raise LogDamageError(step, f"the record differs from that of {other.source.name}")
     if log.manifest != other.manifest:
