@@ -119,3 +119,10 @@ def test_validation_avoids_an_unreachable_holder(tmp_path, monkeypatch):
         step = commit_batches(cluster.client, 1)
         monkeypatch.setattr(cluster.client, "get_status", get_status_with_closed_port)
         assert cluster.client.validate_model([create_batch(9)], on_retry=record_retry).step == step
+
+
+@pytest.mark.parametrize("batch", [numpy.frombuffer(b"abc", numpy.uint8), memoryview(b"a-b-c")[::2]])
+def test_payload_in_any_buffer_is_sent_as_its_bytes(offline_client, batch):
+    offline_client.submit_batch(batch, "test", 1)
+    body = offline_client.session.send_request.call_args.kwargs["body"]
+    assert isinstance(body, bytes) and body == b"abc"

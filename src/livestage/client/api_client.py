@@ -96,11 +96,13 @@ class ApiClient:
 
         payload = encode_batch(dict(batch)) if isinstance(batch, Mapping) else batch
         try:
-            size = memoryview(payload).nbytes
-        except TypeError:
+            view = memoryview(payload)
+        except (TypeError, ValueError):
             raise InvalidInputError(f"batch is a {type(batch)}, expected a mapping or bytes") from None
-        if size > MAX_BATCH_BYTES:
+        if (size := view.nbytes) > MAX_BATCH_BYTES:
             raise InvalidInputError(f"the batch has {size} bytes, and the limit is {MAX_BATCH_BYTES}")
+        if not isinstance(payload, bytes):  # Such as an array, or a view with strides.
+            payload = view.tobytes()
         query = {"producer": producer, "sequence": sequence}
         deadline = compute_deadline(timeout_s)
         return self._call("POST", "/v1/batches", api.SubmitResponse, query, payload, deadline).step
