@@ -138,3 +138,33 @@ def test_forecast_uses_the_trained_parameters_under_every_reference(tmp_path):
 def test_invalid_dimensions_are_refused(options, message):
     with pytest.raises(InvalidInputError, match=message):
         build_manifest(create_job(**options))
+
+
+class FirstBatchOffset(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("offset", None)
+
+    def forward(self, inputs):
+        if self.offset is None:
+            self.offset = inputs.detach().abs().mean(0)
+        return inputs - self.offset
+
+
+class OffsetForecaster(FeatureForecaster):
+    def build_stage(self, stage, stage_count):
+        layers = [lambda: nn.Linear(24, 16), FirstBatchOffset, lambda: nn.Linear(16, 4), FirstBatchOffset]
+        return split_sequential(layers, stage, stage_count)
+
+
+def test_forecast_has_the_trained_value_of_a_buffer_that_starts_as_none(tmp_path, data_path):
+    job = replace(create_job(), model=f"{__name__}:OffsetForecaster", microbatch_count=1)
+    save_config(job_path := tmp_path / "job.toml", job)
+    pipeline = start_pipeline(job)
+    pipeline.run_step(decode_batch(list_batches(job, data_path, 1)[0]))
+    pipeline.export(snapshot := tmp_path / "snapshot")
+    forecaster, windows = load_forecaster(snapshot, job_path), np.random.default_rng(0).normal(size=(32, 28))
+    history, targets = np.hsplit(windows, [24])
+    errors = np.abs(forecaster.predict_values(history) - targets) / compute_normalization(history)[1]
+    batch = build_window_batch(windows, np.ones(windows.shape, bool), forecaster.options)
+    assert errors.mean() == pytest.approx(pipeline.run_step(batch).loss, rel=1e-4)

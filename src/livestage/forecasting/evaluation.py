@@ -21,6 +21,7 @@ from livestage.compute.model import ModuleModel, StageSequential
 from livestage.compute.numerics import activate_profile, get_core_count
 from livestage.compute.partition.building import build_partial_module
 from livestage.compute.partition.forward_run import call_module
+from livestage.compute.state.assigned_buffers import AssignedBuffers
 from livestage.compute.state.initial_weights import resolve_build_version
 from livestage.forecasting.model import TrafficForecaster
 from livestage.forecasting.options import FORECASTER_MODEL
@@ -32,6 +33,7 @@ from livestage.protocol.config_files import load_config
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig
 from livestage.protocol.text import format_names
+from livestage.storage.snapshots import SnapshotReader
 
 ORIGINS_PER_PASS = 256
 
@@ -120,6 +122,10 @@ def _load_window_model(job: JobConfig, weights: dict[str, torch.Tensor], snapsho
             ]
         else:
             parts = [_build_stage(job, stage, model) for stage in range(job.stage_count)]
+        if weights.keys() - {name for part in parts for name in part.state_dict()}:
+            with SnapshotReader(snapshot) as reader:
+                for part in parts:
+                    AssignedBuffers(part).read_snapshot(reader)
         if different := weights.keys() ^ {name for part in parts for name in part.state_dict()}:
             raise InvalidInputError(f"only one of them has {format_names(sorted(different))}")
         for part in parts:
