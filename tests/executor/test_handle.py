@@ -4,6 +4,7 @@ import contextlib
 import gc
 import os
 import signal
+import sys
 import threading
 import time
 from functools import partial
@@ -19,6 +20,7 @@ from livestage.executor.template import ExecutorTemplate
 from livestage.protocol.batches import encode_batch
 from livestage.protocol.errors import CorruptDataError, InvariantError, LivestageError
 from livestage.protocol.executors import ExecutorExitError, ModelError, TemplateRefusalError
+from livestage.protocol.job import COMPUTE_VERSION
 from livestage.protocol.records import LossMode, Reduction, StepPlan, StepSpec
 from livestage.protocol.state import StateImage
 from livestage.protocol.timeouts import Timeouts
@@ -381,3 +383,25 @@ def test_ping_changes_no_result_and_uses_a_method_of_earlier_releases(stages, mo
     monkeypatch.setattr(executor, "backward", run_backward)
     assert run_step(stages, 1) == run_step(create_local_stages(create_job()), 1)
     assert methods[methods.index("backward") - 1] == "begin_step"
+
+
+@pytest.mark.parametrize(
+    ("job_source", "expected"),
+    [
+        ("", ", which has another release of livestage: install"),
+        ("import absent_package", ", which cannot import livestage .*absent_package"),
+        (f"COMPUTE_VERSION = {COMPUTE_VERSION}", "$"),
+    ],
+)
+def test_exit_under_another_interpreter_names_the_cause(manifest, tmp_path, job_source, expected):
+    (tmp_path / "livestage/protocol").mkdir(parents=True)
+    (tmp_path / "livestage/protocol/job.py").write_text(job_source)
+    interpreter = tmp_path / "python"
+    interpreter.write_text(f'#!/bin/sh\nPYTHONPATH="{tmp_path}" exec "{sys.executable}" -S "$@"\n')
+    interpreter.chmod(0o700)
+    config = msgspec.structs.replace(manifest.config, python=str(interpreter))
+    with (
+        contextlib.closing(ExecutorTemplate(msgspec.structs.replace(manifest, config=config), 1)) as template,
+        pytest.raises(LivestageError, match=f"under python = '.*/python'{expected}"),
+    ):
+        template.wait_for_refusal()

@@ -86,6 +86,26 @@ def test_failed_trial_is_reported_and_training_continues(monkeypatch):
         assert ["no memory" in message for message in list_notices(simulation)] == [True]
 
 
+def test_status_warns_of_a_failed_trial_until_the_job_has_the_revision(monkeypatch):
+    monkeypatch.setattr("livestage.coordinator.leader.compute_upgrade.RETRY_INTERVAL_S", 20.0)
+    with create_simulation(settings=Settings(step_period_s=2.0)) as simulation:
+        remove_compute_version(simulation)
+        with monkeypatch.context() as patch:
+            patch.setattr(
+                SimulatedInstallations, "find_refusal", lambda _, revision: revision and "no memory"
+            )
+            simulation.warm_up()
+            run_for(simulation, 10)
+        status = simulation.cluster.get_status()
+        assert [item.severity.value for item in status.conditions if "no memory" in item.message] == [
+            "warning"
+        ]
+        assert status.has_compute_fixes is False
+        simulation.wait_until(lambda: get_last_revision(simulation), 30, "upgrade", "the revision")
+        status = simulation.cluster.get_status()
+        assert status.has_compute_fixes and not any("no memory" in item.message for item in status.conditions)
+
+
 @pytest.mark.parametrize("is_legacy_job", [True, False])
 def test_coordinator_that_the_leader_never_heard_blocks_only_a_legacy_job(monkeypatch, is_legacy_job):
     with create_simulation() as simulation:

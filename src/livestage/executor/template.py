@@ -7,6 +7,7 @@ import os
 import select
 import signal
 import socket
+import subprocess
 import sys
 import threading
 import time
@@ -19,17 +20,35 @@ from livestage.executor.channel import create_socket_pair
 from livestage.executor.lifetime import DRAIN_SIGNALS, describe_exit_code, fork_child
 from livestage.executor.messages import PING
 from livestage.protocol.errors import LivestageError
-from livestage.protocol.job import JobConfig, JobManifest
+from livestage.protocol.job import COMPUTE_VERSION, JobConfig, JobManifest
 from livestage.protocol.timeouts import OVERDUE_STEP_FACTOR, TIMEOUTS
 from livestage.storage.memory import create_memory_file
 
 _MAX_RESULT_SIZE = 1 << 16
 _CONTROL_DESCRIPTOR = 3
+_VERSION_SCRIPT = "from livestage.protocol import job; print(getattr(job, 'COMPUTE_VERSION', 0))"
 
 
 def find_other_interpreter(config: JobConfig) -> str | None:
     """Return the job's `python`, unless that is this process's interpreter."""
     return config.python if isinstance(config.python, str) and config.python != sys.executable else None
+
+
+def _find_interpreter_problem(interpreter: str) -> str | None:
+    """Explain a template's exit. It is no precondition: an earlier release still runs that release's jobs."""
+    command = [interpreter, "-P", "-c", _VERSION_SCRIPT]
+    try:
+        result = subprocess.run(
+            command, input="", capture_output=True, errors="replace", timeout=TIMEOUTS.demotion_s, check=False
+        )
+    except (OSError, subprocess.TimeoutExpired):
+        return None
+    if result.returncode:
+        cause = result.stderr.strip().rpartition("\n")[2] or describe_exit_code(result.returncode)
+        return f"cannot import livestage ({cause})"
+    return (
+        None if result.stdout.split()[-1:] == [str(COMPUTE_VERSION)] else "has another release of livestage"
+    )
 
 
 class ExecutorTemplate:
@@ -78,7 +97,12 @@ class ExecutorTemplate:
             if self._result:
                 return self._decode_refusal()
             cause = describe_exit_code(self._stop_process())
-        raise LivestageError(f"the process that loads model {self._manifest.config.model!r} {cause}")
+        message = f"the process that loads model {self._manifest.config.model!r} {cause}"
+        if (interpreter := find_other_interpreter(self._manifest.config)) is not None:
+            message += f" under python = {interpreter!r}"
+            if (problem := _find_interpreter_problem(interpreter)) is not None:
+                message += f", which {problem}: install this worker's release in that environment"
+        raise LivestageError(message)
 
     def start_executor(self, stage: int, is_replaying: bool, descriptors: Sequence[int]) -> None:
         """Request an executor, without waiting for its start.

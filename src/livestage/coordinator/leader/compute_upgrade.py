@@ -30,6 +30,7 @@ class ComputeUpgrade:
         self, context: Context, state: StoredState, peers: Peers, fleet: Fleet, revisions: Revisions
     ) -> None:
         self._context = context
+        self._error: str | None = None
         self._state = state
         self._peers = peers
         self._fleet = fleet
@@ -37,6 +38,10 @@ class ComputeUpgrade:
         self._retry_time = -math.inf
         self._report_time = context.get_time() + REPORT_DELAY_S
         self._attempt_id: int | None = None
+
+    def get_error(self) -> str | None:
+        """Return why the last trial failed, unless the job has the revision by now."""
+        return None if self._context.job.has_compute_fixes else self._error
 
     def handle_tick(self) -> None:
         context, proposal = self._context, self._revisions.proposal
@@ -85,6 +90,7 @@ class ComputeUpgrade:
         try:
             self._revisions.handle_request(revised, self._attempt_id, should_apply=True, is_automatic=True)
         except (ConflictError, InvalidInputError) as error:
+            self._error = str(error)
             self._retry_time = context.get_time() + RETRY_INTERVAL_S
             self._report_wait(f"{error}; correct that, and run `livestage update`")
 

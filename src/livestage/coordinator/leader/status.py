@@ -86,6 +86,8 @@ def collect_facts(
         pending_rollback_version=pending.target.version if (pending := state.get_active_rollback()) else None,
         retrain_batch_count=sum(map(len, state.list_retrained_ranges())),
         last_rollback_id=state.settings.rollback.attempt_id if state.settings.rollback else 0,
+        has_compute_fixes=context.job.has_compute_fixes,
+        compute_upgrade_error=leader.compute_upgrade.get_error(),
         revision_step=state.settings.revision_step,
         is_earlier_revision_needed=any(
             (worker.report.base_version if worker.report else 0) < state.settings.revision_step - 1
