@@ -574,3 +574,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`validate` refused the files that the feed accepts after an update](bugs/feed-validate-refused-added-column.md)
 - [copytruncate of two rows exited the feed](bugs/feed-copytruncate-two-rows.md)
 - [copytruncate stopped the feed permanently](bugs/feed-copytruncate-lost-rows.md)
+- [An upgrade skipped the job's `python` environment](bugs/upgrade-skips-python-environment.md)
+- [`init --update` forgot a moved directory's key](bugs/moved-key-not-withdrawn.md)
+- [`log verify` failed during a trim](bugs/log-verify-races-trim.md)
+- [`forecast --job` refused a buffer that starts as `None`](bugs/forecast-refuses-assigned-buffer.md)
+- [`submit_batch` raised `ValueError` for an array](bugs/array-payload-raises-value-error.md)
