@@ -66,6 +66,37 @@ def test_file_with_an_address_and_one_row_is_continued_after_its_rotation(trial)
     assert trial.list_indices() == list(range(10))
 
 
+def test_mirrored_part_with_one_row_is_continued_without_its_modification_time(trial):
+    os.utime(path := trial.write_rows("a.1.csv", 0, 1), (0, 1))
+    trial.run_feed()
+    trial.write_rows("a.2.csv", 0, 1)
+    replace_file(path, HEADER + format_rows(1, 5))
+    trial.run_feed()
+    assert trial.list_indices() == list(range(5))
+
+
+def test_short_stale_file_of_a_mirror_is_not_fed_after_its_rotated_part_is_deleted(trial):
+    os.utime(trial.write_rows("a.csv", 0, 3), (0, 1))
+    trial.run_feed()
+    path = trial.write_rows("a.csv.1", 0, 10)
+    trial.run_feed()
+    path.unlink()
+    with pytest.raises(SourceChangedError, match=r"--continue-file a\.csv"):
+        trial.run_feed()
+    trial.run_feed(continued_files=["a.csv"])
+    assert trial.list_indices() == list(range(10))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like the equal file of VLAN 2")
+def test_second_part_beside_its_stale_original_is_not_fed(trial):
+    trial.write_rows("eth0.csv", 0, 10)
+    trial.run_feed()
+    trial.write_rows("eth0.2.csv", 0, 10)
+    trial.write_rows("eth0.1.csv", 10, 20)
+    trial.run_feed()
+    assert trial.list_indices() == list(range(20))
+
+
 @pytest.mark.parametrize("stem", ["a", "10.0.0.2"])
 @pytest.mark.parametrize("has_current_file", [False, True])
 def test_mirrored_parts_with_the_number_before_the_extension_are_continued(trial, stem, has_current_file):

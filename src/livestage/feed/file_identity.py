@@ -360,9 +360,11 @@ class FileIdentifier:
             return Relation.DERIVED_NAME
         if (
             (position.is_removed or is_displaced)
-            and not (is_modified and position.is_repetitive())
             and may_be_renumbered(name, position.name)
-            and (position.name in self.signatures or self._has_current_file(name))
+            and (
+                position.name in self.signatures
+                or (self._has_current_file(name) and not (is_modified and position.is_repetitive()))
+            )
         ):
             return Relation.DERIVED_NAME
         if is_displaced and (
@@ -531,6 +533,7 @@ class FileIdentifier:
         name, position = start.name, self._table.positions[file_id]
         signature, row_count = self.signatures[name], position.prefix.row_count
         is_same_time = not self._is_modified(name, position)
+        is_older = signature.modification_time_ns < position.signature.modification_time_ns
         is_coincidence = position.is_repetitive() and not (relation or is_same_time or name == position.name)
         if is_coincidence and row_count < HEAD_ROW_COUNT:
             if start.content == position.content:
@@ -566,7 +569,7 @@ class FileIdentifier:
         elif (
             is_incomplete
             and start.prefix.row_count < MIN_INCOMPLETE_COPY_ROW_COUNT
-            and (not relation or is_later_part(name, position.name))
+            and (not relation or (is_later_part(name, position.name) and not is_older))
         ):
             return False
         else:
