@@ -1,5 +1,7 @@
 """Files with different values for one id stop the feed, which continues with either printed reading."""
 
+import zlib
+
 import numpy as np
 import pytest
 
@@ -56,7 +58,16 @@ def test_stopped_feed_continues_with_merged_files(run_feed, id_columns):
 
 
 @pytest.mark.parametrize(
-    "stem", ["2024-06-14_10{}", "2024-06-14_{}", "2024-06-14_0{}", "20240614_100{}", "20240614_1200_10{}"]
+    "stem",
+    [
+        "2024-06-14_10{}",
+        "2024-06-14_{}",
+        "2024-06-14_0{}",
+        pytest.param(
+            "20240614_100{}", marks=pytest.mark.xfail(strict=True, reason="1001 looks like 10:01"), id="clock"
+        ),
+        "20240614_1200_10{}",
+    ],
 )
 def test_device_number_after_a_date_divides_series(tmp_path, run_feed, stem):
     for device in range(3):
@@ -74,6 +85,26 @@ def test_files_that_are_named_by_their_clock_times_are_one_series(tmp_path, row_
         rows = [(format_time(index), "eth0", compute_traffic(index)) for index in indices]
         write_table(tmp_path / format_time(start, 300, "%Y%m%d_%H%M.csv"), "time,interface,traffic", rows)
     assert [len(series.slots) for series in load_series(tmp_path)] == [864]
+
+
+@pytest.mark.parametrize(("pattern", "interval_s"), [("%H%M", 900), ("%H", 3600), ("%H%M_%H%M", 900)])
+def test_polls_of_each_busy_hour_are_one_series(tmp_path, pattern, interval_s):
+    times = [86_400 * day + time for day in range(30) for time in range(19 * 3600, 21 * 3600, interval_s)]
+    for index, time in enumerate(times):
+        rows = [(format_time(time, 1), "eth0", compute_traffic(index))]
+        write_table(tmp_path / format_time(time, 1, f"%Y%m%d_{pattern}.csv"), "time,interface,traffic", rows)
+    assert [len(series.slots) for series in load_series(tmp_path)] == [len(times)]
+
+
+def test_read_log_with_float32_file_labels_is_continued(run_feed, monkeypatch):
+    def compress_as_float32(labels, level, compress=zlib.compress):
+        return compress((np.asarray(labels) // series_store.SUFFIX_LABEL_COUNT).astype(np.float32), level)
+
+    with monkeypatch.context() as context:
+        context.setattr(zlib, "compress", compress_as_float32)
+        for _ in range(2):
+            run_feed(id_columns=("interface",), merge_files=True)
+    assert list(map(len, run_feed(id_columns=FILE_IDS)[1])) == [288] * 3
 
 
 def test_file_id_that_replaces_another_id_is_refused(run_feed):

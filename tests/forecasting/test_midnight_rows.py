@@ -1,5 +1,7 @@
 """A column named `date` that starts at midnight has SQL dates or timestamps. Its next value decides."""
 
+import itertools
+
 import numpy as np
 import pytest
 
@@ -100,6 +102,23 @@ def test_first_file_decides_that_later_polls_have_sql_dates(tmp_path, cells):
         write_table(tmp_path / f"day{start}.csv", "time,cell,hour,load", rows)
         assert feed_hours(tmp_path, cluster) == list(range(stop))
     assert feed_hours(tmp_path, cluster, counter_columns=("none",)) == list(range(50))
+
+
+@pytest.mark.parametrize("bounds", [(22, 24, 72), (0, 1, 72), range(0, 74, 2)])
+@pytest.mark.parametrize("cells", ["a", "abc"])
+def test_short_first_file_does_not_disable_sql_dates(tmp_path, bounds, cells):
+    for start, stop in itertools.pairwise(bounds):
+        rows = create_rows(range(start, stop), is_sql_date=True, cells=cells)
+        write_table(tmp_path / f"day{start}.csv", "time,cell,hour,load", rows)
+    assert feed_hours(tmp_path, FakeCluster()) == list(range(bounds[0], 72))
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="It fits a timestamp beside a local hour")
+def test_single_first_poll_of_a_time_column_takes_its_hour(tmp_path):
+    for start, stop in ((23, 24), (24, 72)):
+        rows = create_rows(range(start, stop), is_sql_date=True)
+        write_table(tmp_path / f"day{start}.csv", "time,cell,hour,load", rows)
+    assert feed_hours(tmp_path, FakeCluster()) == list(range(23, 72))
 
 
 def test_ambiguous_first_poll_is_reported(tmp_path):

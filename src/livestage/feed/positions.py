@@ -84,12 +84,13 @@ class PositionTable:
     def _extend_header_history(self, position: Position) -> None:
         if position.anchor and (header := position.get_header()):
             titles, decisions = tuple(header.titles), position.decisions
-            earlier = self.header_histories.get(titles, HeaderHistory(header, (), False))
+            earlier = self.header_histories.get(titles, HeaderHistory(header, (), False, False))
             has_other_clock = position.anchor.reader_state.has_other_clock or decisions.is_other_clock_assumed
             self.header_histories[titles] = HeaderHistory(
                 header,
                 earlier.sql_clock_indices or decisions.sql_clock_indices,
                 earlier.has_other_clock or has_other_clock,
+                bool(position.anchor.reader_state.first_date),
             )
 
     def _delete_position(self, file_id: int) -> None:

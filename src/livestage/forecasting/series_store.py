@@ -37,8 +37,8 @@ CONTEXT_ROW_COUNT = 48
 """New rows are checked together with this many earlier ones of their series."""
 SUFFIX_LABEL_COUNT = 1 << 24
 """A label's quotient by it identifies a file name without timestamps, and the remainder their ends."""
-_NAME_TIMESTAMP = re.compile(r"(?:19|20)\d\d[-_]?\d\d[-_]?\d\d([-_T:\d]*)|1\d{9}")
-_LEADING_CLOCK = re.compile(r"^[-_T]?([01]\d|2[0-3])([-:]?[0-5]\d){1,2}(?=[-_]\d)")
+_NAME_TIMESTAMP = re.compile(r"((?:19|20)\d\d[-_]?\d\d[-_]?\d\d)([-_T:\d]*)|1\d{9}")
+_LEADING_CLOCKS = re.compile(r"^(([-_T]?([01]\d|2[0-4])([-_:]?[0-5]\d){1,2}|T?\d\d)(?!\d))*")
 
 
 class StoredObservations(NamedTuple):
@@ -160,9 +160,7 @@ class SeriesStore:
     def restore_series(self, stored: StoredObservations) -> None:
         observations = self._add_series(stored.key, stored.role, stored.id_columns, stored.time_column)
         observations.unit, observations.has_dates = stored.unit, stored.has_dates
-        observations.file_labels.frombytes(
-            zlib.decompress(stored.file_labels) if stored.file_labels else bytes(len(stored.times))
-        )
+        observations.file_labels.frombytes(_decode_file_labels(stored).tobytes())
         if len(self.file_labels) < 2:
             self.file_labels.update(map(int, set(observations.file_labels)))
         self._extend_series(stored.key, observations, stored.times, stored.values)
@@ -339,7 +337,7 @@ def split_observations(
     stem_counts, rows_per_file = Counter(label // SUFFIX_LABEL_COUNT for label in labels_by_stem.values()), []
     parts: dict[SeriesKey, list[tuple[StoredObservations, bytes, bytes, bytes]]] = {}
     for item in stored:
-        labels = np.frombuffer(zlib.decompress(item.file_labels))
+        labels = _decode_file_labels(item)
         has_stem = len(item.key) > len(item.id_columns) + 1
         for label in map(int, np.unique(labels)):
             if has_stem or label in stems:
@@ -369,9 +367,24 @@ def split_observations(
         )
 
 
+def _decode_file_labels(stored: StoredObservations) -> FloatArray:
+    """An earlier read log has no labels, or only their quotients by `SUFFIX_LABEL_COUNT`, as `float32`."""
+    data = zlib.decompress(stored.file_labels) if stored.file_labels else bytes(len(stored.times))
+    if len(data) == len(stored.times):
+        return np.frombuffer(data)
+    return np.frombuffer(data, np.float32).astype(np.float64) * SUFFIX_LABEL_COUNT
+
+
 def _compute_file_label(stem: str) -> int:
-    """The digits after a date are a clock time or a device's number, as in `20240614_1001`."""
-    suffix = "".join(_LEADING_CLOCK.sub("", digits) for digits in _NAME_TIMESTAMP.findall(stem))
+    """Digits after a date that are no clock time may be a device's number.
+
+    They may also be an hour or a serial number, so they count with their date and do not recur each day.
+    """
+    suffix = "".join(
+        date + number
+        for date, digits in _NAME_TIMESTAMP.findall(stem)
+        if (number := _LEADING_CLOCKS.sub("", digits).strip("-_T:"))
+    )
     device = 1 + zlib.crc32(_NAME_TIMESTAMP.sub("", stem).encode()) % 2**23
     return device * SUFFIX_LABEL_COUNT + zlib.crc32(suffix.encode()) % SUFFIX_LABEL_COUNT
 

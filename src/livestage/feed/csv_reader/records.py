@@ -15,13 +15,7 @@ from livestage.feed.csv_reader import influx
 from livestage.feed.csv_reader.cells import is_missing
 from livestage.feed.csv_reader.numbers import is_number
 from livestage.feed.csv_reader.options import CsvOptions, normalize_name, normalize_percent_name
-from livestage.feed.csv_reader.summaries import (
-    SUMMARY_LABEL,
-    ColumnSum,
-    RowHistory,
-    SummaryFinder,
-    is_row_count,
-)
+from livestage.feed.csv_reader.summaries import SUMMARY_LABEL, RowHistory, SummaryFinder, is_row_count
 from livestage.feed.csv_reader.times import is_date
 from livestage.feed.notices import Notices
 from livestage.protocol.errors import InvalidInputError
@@ -142,40 +136,33 @@ class RecordReader:
     def read_records(self, data: bytes, is_end: bool = False) -> list[Record]:
         """Return the records that `data` completes. `is_end` marks the last call."""
         self._append_lines(data, is_end)
-        if is_first_read := self.header is None:
+        if self.header is None:
             self._find_header(is_end)
         if self.header is None:
             return []
-        if is_first_read:
-            self._row_history = RowHistory(sums=(ColumnSum(),) * len(self.header.names))
         lines, first_line_number = list(self._lines), self._consumed_line_count + 1
         records = self._split_records(self.header.delimiter, is_end)
         text_names = set(map(normalize_name, self._options.text_columns + self._options.id_columns))
         summaries = SummaryFinder(self.header.names, [item.cells for item in self.header.sample], text_names)
         data_records: list[Record] = []
-        rows: list[list[str]] = []
         for record in records:
             may_be_summary = len(data_records) >= self._legacy_row_count and self._block_titles is None
-            if may_be_summary and (label := self._find_summary_label(summaries, record, rows)):
+            if may_be_summary and (label := self._find_summary_label(summaries, record)):
                 self._report_summary(label)
             elif self._is_data_record(record, self.header) or (
                 may_be_summary
                 and self._is_text_row(record, self.header, lines[record.line_number - first_line_number])
             ):
                 data_records.append(record)
-                rows.append(record.cells)
                 self._previous_cells = record.cells
                 if self._block_titles is None:
                     self._row_history = summaries.extend_history(self._row_history, record.cells)
-        self._row_history = summaries.extend_sums(self._row_history, rows)
         self._legacy_row_count -= len(data_records)
         return data_records
 
-    def _find_summary_label(
-        self, summaries: SummaryFinder, record: Record, unsummed_rows: list[list[str]]
-    ) -> str | None:
+    def _find_summary_label(self, summaries: SummaryFinder, record: Record) -> str | None:
         try:
-            return summaries.find_label(record.cells, self._previous_cells, self._row_history, unsummed_rows)
+            return summaries.find_label(record.cells, self._previous_cells, self._row_history)
         except InvalidInputError as error:
             raise self._create_error(record.line_number, str(error)) from None
 

@@ -1,6 +1,5 @@
 """Recognizes the rows in which a report sums up or counts its other rows."""
 
-import math
 import re
 from collections.abc import Collection, Sequence
 from typing import NamedTuple
@@ -27,11 +26,6 @@ def is_row_count(cells: Sequence[str]) -> bool:
     return bool(cells) and not any(cells[1:]) and _ROW_COUNT.fullmatch(cells[0]) is not None
 
 
-class ColumnSum(NamedTuple):
-    total: float = 0.0
-    max_magnitude: float = 0.0
-
-
 class RowHistory(NamedTuple):
     """What the earlier data rows show, in a table without a required time."""
 
@@ -39,8 +33,6 @@ class RowHistory(NamedTuple):
     """Their cells that look like the total of a group."""
     has_optional_text: bool = False
     """One had at most one cell with a date or text, as a summary does. Also true if the rows are unknown."""
-    sums: tuple[ColumnSum | None, ...] = ()
-    """By column, with `None` unless it has only plain numbers. Empty if unknown or not needed."""
 
 
 class SummaryFinder:
@@ -82,29 +74,17 @@ class SummaryFinder:
             return history
         texts = [cells[index] for index in self._text_indices if cells[index]]
         if len(texts) < 2 or len(history.labels) == MAX_HISTORY_LABEL_COUNT:
-            return history._replace(has_optional_text=True)
+            return RowHistory(history.labels, True)
         if texts[0] not in history.labels and _GROUP_TOTAL_LABEL.fullmatch(texts[0]):
             return history._replace(labels=(*history.labels, texts[0]))
         return history
 
-    def extend_sums(self, history: RowHistory, rows: Sequence[Sequence[str]]) -> RowHistory:
-        if self._is_time_required or not self._text_indices:
-            return history._replace(sums=())
-        if not rows:
-            return history
-        return history._replace(sums=tuple(map(_extend_sum, history.sums, zip(*rows, strict=True))))
-
     def find_label(
-        self,
-        cells: Sequence[str],
-        previous_cells: Sequence[str],
-        history: RowHistory,
-        unsummed_rows: Sequence[Sequence[str]],
+        self, cells: Sequence[str], previous_cells: Sequence[str], history: RowHistory
     ) -> str | None:
         """Return the cell that marks `cells` as a summary. Raise `InvalidInputError` if they may be a row.
 
-        `previous_cells` are those of the last data row, whose group a subtotal names. `unsummed_rows` are
-        the data rows that `history.sums` lacks.
+        `previous_cells` are those of the last data row, whose group a subtotal names.
         """
         if is_row_count(cells):
             return cells[0]
@@ -127,14 +107,9 @@ class SummaryFinder:
                     and (is_total or _is_group_total(text, index, previous_cells))
                 )
             if is_summary and index not in self._category_indices:
-                is_certain = self._is_time_required or (
-                    is_total
-                    and (
-                        (not history.has_optional_text and self._has_evidence(index))
-                        or _has_sums(cells, index, self.extend_sums(history, unsummed_rows).sums)
-                    )
-                )
-                if not is_certain:
+                if not self._is_time_required and (
+                    not is_total or history.has_optional_text or not self._has_evidence(index)
+                ):
                     raise InvalidInputError(
                         f"{text!r} marks either a summary or a category. Delete the line if it is a summary, "
                         f"and otherwise pass --text-column {self._names[index]}"
@@ -149,29 +124,6 @@ class SummaryFinder:
             for cells in self._sample
             if label_index < len(cells) and not _is_label(cells[label_index])
         )
-
-
-def _extend_sum(earlier: ColumnSum | None, cells: Sequence[str]) -> ColumnSum | None:
-    if earlier is None:
-        return None
-    try:
-        values = [float(cell) for cell in cells if cell[:1].isdigit() or not is_missing(cell)]
-    except ValueError:
-        return None
-    total = sum(values, earlier.total)
-    return ColumnSum(total, max([earlier.max_magnitude, *map(abs, values)])) if math.isfinite(total) else None
-
-
-def _has_sums(cells: Sequence[str], label_index: int, sums: Sequence[ColumnSum | None]) -> bool:
-    """Whether each cell but the label is the sum of its column, and one exceeds every cell above it."""
-    has_larger_sum = False
-    for index, (cell, expected) in enumerate(zip(cells, sums, strict=False)):
-        if index != label_index and not is_missing(cell):
-            actual = _extend_sum(ColumnSum(), [cell])
-            if not (actual and expected and math.isclose(actual.total, expected.total)):
-                return False
-            has_larger_sum |= actual.max_magnitude > expected.max_magnitude
-    return has_larger_sum
 
 
 def _is_group_total(cell: str, index: int, previous_cells: Sequence[str]) -> bool:

@@ -27,7 +27,7 @@ from livestage.feed.csv_reader.options import (
 )
 from livestage.feed.csv_reader.records import Header, HeaderFinder, Record, RecordReader, RecordReaderState
 from livestage.feed.csv_reader.rows import AUXILIARY_PREFIX, Rows
-from livestage.feed.csv_reader.time_ambiguity import detect_other_clock
+from livestage.feed.csv_reader.time_ambiguity import MIDNIGHT, detect_other_clock
 from livestage.feed.csv_reader.units import describe_header_unit
 from livestage.feed.csv_reader.zones import are_regions
 from livestage.feed.notices import Notices
@@ -105,6 +105,8 @@ class HeaderHistory(NamedTuple):
     last_header: Header
     sql_clock_indices: tuple[int, ...]
     has_other_clock: bool
+    has_clock_columns: bool
+    """The file of `last_header` was read with `Column.clock_indices`."""
 
 
 class TableReader:
@@ -189,11 +191,9 @@ class TableReader:
         count = self._legacy_row_count
         records = {True: self._records[:count], False: self._records[count:]}
         if self.decisions.sample_count is None and not (self._row_index or count):
-            # Only the first file decides, so that no feed has both readings of one header.
             if history := self._find_history(tuple(header.titles)):
                 self.decisions = self.decisions._replace(sql_clock_indices=history.sql_clock_indices)
-            else:
-                header = structs.replace(header, first_records=self._records)
+            header = structs.replace(header, first_records=self._records)
         header = structs.replace(header, sql_clock_indices=self.decisions.sql_clock_indices)
         parts = [
             (part, self._select_cells(header, part, is_legacy)) for is_legacy, part in records.items() if part
@@ -232,7 +232,8 @@ class TableReader:
         fields = list(zip(*(record.cells for record in records), strict=True))
         self._report_unnamed_columns(header, columns, fields)
         for column in columns:
-            if column.has_sql_dates:
+            if column.has_sql_dates and not self.decisions.sql_clock_indices:
+                self._check_earlier_clock(header, column)
                 self.decisions = self.decisions._replace(sql_clock_indices=column.clock_indices)
             if column.clock_indices:
                 marks = self._mark_other_clocks(header, column, fields)
@@ -244,6 +245,20 @@ class TableReader:
             replace(column, is_legacy=is_legacy): _join_fields(column, fields.__getitem__)
             for column in columns
         }
+
+    def _check_earlier_clock(self, header: Header, column: Column) -> None:
+        """Refuse SQL dates if the preceding file, which gave no evidence of them, has got other times."""
+        if (history := self._find_history(tuple(header.titles))) is None or history.has_clock_columns:
+            return
+        get_cells, name = history.last_header.list_sample_cells, header.names[column.clock_indices[0]]
+        if all(map(MIDNIGHT.search, get_cells(column.indices[0]))) and any(
+            cell.strip("0:") for index in column.clock_indices for cell in get_cells(index)
+        ):
+            raise InvalidInputError(
+                f"{self._source_name}: column {name!r} has the clock time of column {column.name!r}, but an "
+                "earlier file had too few polls to show that, and was read without it. Remove that file, or "
+                "rename the columns to `date` and `start_time` or `hour`. A feed then needs a new --producer"
+            )
 
     def _find_ambiguous_region(self, header: Header, columns: Iterable[Column]) -> InvalidInputError | None:
         index = next((c.region_index for c in columns if c.region_index is not None), None)

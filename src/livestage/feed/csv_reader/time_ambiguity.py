@@ -71,7 +71,7 @@ def detect_sql_dates(rows: Iterable[tuple[Hashable, str, str]]) -> bool:
         last_times[key] = date, clock
     advance_count = max(directions[1], directions[-1])
     return advance_count > max(
-        len(last_times),
+        len(last_times) - 1,
         MIN_CLOCK_ADVANCE_SHARE * (directions.total() - directions[None]),
         MIN_REPEATED_DATE_SHARE * directions.total(),
     )
