@@ -21,7 +21,17 @@ def format_exchanged_rows(start, stop):
     return "".join(f"{1000 + index},{index}\n" for index in range(start, stop))
 
 
-@pytest.mark.parametrize("stems", [("10.0.0.1", "10.0.0.2"), ("eth0", "eth0.100"), ("site1/a", "site2/a")])
+@pytest.mark.parametrize(
+    "stems",
+    [
+        ("10.0.0.1", "10.0.0.2"),
+        ("eth0", "eth0.100"),
+        ("site1/a", "site2/a"),
+        ("hub/a", "hub/edge/a"),
+        ("a", "site/a"),
+        ("1/2/a", "2/1/a"),
+    ],
+)
 @pytest.mark.parametrize("part_name", ["{}.csv.1", "{}.1.csv", "old/{}.csv.1", "old/{}.csv-20240614"])
 def test_file_without_a_header_has_that_of_its_own_writer(trial, stems, part_name):
     first, second = paths = [trial.spool / f"{stem}.csv" for stem in stems]

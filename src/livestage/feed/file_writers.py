@@ -50,9 +50,14 @@ class WriterIndex:
 
     def _find_nearest_writers(self, name: str) -> list[str]:
         directory, stem = posixpath.dirname(name), self.get_base_stem(name)
-        directories, components = self._directories.get(stem, set()), set(directory.split("/"))
-        if directory in directories:
+        if directory in (directories := self._directories.get(stem, set())):
             return [posixpath.join(directory, stem)]
-        shared_counts = {other: len(components.intersection(other.split("/"))) for other in directories}
-        max_count = max(shared_counts.values(), default=0)
-        return [posixpath.join(other, stem) for other in directories if shared_counts[other] == max_count]
+        ranks = {other: _compute_proximity(directory, other) for other in directories}
+        max_rank = max(ranks.values(), default=None)
+        return [posixpath.join(other, stem) for other in directories if ranks[other] == max_rank]
+
+
+def _compute_proximity(part_directory: str, writer_directory: str) -> tuple[int, int, int]:
+    """Prefer more shared components, then a longer common prefix, and then fewer other components."""
+    part, writer = (path.split("/") if path else [] for path in (part_directory, writer_directory))
+    return len(set(part) & set(writer)), len(posixpath.commonprefix([part, writer])), -len(writer)
