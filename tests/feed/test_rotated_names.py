@@ -33,19 +33,23 @@ def format_exchanged_rows(start, stop):
     ],
 )
 @pytest.mark.parametrize("part_name", ["{}.csv.1", "{}.1.csv", "old/{}.csv.1", "old/{}.csv-20240614"])
-def test_file_without_a_header_has_that_of_its_own_writer(trial, stems, part_name):
+@pytest.mark.parametrize("rotation_count", [1, 2])
+def test_file_without_a_header_has_that_of_its_own_writer(trial, stems, part_name, rotation_count):
     first, second = paths = [trial.spool / f"{stem}.csv" for stem in stems]
     for path in paths:
         (path.parent / "old").mkdir(parents=True, exist_ok=True)
     first.write_text(HEADER + format_rows(0, 10))
     second.write_text("value,time\n" + format_exchanged_rows(10, 20))
     trial.run_feed()
-    for path in paths:
-        copy_and_truncate(path, part_name.format(path.stem))
-    append_text(first, format_rows(20, 30))
-    append_text(second, format_exchanged_rows(30, 40))
+    for index, start in enumerate(range(20, 20 + 20 * rotation_count, 20)):
+        for path in paths:
+            suffixes = part_name.replace(".1", f".{rotation_count - index}").replace("14", f"{14 + index}")
+            copy_and_truncate(path, name := suffixes.format(path.stem))
+            os.utime(path.parent / name, (0, start + paths.index(path)))
+        append_text(first, format_rows(start, start + 10))
+        append_text(second, format_exchanged_rows(start + 10, start + 20))
     trial.run_feed()
-    assert sorted(trial.list_indices()) == list(range(40))
+    assert sorted(trial.list_indices()) == list(range(20 + 20 * rotation_count))
 
 
 def test_truncated_file_with_an_address_keeps_its_header_without_a_listed_part(trial):
