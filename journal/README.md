@@ -403,6 +403,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Holders renewed a cut-off coordinator's lease](bugs/holders-renewed-revocation-lease.md)
 - [Holders with slow disks could never roll back](bugs/slow-disk-prevents-rollback.md)
 - [Inputs that the feed cannot tell from ordinary ones (open)](bugs/feed-indistinguishable-inputs.md)
+- [A mirror's short stale file was fed again](bugs/feed-stale-mirror-file.md)
 - [Files named by a date and a device number were averaged](bugs/feed-device-number-after-date.md)
 - [A mirrored rotation stopped the feed](bugs/feed-mirrored-rotation-stopped.md)
 - [A file got the header of another writer, or was fed again](bugs/feed-part-of-another-writer.md)

@@ -3,6 +3,6 @@
 - **Found by:** The independent test of the fixes, before a release.
 - **Symptom:** `site,vendor,load` with one empty `vendor` was refused at `Total,,200`. 5548648 trained on that line.
 - **Cause:** The absence of other text was the only evidence of a summary.
-- **Fix:** In a table without a required time, the parser's state has each column's sum and largest magnitude. A `Total` whose numbers all equal the sums, and of which one exceeds every cell above it, is a summary. Being the last line is no evidence, since a file may grow.
-- **Test:** `test_total_footer_is_skipped_beside_optional_text` and the next in `tests/feed/test_row_selection.py`. Two tests of the stop had a `Total` that was the sum, and now have another value.
-- **Cost:** The numbers of such a table are converted twice. On a shared host, 200,000 rows took 5.3 to 5.8 s of CPU time instead of 4.0 to 4.7 s. With decimal commas, grouped digits or rounded sums, the feed still stops and asks.
+- **Undone:** Skipping a `Total` whose numbers equal the sums of the earlier rows. The independent test of the fixes lost a row of a category with small counts, and `--text-column` could then not continue the feed. The sums also cost about 25% of the parser's time.
+- **Open:** Six sites with a load of 1, one without a vendor, and then `Total,,6` are a report with its footer, or a growing file whose newest site is named `Total`. The bytes are equal. Skipping loses a row and feeding trains on a sum, so the feed asks.
+- **Test:** `test_total_footer_is_skipped_beside_optional_text` in `tests/known_bugs/test_ambiguous_rows.py`, expected to fail.
