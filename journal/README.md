@@ -258,6 +258,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A measured split crashed on Informer](bugs/none-in-module-list-crashes-split.md)
 - [`check` did not warn of a model that sorts its rows by length](bugs/constant-lengths-hide-microbatch-effect.md)
 - [A late gradient hook was ignored in a rare branch](bugs/late-hook-never-runs.md)
+- [A test gradient halted correct jobs and broke replays](bugs/test-gradient-halts-correct-jobs.md)
+- [An update failed if the old options no longer constructed the model](bugs/update-constructs-old-options.md)
 - [A repeated carry-over trained on renumbered batches twice](bugs/repeated-carry-over-trains-twice.md)
 - [A repeated resubmit reported an omitted batch as accepted](bugs/repeated-resubmit-hides-omitted-batch.md)
 - [A repeated validation result was stored twice](bugs/repeated-validation-stored-twice.md)

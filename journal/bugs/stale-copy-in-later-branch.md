@@ -10,6 +10,6 @@
 - **A number** is named in the first step that assigns it too, unless the model's source mentions a clock or another value of the host.
 - **Logging** through `detach().cpu()`, `pprint`, `add_histogram` and the like counted as a use, and no longer does.
 - **Regression:** the independent test of that fix had a correct hook refused beside a logged statistic of its tensor. A stage now names which sent tensor derives from which, and the hook is refused only if a derived one gets a nonzero gradient in the same backward pass: `test_hook_beside_a_logged_statistic_trains`.
-- **Not covered:** a hook that stores its part of the gradient, a clamp that only the whole gradient would reach, a newly assigned number in a model with a clock, and a list outside the layers that every stage changes.
+- **Not covered:** a hook on a tensor that only an earlier stage uses, or on `grad_fn`, a hook that stores its part of the gradient, a clamp that only the whole gradient would reach, a newly assigned number in a model with a clock, and a list outside the layers that every stage changes.
 - **Test:** `tests/compute/test_stage_copies.py`, `test_model_trains_as_unsplit_or_is_refused[later_branch]`.
 - **Cost:** two more searches for changed attributes in each step. Their time was not measured.

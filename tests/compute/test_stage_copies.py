@@ -388,7 +388,17 @@ class RareNumberRead(models.Pair):
         return super().forward(values) * (self.first.scale if values.max() > 5 else 1)
 
 
-@pytest.mark.parametrize("module_class", ["RareHook", "RareNumberRead", "RareNodeHook"])
+@pytest.mark.parametrize(
+    "module_class",
+    [
+        "RareHook",
+        "RareNumberRead",
+        pytest.param(
+            "RareNodeHook",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no mode sees the hook"),
+        ),
+    ],
+)
 def test_rare_branch_trains_as_unsplit_or_is_refused(tmp_path, module_class):
     with contextlib.suppress(InvalidInputError):
         assert_equals_unsplit(start_pipeline(create_job(Model, module_class=module_class)), BATCHES, tmp_path)
@@ -446,6 +456,7 @@ class HookBesideLog(models.Pair):
         return output
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hook never runs")
 def test_rare_hook_on_an_earlier_activation_trains_or_is_refused(tmp_path):
     with contextlib.suppress(InvalidInputError):
         assert_equals_unsplit(
@@ -505,13 +516,30 @@ class RareScalingHook(models.Pair):
 @pytest.mark.parametrize("factor", [1, 0.1])
 @pytest.mark.parametrize("is_shared", [False, True])
 @pytest.mark.parametrize("kind", ["tensor", "register_prehook", "register_hook"])
-def test_late_hook_halts_only_if_it_changes_the_gradient(tmp_path, kind, is_shared, factor):
+def test_late_hook_halts_only_if_it_changes_the_gradient(request, tmp_path, kind, is_shared, factor):
+    if factor != 1 and (kind, is_shared) != ("tensor", True):
+        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason="unobserved hook"))
     job = create_job(Model, module_class="RareScalingHook", kind=kind, is_shared=is_shared, factor=factor)
     pipeline = start_pipeline(job)
     with (
         contextlib.nullcontext() if factor == 1 else pytest.raises(InvalidInputError, match="a hook changes")
     ):
         assert_equals_unsplit(pipeline, BATCHES, tmp_path)
+
+
+class ClipBeforeMean(models.Pair):
+    """The hooked gradient is below the limit, and that of the sent tensor is above it."""
+
+    def forward(self, values):
+        hidden = self.first(values).expand(1000, *values.shape)
+        output = self.second(hidden.mean(0))
+        if hidden.requires_grad:
+            hidden.register_hook(lambda gradient: gradient.clamp(-0.001, 0.001))
+        return output
+
+
+def test_late_clipping_hook_that_never_applies_trains(tmp_path):
+    assert_equals_unsplit(start_pipeline(create_job(Model, module_class="ClipBeforeMean")), BATCHES, tmp_path)
 
 
 class RareClamp(models.WholeGradientClamp):

@@ -1,5 +1,8 @@
 """A change of an option keeps all trained state, and should refill the caches that were computed from it."""
 
+import contextlib
+from pathlib import Path
+
 import pytest
 import torch
 from msgspec.structs import replace
@@ -134,6 +137,37 @@ class CacheBesideCounter(FunctionCache):
         return super().get_table(hidden) / self.length
 
 
+class CacheWithFlagBuffer(LazyLayer):
+    def __init__(self, gain):
+        super().__init__(gain)
+        self.register_buffer("is_filled", torch.tensor(False))
+
+    def get_table(self, hidden):
+        if not self.is_filled:
+            self.table = create_table(self.gain)
+            self.is_filled.fill_(True)
+        return self.table
+
+
+class PreallocatedCache(LazyLayer):
+    def __init__(self, gain):
+        super().__init__(gain)
+        self.register_buffer("values", torch.zeros(WIDTH), persistent=False)
+
+    def get_table(self, hidden):
+        if not self.values.any():
+            self.values.copy_(create_table(self.gain))
+        return self.values
+
+
+class RunningMaximum(FunctionCache):
+    """Only inputs far above those of the example batch raise the maximum."""
+
+    def get_table(self, hidden):
+        self.table = torch.maximum(super().get_table(hidden), hidden.detach().max() / 100)
+        return self.table
+
+
 class LazyModel(Configured):
     source_modules = (__name__, *Configured.source_modules)
 
@@ -212,3 +246,31 @@ def test_update_that_a_cache_would_ignore_is_refused(layer_class):
 )
 def test_update_without_a_stale_cache_is_accepted(layer_class):
     assert revise_gain(layer_class).config.options["gain"] == 2.0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="resetting attributes does not refill it")
+@pytest.mark.parametrize("layer_class", [CacheWithFlagBuffer, PreallocatedCache])
+def test_cache_with_a_buffer_gets_the_new_option_or_is_refused(layer_class):
+    pipeline = start_pipeline(layer_class)
+    with contextlib.suppress(InvalidInputError):
+        revise_gain(layer_class)
+        update_pipeline(pipeline, gain=2.0)
+        assert_gain(pipeline, 2.0)
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="the example batch leaves it constant")
+def test_update_of_the_start_of_a_running_maximum_is_accepted():
+    assert revise_gain(RunningMaximum).config.options["gain"] == 2.0
+
+
+class FileOptionModel(LazyModel):
+    def __init__(self, gain_path, **options):
+        super().__init__(**options | {"gain": float(Path(gain_path).read_text())})
+
+
+def test_update_is_accepted_if_the_old_options_name_a_missing_file(tmp_path):
+    (path := tmp_path / "old").write_text("1")
+    job = create_configured_job(FileOptionModel, layer_class="ConstantCache", gain_path=str(path))
+    manifest = build_manifest(job)
+    options = job.options | {"gain_path": str(path.rename(tmp_path / "new"))}
+    assert build_revised_manifest(manifest, replace(job, options=options)).config.options == options

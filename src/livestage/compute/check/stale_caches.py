@@ -3,7 +3,8 @@
 A stored cache cannot be told from trained state, so no revision drops one. This test changes no job's state.
 """
 
-from collections.abc import Collection
+import contextlib
+from collections.abc import Collection, Iterator
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -40,21 +41,28 @@ def check_no_stale_cache(old: JobConfig, new: JobConfig) -> None:
     """`old` and `new` differ only in `options`."""
     if old.options == new.options or is_built_in_forecaster(construct_model(new)):
         return
-    for old_example, new_example in zip(*map(_list_examples, (old, new)), strict=True):
-        try:
-            with suppress_output():
+    paths: list[str] = []
+    with _suppress_model_errors(), suppress_output():  # The old options may name a file that has moved.
+        for old_example, new_example in zip(*map(_list_examples, (old, new)), strict=True):
+            with _suppress_model_errors():  # The model rejects the variant, or `old` halted the job.
                 paths = _find_stale_caches(old, new, old_example, new_example)
-        except (MemoryError, InvariantError):
-            raise
-        except (Exception, SystemExit):  # The model rejects the variant, or the old options halted the job.
-            continue
-        if paths:
-            raise InvalidInputError(
-                f"steps have cached values of the old options in {', '.join(paths)}, which would override "
-                "the new options; rename those attributes in this update, compute them in the constructor, "
-                "or start a new job from a weights-only export"
-            )
-        return
+                break
+    if paths:
+        raise InvalidInputError(
+            f"steps have cached values of the old options in {', '.join(paths)}, which would override "
+            "the new options; rename those attributes in this update, compute them in the constructor, "
+            "or start a new job from a weights-only export"
+        )
+
+
+@contextlib.contextmanager
+def _suppress_model_errors() -> Iterator[None]:
+    try:
+        yield
+    except (MemoryError, InvariantError):
+        raise
+    except (Exception, SystemExit):
+        pass
 
 
 def _list_examples(config: JobConfig) -> list[ExampleStep]:

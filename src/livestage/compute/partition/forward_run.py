@@ -35,13 +35,11 @@ from livestage.compute.partition.partial_gradients import (
     Edge,
     find_dependencies,
     get_gradient_edges,
-    observe_node_hooks,
     register_observing_hook,
 )
 from livestage.compute.partition.results import ResultTable, TensorRecord
 from livestage.protocol.errors import InvalidInputError
 
-_GET_GRAD_FN = vars(torch._C.TensorBase)["grad_fn"].__get__
 _DEFERRED_WRITE = ["deferred"]
 """The result of a call that the stage with its first argument runs."""
 
@@ -108,8 +106,6 @@ class ForwardRun(TorchFunctionMode):
         """The operators' first arguments that no call returned, with their earlier version counters."""
         self._contexts = contextlib.ExitStack()
         self._received_edges: dict[int, Edge] = {}
-        self._read_nodes: dict[Any, torch.Tensor] = {}
-        """Each `grad_fn` that `forward` has read from a tensor with a partial gradient, and that tensor."""
         if is_first:
             self._table = ResultTable([], [])
             self._header = _Header(random.getrandbits(62), self._table.encode_value(inputs), [], [])
@@ -138,8 +134,6 @@ class ForwardRun(TorchFunctionMode):
                 return end.args
             finally:
                 _active_run.reset(token)
-                for node, tensor in self._read_nodes.items():
-                    observe_node_hooks(self._list_derived_edges(tensor), tensor, node)
             if self._call_count < len(self._header.calls):
                 raise _create_divergence_error("nothing more", self._header.calls[self._call_count])
             return output if self._is_last else self._collect_outputs()
@@ -210,8 +204,6 @@ class ForwardRun(TorchFunctionMode):
                 return self._read_result(name, function, arguments)
             if function is torch.Tensor.register_hook and (edges := self._list_derived_edges(arguments[0])):
                 function = functools.partial(register_observing_hook, edges)
-            elif function == _GET_GRAD_FN and self._list_derived_edges(arguments[0]) and arguments[0].grad_fn:
-                self._read_nodes[arguments[0].grad_fn] = arguments[0]
             if self._is_last:
                 return function(*arguments, **options)
             return (self._record_layer if is_layer else self._record_operator)(

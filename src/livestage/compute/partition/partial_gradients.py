@@ -1,15 +1,12 @@
 """Activations of which a later stage gets only a part of the gradient, as an earlier one also uses them."""
 
-import contextlib
 import functools
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping
 from typing import Any
 
 import torch
-from torch.utils._pytree import tree_leaves
 
-from livestage.compute.guards.repetition import suppress_output
 from livestage.protocol.errors import InvalidInputError
 
 Edge = tuple[Any, int]
@@ -54,84 +51,39 @@ def find_dependencies(
     return pairs
 
 
-class _ObservedHook:
-    """Calls `hook`, but fails the backward pass if that changes a partial gradient of `tensor`.
+def register_observing_hook(
+    derived_edges: Iterable[Edge], tensor: torch.Tensor, hook: Callable[..., Any]
+) -> Any:
+    """Like `Tensor.register_hook`, but the backward pass fails if `hook` changes a partial gradient.
 
     The gradient is partial if one of `derived_edges` gets a nonzero gradient, before or after `hook` runs.
-    If only earlier stages use `tensor`, then `hook` never runs, so it is tested on that edge's values.
     """
+    is_changed = is_partial = False
 
-    def __init__(
-        self,
-        derived_edges: Iterable[Edge],
-        tensor: torch.Tensor,
-        hook: Callable[..., Any],
-        tuple_count: int = 0,
-    ) -> None:
-        """A node's hook takes `tuple_count` tuples of gradients, and a tensor's hook takes one gradient."""
-        self._hook, self._tuple_count = hook, tuple_count
-        self._shape, self._dtype = tensor.shape, tensor.dtype
-        self._has_run = self._is_changed = self._is_partial = False
-        for node, output_index in derived_edges:
-            node.register_prehook(functools.partial(self._observe_gradients, output_index))
-
-    def __call__(self, gradients: Any, *arguments: Any) -> Any:
-        previous = [item.clone() for item in _list_dense_tensors(gradients)]
-        result = self._hook(gradients, *arguments)
-        actual = _list_dense_tensors(gradients if result is None else result)
-        self._has_run |= bool(previous)
-        self._is_changed |= len(actual) < len(previous) or not all(
-            torch.allclose(*pair, rtol=0, atol=0, equal_nan=True)
-            for pair in zip(actual, previous, strict=False)
-        )
-        self._check_gradient()
-        return result
-
-    def _observe_gradients(self, output_index: int, gradients: tuple[torch.Tensor | None, ...]) -> None:
-        gradient = gradients[output_index]
-        if not self._is_partial and gradient is not None and gradient.to_dense().any():
-            self._is_partial = True
-            self._check_gradient()
-            callback = functools.partial(self._test_unused_hook, gradient)
-            torch.autograd.Variable._execution_engine.queue_callback(callback)
-
-    def _test_unused_hook(self, derived_gradient: torch.Tensor) -> None:
-        if self._has_run:
-            return
-        values = derived_gradient.detach().to_dense()
-        values = values[values != 0]
-        with contextlib.suppress(Exception), suppress_output():  # The hook may reject these values.
-            gradient = (
-                values[torch.arange(self._shape.numel()) % len(values)].to(self._dtype).view(self._shape)
-            )
-            arguments: list[Any] = [(gradient,)] * self._tuple_count or [gradient]
-            self(*arguments)
-        self._check_gradient()
-
-    def _check_gradient(self) -> None:
-        if self._is_changed and self._is_partial:
+    def check_gradient() -> None:
+        if is_changed and is_partial:
             raise InvalidInputError(
                 "a hook changes the gradient of a tensor that an earlier stage also uses, but gets "
                 "only this stage's part of it; register the hook before forward calls the next layer"
             )
 
+    def observe_gradients(output_index: int, gradients: tuple[torch.Tensor | None, ...]) -> None:
+        nonlocal is_partial
+        if (gradient := gradients[output_index]) is not None:
+            is_partial |= bool(gradient.to_dense().any())
+            check_gradient()
 
-def _list_dense_tensors(gradients: Any) -> list[torch.Tensor]:
-    return [item.detach().to_dense() for item in tree_leaves(gradients) if isinstance(item, torch.Tensor)]
+    def call_hook(gradient: torch.Tensor | None) -> Any:
+        nonlocal is_changed
+        if gradient is None:
+            return hook(gradient)
+        previous = gradient.detach().to_dense().clone()
+        result = hook(gradient)
+        actual = (gradient if result is None else result).to_dense()
+        is_changed |= not torch.allclose(actual, previous, rtol=0, atol=0, equal_nan=True)
+        check_gradient()
+        return result
 
-
-def register_observing_hook(
-    derived_edges: Iterable[Edge], tensor: torch.Tensor, hook: Callable[..., Any]
-) -> Any:
-    """Like `Tensor.register_hook`, with an `_ObservedHook`."""
-    observed = _ObservedHook(derived_edges, tensor, hook)
-    return tensor.register_hook(observed)  # type: ignore[no-untyped-call]
-
-
-def observe_node_hooks(derived_edges: list[Edge], tensor: torch.Tensor, node: Any) -> None:
-    """Replace the hooks of `node`, a `grad_fn` of `tensor`. No mode sees their registration."""
-    for tuple_count, register_hook in enumerate((node.register_prehook, node.register_hook), 1):
-        with register_hook(lambda *arguments: None) as handle:
-            hooks = handle.hooks_dict_ref()
-        for key, hook in hooks.items():
-            hooks[key] = _ObservedHook(derived_edges, tensor, hook, tuple_count)
+    for node, output_index in derived_edges:
+        node.register_prehook(functools.partial(observe_gradients, output_index))
+    return tensor.register_hook(call_hook)  # type: ignore[no-untyped-call]
