@@ -1,6 +1,9 @@
 """Who takes automatic snapshots, which ones stay, and which one a replay starts from."""
 
+import itertools
+
 import pytest
+from msgspec.structs import replace
 
 from livestage.client.replay_inputs import list_usable_snapshots
 from livestage.coordinator.health import assess_cluster
@@ -31,6 +34,41 @@ def test_two_coordinators_get_snapshots_and_the_leader_comes_last(
     statuses = [create_status("c0"), create_status("c1", 20), third]
     assert policy.choose_exporter(statuses, "c0", rollbacks) == expected_exporter
     assert policy.find_replicated_step(statuses, rollbacks) == expected_step
+
+
+def list_exporters(cut_links=(), faults=None):
+    """Return who exports in six rounds. With `(sender, receiver)` cut, the receiver lacks that status."""
+    statuses = {}
+    for name in ("c0", "c1", "c2"):
+        unreachable = tuple(sender for sender, receiver in cut_links if receiver == name)
+        changes = (faults or {}).get(name, {})
+        statuses[name] = replace(create_status(name), unreachable_coordinators=unreachable, **changes)
+    exporters = []
+    for step, name in enumerate(list(statuses) * 6, 1):
+        unreachable = statuses[name].unreachable_coordinators
+        view = [replace(status, is_live=status.name not in unreachable) for status in statuses.values()]
+        is_working = name not in (faults or {}) and "c0" not in unreachable
+        if is_working and policy.choose_exporter(view, "c0", ()) == name:
+            statuses[name] = replace(statuses[name], storage=create_status(name, step).storage)
+            exporters.append(name)
+    return exporters
+
+
+@pytest.mark.parametrize("is_symmetric", [False, True])
+@pytest.mark.parametrize("link", list(itertools.permutations(("c0", "c1", "c2"), 2)), ids="-".join)
+def test_two_coordinators_keep_exporting_with_a_cut_link(link, is_symmetric):
+    exporters = list_exporters([link, link[::-1]] if is_symmetric else [link])
+    assert len(exporters) >= 6 and len(set(exporters[-2:])) == 2
+
+
+@pytest.mark.parametrize("fault", [{"is_writable": False}, {"is_refilling": True}])
+def test_no_coordinator_waits_for_a_follower_with_a_stalled_disk(fault):
+    assert list_exporters(faults={"c1": fault}) == ["c0", "c2"] * 6
+
+
+def test_snapshots_continue_if_every_coordinator_is_refilling():
+    statuses = [replace(create_status(name), is_refilling=True) for name in ("c0", "c1", "c2")]
+    assert policy.choose_exporter(statuses, "c0", ()) == "c1"
 
 
 @pytest.mark.parametrize("retention_steps", [1, 25, 100, 333])

@@ -39,12 +39,21 @@ def choose_exporter(
 ) -> str | None:
     """Return who takes the next snapshot. The leader's disk and link are used only without enough others."""
     capable = [status for status in coordinators if status.is_live and status.storage.can_take_snapshot]
-    if len(capable) > REPLICA_COUNT:
-        capable = [status for status in capable if status.name != leader]
+    capable = [status for status in capable if _is_following_commits(status, leader)] or capable
+    followers = {status.name: status for status in capable if status.name != leader}
+    # A follower that hears too few others waits for the leader, so the leader must count as each one does.
+    heard_counts = (len(followers.keys() - status.unreachable_coordinators) for status in followers.values())
+    if min(heard_counts, default=0) >= REPLICA_COUNT:
+        capable = list(followers.values())
     oldest = min(
         capable, key=lambda status: (status.find_newest_snapshot(rollbacks), status.name), default=None
     )
     return None if oldest is None else oldest.name
+
+
+def _is_following_commits(status: CoordinatorStatus, leader: str) -> bool:
+    """Otherwise its export may never become due, or never end, and neither is reported as a failure."""
+    return status.is_writable and not status.is_refilling and leader not in status.unreachable_coordinators
 
 
 def find_next_base(
