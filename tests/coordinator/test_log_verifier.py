@@ -6,8 +6,10 @@ import pytest
 
 from livestage.coordinator.consensus.lineage import MAX_ENDED_TERMS, Lineage
 from livestage.coordinator.errors import UnavailableError
+from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.records import ControlKind
 from livestage.protocol.replication import StoreWitness
+from livestage.storage.log import LOG_DIRECTORY
 from livestage.storage.log_pending import list_pending_batches, write_pending_batch
 from livestage.storage.store_copy_file import STORE_COPY_FILES
 from tests.coordinator.calls import call_method, get_followers
@@ -45,6 +47,28 @@ def test_coordinators_without_the_log_do_not_lead_with_a_current_store(
     fleet.boot_nodes([last], "current")
     fleet.assert_one_history(fleet.head + 1)
     assert all(node.process.machine.node.log.first_step == 1 for node in others)
+
+
+@pytest.mark.parametrize(("image", "log_count"), [("old", 3), ("old", 1), ("empty", 3)])
+def test_choice_is_refused_with_a_remedy_if_a_log_is_newer_than_the_store(
+    fleet: StoppedFleet, image: str, log_count: int
+) -> None:
+    coordinators = fleet.cluster.coordinators
+    current_disks = {node: node.disk.copy_durable() for node in coordinators[-log_count:]}
+    fleet.boot_nodes(coordinators, image, restores_store=True, duration_s=0)
+    fleet.stop_nodes(coordinators)
+    for node, disk in current_disks.items():
+        paths = [path for path in disk.directories if path.split("/")[0] == LOG_DIRECTORY]
+        node.disk.directories.update({path: disk.directories[path] for path in paths})
+    fleet.cluster.start_stopped_nodes()
+    fleet.simulation.scheduler.run_for(10)
+    error = call_method(fleet.simulation, "choose_own_history", node=coordinators[0])
+    assert isinstance(error, InvalidInputError)
+    assert f"{coordinators[-1].name} has step {fleet.head}" in str(error) and "livestage replay" in str(error)
+    for machine in fleet.list_machines():
+        summary = machine.node.summarize_history()
+        assert summary.is_behind_log and "livestage replay" in summary.problem
+        assert not machine.node.copy.pending_abandoned_terms
 
 
 @pytest.mark.parametrize("is_damaged", [False, True])

@@ -26,7 +26,7 @@ def show_histories(config: ConfigOption = None, is_json: JsonOption = False) -> 
         print_json(summaries)
         return
     print(_format_summaries(summaries))
-    if any(summary.has_conflict for summary in summaries):
+    if any(summary.has_conflict and not summary.is_behind_log for summary in summaries):
         print(
             "\nFirst start every node that still has its disk. If the problem remains, "
             "`livestage history choose COORDINATOR` continues with what that coordinator has."

@@ -214,10 +214,13 @@ class Node:
             remedy = f"Start {absent_peers} with its disk"
             if not absent_peers:
                 remedy = "Keep a copy of the present disks, restore the newest ones"
+            last_remedy = self._describe_longer_log() or (
+                "If that data is gone for good, or there are two histories, run `livestage history show`"
+            )
             return (
                 f"acknowledged data is missing: {gap}. If the network is cut, restore it. Otherwise "
                 f"coordinators have lost their disks or were rolled back. {remedy}, and the job continues. "
-                "If that data is gone for good, or there are two histories, run `livestage history show`"
+                f"{last_remedy}"
             )
         if not (self.has_caught_up or self.start_gate.has_sufficient_reports()):
             return self.start_gate.describe_wait()
@@ -241,6 +244,7 @@ class Node:
             is_blocked=is_blocked,
             has_conflict=is_blocked or bool(self.witnesses.get_unverifiable_reports()),
             problem=self.find_history_problem(),
+            is_behind_log=self._describe_longer_log() is not None,
         )
 
     def override_start(self) -> None:
@@ -259,6 +263,8 @@ class Node:
             raise InvalidInputError(
                 f"coordinator = {name!r}: {other} leads or has more of its history; choose it"
             )
+        if (problem := self._describe_longer_log()) is not None:
+            raise InvalidInputError(problem)
         step = self._local_log.verifier.find_missing_step()
         if election.leader is None and step not in (None, self._abandoned_step):
             self._abandoned_step, self.start_gate.is_overridden = step, True
@@ -312,6 +318,19 @@ class Node:
         if (log_step := self._local_log.get_longest_log_step()) > state.head:
             return f"a log has step {log_step}, but {self._context.name} has head {state.head}"
         return None
+
+    def _describe_longer_log(self) -> str | None:
+        """Describe the gap that no choice removes, and its remedy. A log cannot rebuild the store."""
+        if self.election.leader is not None or (log := self._local_log.verifier.find_longer_log()) is None:
+            return None
+        step, name = log
+        return (
+            f"{self._context.name} cannot be chosen: its copy of the store has head "
+            f"{self.copy.get_state().head}, but the log of {name} has step {step}. If no coordinator's copy "
+            "has that step, run `livestage replay LOG_DIR --full-state --output full.safetensors` on that "
+            "log, start a successor job from that file, and run `livestage log resubmit` with --accept-loss "
+            "(docs/operations.md#a-log-is-newer-than-the-store)"
+        )
 
     def _describe_missing_step(self) -> str | None:
         """Describe what the copy of the store has, and the log and queue of no live coordinator."""

@@ -57,6 +57,8 @@ class HistorySummary(Struct, frozen=True, kw_only=True):
     has_conflict: bool
     """It is blocked, or hears a worker of another history."""
     problem: str | None
+    is_behind_log: bool = False
+    """A restored log ends after `head`, so `history choose` is refused."""
 
 
 def describe_witness(witness: Witness) -> str:

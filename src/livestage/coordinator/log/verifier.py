@@ -85,6 +85,19 @@ class LogVerifier:
         )
         return min(missing_steps, default=None)
 
+    def find_longer_log(self) -> tuple[int, str] | None:
+        """Return the last step and the coordinator of the longest log that ends after the copy's head.
+
+        A log whose coordinator has a witness that the copy lacks is omitted, since a choice abandons both.
+        """
+        head = self._copy.get_state().head
+        logs = (
+            (heartbeat.status.last_log_step, name)
+            for name, heartbeat in self._peers.get_live_coordinators().items()
+            if heartbeat.status.last_log_step > head and self._copy.contains(heartbeat.witnesses[0].position)
+        )
+        return max(logs, default=None)
+
     def _set_forked(self, is_forked: bool) -> None:
         if is_forked and not self._is_forked:
             self._context.report_disk_problem(f"step {self._log.last_step} of its log is of another history")
