@@ -247,3 +247,14 @@ def test_fleet_on_one_host_continues_at_another_address(monkeypatch: pytest.Monk
         for node in holders:
             cluster.start_node(node)
         simulation.require_progress("the_move")
+
+
+def test_only_holder_serves_a_learner_on_another_host_first() -> None:
+    shape = replace(LONG_COPIES.shape, stage_count=1)
+    settings = replace(LONG_COPIES, shape=shape, server_count=4, holders_per_stage=4, host_worker_count=2)
+    with create_simulation(1, settings) as simulation:
+        simulation.warm_up()
+        for node in simulation.cluster.workers[1:]:
+            simulation.cluster.replace_disk(node)
+        simulation.cluster.start_stopped_nodes()
+        simulation.require_progress("the_loss_of_three_disks")

@@ -321,8 +321,15 @@ class Migrations:
         slow_copy_s = migration.progress.estimate.copy_s if migration.is_slow else 0.0
         if remaining_bytes > min_remaining_bytes:
             slow_copy_s *= MIN_SPEEDUP_FACTOR
-        is_draining = member.drain is not None
-        return slow_copy_s, migration.is_deferred, is_draining, remaining_bytes, -(member.link_mbps or 0.0)
+        (holder,) = self._fleet.stages[migration.stage].get_live_holders()
+        return (
+            slow_copy_s,
+            worker.host == holder.host,  # A copy on the holder's host completes no quorum.
+            migration.is_deferred,
+            member.drain is not None,
+            remaining_bytes,
+            -(member.link_mbps or 0.0),
+        )
 
     def _get_remaining_bytes(self, migration: Migration) -> int:
         state_bytes = self._context.manifest.stages[migration.stage].state_bytes
