@@ -154,3 +154,24 @@ def test_holder_in_a_crash_loop_does_not_cancel_its_replacement() -> None:
             scheduler.run_for(0.3)
             cluster.kill_node(holder)
             scheduler.run_for(4)
+
+
+@pytest.mark.parametrize(("link_bytes_per_s", "leaver_count"), [(1e6, 1), (1e6, 2), (1e5, 2)])
+def test_spare_whose_link_has_returned_takes_a_draining_stage(
+    link_bytes_per_s: float, leaver_count: int
+) -> None:
+    """With the slower link, the spare has stalled for over 10 s when its alternative is promoted."""
+    with create_simulation(settings=replace(TWO_SPARES, link_bytes_per_s=(link_bytes_per_s,))) as simulation:
+        cluster, history = simulation.cluster, simulation.history
+        simulation.warm_up()
+        spare, alternative = list_spares(simulation)
+        cluster.kill_node(alternative)
+        simulation.scheduler.run_for(5)
+        cut_links(simulation, [spare], cluster.workers)
+        cluster.kill_node(cluster.get_holders(0)[0])
+        wait_for_setup(simulation, lambda: history.members[spare.name].stage == 0, "a learner")
+        cluster.start_node(alternative)
+        wait_for_setup(simulation, lambda: history.members[spare.name].stage is None, "its replacement")
+        cluster.network.remove_all_faults()
+        simulation.operator.drain_workers([node.name for node in cluster.get_holders(1)[:leaver_count]], 20)
+        assert simulation.scheduler.run_until(lambda: spare in cluster.get_holders(1), 20)

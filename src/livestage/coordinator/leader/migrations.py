@@ -344,7 +344,11 @@ class Migrations:
             repeat_count = self.get_last_stall(member.name).repeat_count + 1
             self._stalls[member.name] = Stall(migration.stage, self._context.get_time(), repeat_count)
         is_replaced = migration.is_stalled and member.is_retiring and not member.drain
-        if is_replaced or (migration.phase is MigrationPhase.FAILED and member.role is not Role.HOLDER):
+        if is_replaced and migration.phase is MigrationPhase.CONVERGING:
+            # A short link drop makes a start overdue, so a cooldown would keep a healthy spare from a drain.
+            message = f"{member.name}: {migration.describe_failure()}"
+            self._context.report_incident("migration_failed", message)
+        elif is_replaced or (migration.phase is MigrationPhase.FAILED and member.role is not Role.HOLDER):
             count = self._failures[member.name].repeat_count + 1 if member.name in self._failures else 0
             problem, cooldown_s = migration.describe_failure(), compute_backoff(TIMEOUTS.restart_s, count)
             retry_time = self._context.get_time() + cooldown_s

@@ -297,8 +297,9 @@ def _choose_spare(plan: _StagePlan, returning: list[Server], spares: dict[str, S
     max_silent_s = TIMEOUTS.silence_s - TIMEOUTS.lag_s if host_count == 1 else math.inf
     best, best_cost = None, (True, True, math.inf, True, math.inf, math.inf)
     blocks_commits = host_count < QUORUM_SIZE or (plan.is_stuck and host_count == QUORUM_SIZE)
+    is_urgent = blocks_commits or not plan.hosts  # Without a staying member, a reclaim would lose the stage.
     for server in filter(plan.accepts_server, itertools.chain(returning, spares.values())):
-        if server.is_cooling_down and (plan.learners or not blocks_commits):
+        if server.is_cooling_down and (plan.learners or not is_urgent):
             continue
         has_stalled = plan.is_short and server.last_stall_stage is not None
         cost = (
