@@ -254,6 +254,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An update of a 0.1 job drew an import-seeded attribute again](bugs/update-redraws-import-seeded-attribute.md)
 - [An upgrade from ac6e081 quarantined a healthy holder](bugs/upgrade-quarantines-healthy-holders.md)
 - [Buffers stayed stale after an update under 5548648](bugs/legacy-update-leaves-stale-buffer.md)
+- [Holders disagreed about a stale buffer during an upgrade](bugs/old-worker-ignores-initial-options.md)
 - [An unseeded `random.Random()` of an import differed between processes](bugs/unseeded-random-at-import.md)
 - [Wav2Vec2's classifier was refused, even in one stage](bugs/lazy-capturing-hooks-refused.md)
 - [A split point was refused because LayerDrop had skipped it](bugs/layerdrop-hides-split-point.md)

@@ -6,4 +6,5 @@
 - **Fix:** no legacy update replaced a buffer, so the buffers of every legacy revision are compared alike. The changelog's remedy did nothing, and now starts with an update to the value that stayed.
 - **Test:** `tests/compute/test_legacy_buffers.py`.
 - **Cost:** one more build in such a rollback.
-- **A buffer that a legacy update left stale** still has the values of the job's first options. If such an update changed the options, later revisions carry those as `initial_options_patch`. A buffer with their values counts as unchanged by steps. It is replaced only by an update that changes its built value, so the automatic revision leaves it under the weights that were trained with it. That costs one more build, and the patch's length in each plan.
+- **Open:** a buffer that a legacy update left stale needs that remedy. Comparing it with the job's first options was rejected without a trial: the automatic revision would then replace it, unasked, under weights that were trained with it.
+- **Tried and undone:** later revisions carried the job's first options, and an update replaced a buffer that still had their values. That corrected the buffer, but [holders disagreed during an upgrade](old-worker-ignores-initial-options.md).

@@ -7,9 +7,7 @@ from msgspec.structs import replace
 from torch import nn
 
 from livestage.compute.executor import TorchStageExecutor
-from livestage.compute.manifest import build_manifest, build_revised_manifest
 from livestage.protocol.job import LegacyRevision
-from livestage.protocol.revisions import apply_revision, create_revision, record_initial_options
 from tests.compute.components import WIDTH
 from tests.compute.composed import Composed, create_batch, create_job
 from tests.compute.pipeline import LocalPipeline
@@ -31,10 +29,7 @@ def apply_updates(legacy_scale, scales, is_rolled_back=False):
     pipeline = LocalPipeline(replace(create_job(ScaledModel, 1, 1, scale=1.0), compute_version=UNSET))
 
     def run_revision(job, number, legacy=UNSET):
-        patch = UNSET if legacy is UNSET or legacy_scale == 1 else {"scale": [1.0]}
-        executor = TorchStageExecutor(
-            job, 0, revision_number=number, legacy_revision=legacy, initial_options_patch=patch
-        )
+        executor = TorchStageExecutor(job, 0, revision_number=number, legacy_revision=legacy)
         executor.load(pipeline.executors[0].capture())
         pipeline.executors = [executor]
         pipeline.run_step(create_batch(number))
@@ -57,17 +52,8 @@ def test_stale_buffer_follows_its_option_after_an_update_to_the_original_value()
     assert apply_updates(2.0, [2.0, 1.0, 2.0, 3.0])[1:] == [1.0, 2.0, 3.0]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a stale buffer counts as one that steps changed"
+)
 def test_update_corrects_a_buffer_that_a_legacy_update_left_stale():
-    assert apply_updates(2.0, [2.0, 3.0]) == [1.0, 3.0]
-
-
-@pytest.mark.parametrize(("legacy_scale", "expected"), [(1.0, UNSET), (2.0, {"scale": [1.0]})])
-def test_revisions_record_the_initial_options_only_after_a_legacy_change(legacy_scale, expected):
-    manifest = build_manifest(job := create_job(ScaledModel, 1, 1, scale=1.0))
-    initial = replace(manifest, config=replace(manifest.config, compute_version=UNSET))
-    current = replace(initial, config=replace(initial.config, options={"scale": legacy_scale}), revision=1)
-    for scale in (3.0, 4.0):
-        revised = build_revised_manifest(current, replace(job, options={"scale": scale}))
-        revision = create_revision(initial, record_initial_options(initial, current, revised))
-        current = replace(apply_revision(initial, revision), legacy_revision=UNSET)  # As after new code.
-        assert current.initial_options_patch == expected
+    assert apply_updates(2.0, [2.0, 3.0])[-1] == 3.0

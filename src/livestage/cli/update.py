@@ -11,7 +11,7 @@ from livestage.cli.output import escape_text, print_json, show_progress
 from livestage.client.updates import DEFAULT_UPDATE_TIMEOUT_S, apply_manifest, wait_for_checkpoints
 from livestage.protocol.config_files import load_config
 from livestage.protocol.job import JobConfig
-from livestage.protocol.revisions import describe_changes, record_initial_options
+from livestage.protocol.revisions import describe_changes
 
 app = typer.Typer()
 
@@ -38,7 +38,6 @@ def update_job(
             revised = build_revised_manifest(
                 current, job, lambda stage: update_progress(stage + 1, job.stage_count)
             )
-        revised = record_initial_options(client.get_manifest(), current, revised)
         changes, step = describe_changes(current, revised), None
         if not is_json:
             print(escape_text("\n".join(changes)) or "The job has this configuration and code.", flush=True)

@@ -5,7 +5,6 @@ import math
 from collections import deque
 from collections.abc import Iterator, Sequence
 from pathlib import Path
-from typing import Any
 
 import torch
 from msgspec import UNSET, UnsetType
@@ -113,7 +112,6 @@ class TorchStageExecutor:
         image_pool: ImagePool | None = None,
         revision_number: int = 0,
         legacy_revision: LegacyRevision | UnsetType = UNSET,
-        initial_options_patch: dict[str, Any] | UnsetType = UNSET,
         is_of_first_release: bool = False,
     ) -> None:
         """With `expects_pins`, memory for one more image is kept ready."""
@@ -126,11 +124,7 @@ class TorchStageExecutor:
         self._model = model or construct_model(config)
         has_constant_buffers = config.has_compute_fixes and is_built_in_forecaster(self._model)
         self._revision = RevisionContext(
-            revision_number,
-            legacy_revision or None,
-            initial_options_patch or {},
-            self._build_variant,
-            has_constant_buffers,
+            revision_number, legacy_revision or None, self._build_variant, has_constant_buffers
         )
         self._is_of_first_release = self._uses_import_seeds = is_of_first_release
         """Version 0.1 built a stage with NumPy's and Python's generators as the model's import left them."""

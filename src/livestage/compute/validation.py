@@ -47,11 +47,7 @@ class ValidationExecutor(TorchStageExecutor):
             manifest.config, matmul_precision="float32", uses_import_seeds=resolve_import_seeds(manifest)
         )
         super().__init__(
-            config,
-            stage,
-            revision_number=manifest.revision or 0,
-            legacy_revision=manifest.legacy_revision,
-            initial_options_patch=manifest.initial_options_patch,
+            config, stage, revision_number=manifest.revision or 0, legacy_revision=manifest.legacy_revision
         )
 
     def prepare(self) -> None:

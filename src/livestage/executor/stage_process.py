@@ -84,7 +84,6 @@ class _StageServer:
             image_pool=self._pool,
             revision_number=number,
             legacy_revision=self._manifest.legacy_revision,
-            initial_options_patch=self._manifest.initial_options_patch,
             is_of_first_release=is_of_first_release(self._manifest),
         )
         executor.is_replaying = self._is_replaying

@@ -172,8 +172,6 @@ class JobManifest(Struct, frozen=True, kw_only=True):
     """Set by `revisions.apply_revision`. The stored manifest is always the initial one."""
     legacy_revision: LegacyRevision | UnsetType = UNSET
     """Set while the model's code and libraries are still those of that revision."""
-    initial_options_patch: dict[str, Any] | UnsetType = UNSET
-    """Turns the options into the initial ones. Set if an update without `compute_version` changed them."""
 
     @property
     def state_bytes(self) -> int:

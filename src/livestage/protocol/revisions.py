@@ -81,15 +81,6 @@ def describe_legacy_revision(current: JobManifest, options: dict[str, Any]) -> L
     return LegacyRevision(number, _create_patch(options, legacy_options))
 
 
-def record_initial_options(initial: JobManifest, current: JobManifest, revised: JobManifest) -> JobManifest:
-    """Set `initial_options_patch`. A legacy update has left the buffers as the initial options built them."""
-    legacy = describe_legacy_revision(current, initial.config.options)
-    if current.initial_options_patch is UNSET and (legacy is UNSET or not legacy.options_patch):
-        return revised
-    patch = _create_patch(revised.config.options, initial.config.options)
-    return msgspec.structs.replace(revised, initial_options_patch=patch)
-
-
 def check_fixed_values(old: object, new: object, names: tuple[str, ...]) -> None:
     for name in names:
         if (value := getattr(new, name)) != (expected := getattr(old, name)):
@@ -101,8 +92,7 @@ def check_fixed_values(old: object, new: object, names: tuple[str, ...]) -> None
 def describe_changes(old: JobManifest, new: JobManifest) -> list[str]:
     """Return one line for each job key, fingerprint probe and batch tensor that differs."""
     documents = (
-        _create_document(msgspec.structs.replace(item, legacy_revision=UNSET, initial_options_patch=UNSET))
-        for item in (old, new)
+        _create_document(msgspec.structs.replace(item, legacy_revision=UNSET)) for item in (old, new)
     )
     return list(_iterate_changes("", *documents))
 

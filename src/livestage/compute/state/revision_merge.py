@@ -53,16 +53,6 @@ UPDATE_COUNT_KEY = "updates"
 """In an image's values, with `compute_version`: the optimizer's steps, with those of a predecessor job."""
 REGROUPED_KEY = "regrouped"
 """In the values that a new split assembles: the groups are those of several stages."""
-_OPTION_ERRORS = (
-    InvalidInputError,
-    AssertionError,
-    AttributeError,
-    LookupError,
-    NotImplementedError,
-    TypeError,
-    ValueError,
-)
-"""With these, new code rejects old options. A lack of memory must not count, since it differs by holder."""
 
 
 class NewBuild(NamedTuple):
@@ -74,7 +64,6 @@ class NewBuild(NamedTuple):
 class RevisionContext:
     number: int
     legacy_revision: LegacyRevision | None
-    initial_options_patch: dict[str, Any]
     build_variant: Callable[[JobConfig], NewBuild]
     """Builds the stage once more, without an effect on the first build."""
     has_constant_buffers: bool
@@ -125,7 +114,6 @@ class RevisionMerge:
         # A further build is slow, and the switch to a revision repeats what its trial asked for.
         self._describe_variant = functools.cache(self._build_variant_baseline)
         self._get_new_buffers = functools.cache(self._build_buffers)
-        self._get_initial_digests = functools.cache(self._build_initial_digests)
         graph = attributes.graph
         values = [item for group in optimizer.groups for item in group.values()]
         ids = set(map(id, [*optimizer.groups, *filter(torch.is_tensor, values)]))
@@ -215,26 +203,12 @@ class RevisionMerge:
         buffers = self._context.build_variant(self._config).buffers
         return {entry: value for entry, value in buffers.items() if entry.name in names}
 
-    def _build_initial_digests(self) -> dict[str, str]:
-        """Describe the buffers of the job's initial options, which a legacy update has left in the state."""
-        if not (patch := self._context.initial_options_patch):
-            return {}
-        config = replace(self._config, options=apply_patch(self._config.options, patch))
-        try:
-            return self._context.build_variant(config).initial.create_baseline().buffers
-        except _OPTION_ERRORS:
-            return {}
-
     def _find_changed_buffers(self, image: ImageBuffer, old: Baseline, new: Baseline) -> set[str]:
         entries, names = {(entry.kind, entry.name): entry for entry in image.layout.entries}, set()
         for entry in self._module_state.buffers:
             tensor, digest = image.get_tensor(entries[entry.kind, entry.name]), old.buffers.get(entry.name)
             is_changed = digest is not None and new.buffers.get(entry.name, digest) != digest
-            if is_changed and (
-                tensor.numel() == 1
-                or (stored_digest := compute_tensor_digest(tensor)) == digest
-                or stored_digest == self._get_initial_digests().get(entry.name)
-            ):
+            if is_changed and (tensor.numel() == 1 or compute_tensor_digest(tensor) == digest):
                 names.add(entry.name)
         return names
 
