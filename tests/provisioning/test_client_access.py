@@ -253,3 +253,13 @@ def test_key_of_a_moved_directory_is_withdrawn_after_an_update(tmp_path, is_reco
         True,
         False,
     ]
+
+
+def test_reissue_withdraws_a_key_id_that_is_recorded_as_a_string(tmp_path):
+    workers = tuple(FleetWorker(name=f"w{index}", host=f"127.0.1.{index}") for index in (1, 2, 3))
+    fleet = FleetConfig(coordinators=(FleetCoordinator(name="c1", host="127.0.0.1"),), workers=workers)
+    create_fleet(directory := tmp_path / "fleet", MANIFEST, fleet)
+    key_id = format_key_id("w1", 7)
+    (directory / "authority/key-ids.toml").write_text(f'w1 = "{key_id}"\n')
+    update_fleet(directory, fleet, ["w1"])
+    assert key_id in load_config(directory / "authority" / OBSOLETE_KEYS_FILE, ObsoleteKeys).replaced

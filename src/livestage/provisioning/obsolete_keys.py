@@ -56,10 +56,11 @@ def _collect_key_ids(directory: Path, credentials: Collection[Credential]) -> di
     Earlier releases recorded no key ids, so a name whose certificate is gone gets a cutoff instead.
     """
     path = directory / _KEY_IDS_PATH
-    recorded = load_config(path, dict[str, list[str]]) if path.exists() else {}
+    recorded = load_config(path, dict[str, str | list[str]]) if path.exists() else {}
     key_ids: dict[str, list[str]] = {}
     for credential in (item for item in credentials if item.authority_name == AUTHORITY_DIRECTORY):
-        entries = key_ids[credential.name] = recorded.get(credential.name, [])
+        value = recorded.get(credential.name, [])
+        entries = key_ids[credential.name] = [value] if isinstance(value, str) else value
         with contextlib.suppress(InvalidInputError):
             certificate = read_certificates(get_tls_paths(credential.directory).certificate)[0]
             if (key_id := format_key_id(credential.name, certificate.serial_number)) not in entries:
