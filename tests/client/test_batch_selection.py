@@ -250,6 +250,47 @@ def test_carry_over_submits_batches_whose_bytes_another_producer_has_submitted(
     assert list_numbers(own) == [1, 2, *range(1, 9), 1, 2]
 
 
+def test_carry_over_names_the_submitted_steps_that_equal_batches_of_another_producer(tmp_path):
+    own = add_batches(JobModel("job"), [1])
+    directories = [add_batches(own.fork_history(2), [2, 2, 3, 4]).write_directory(tmp_path / "other")]
+    add_batches(add_batches(own, [2]), [3], "b")
+    results = [carry_over_batches(own, directories) for _ in range(2)]
+    assert [(result.batch_count, result.duplicate_steps) for result in results] == [(3, [4]), (0, [])]
+
+
+@pytest.mark.parametrize("own_numbers", [[], [100]])
+@pytest.mark.parametrize("retrained_indexes", [[0], [1], [0, 1]])
+def test_carry_over_submits_a_retrained_batch_of_two_histories_once(tmp_path, retrained_indexes, own_numbers):
+    own = add_batches(JobModel("job"), [1])
+    others = [add_batches(own.fork_history(incarnation), [2, 3]) for incarnation in (2, 3)]
+    for index in retrained_indexes:
+        others[index].commit_rollback(1, [2, 3], is_old_release=False)
+    directories = [other.write_directory(tmp_path / str(index)) for index, other in enumerate(others)]
+    add_batches(own, own_numbers)
+    assert [carry_over_batches(own, [path]).batch_count for path in directories * 2] == [2, 0, 0, 0]
+    assert list_numbers(own) == [1, *own_numbers, 2, 3]
+
+
+def test_carry_over_submits_the_common_batches_of_abandoned_histories_once(tmp_path):
+    for seed in range(SEED_COUNT // 2):
+        generator, backup = random.Random(seed), JobModel("job")
+        backup.run_random_operations(generator, generator.randrange(20))
+        own, parent = backup.fork_history(2), backup.fork_history(3)
+        parent.run_random_operations(generator, generator.randrange(30))
+        others = [parent.fork_history(incarnation) for incarnation in (4, 5)]
+        for other in others:
+            other.run_random_operations(generator, generator.randrange(30))
+        directories = [other.write_directory(tmp_path / f"{seed}-{i}") for i, other in enumerate(others)]
+        initial = copy.deepcopy(add_batches(own, range(generator.randrange(3))))
+        run_with_interruption(own, generator, lambda: carry_over_batches(own, directories))  # noqa: B023
+        assert carry_over_batches(own, directories).batch_count == 0, seed
+        expected = set(initial.states[-1])
+        for other in others:
+            other.commit_queue()
+            expected |= set(other.states[-1]) - set(initial.payloads[backup.head :])
+        assert sorted(own.states[-1]) == sorted(expected), seed
+
+
 def test_interruption_and_repeat_do_not_change_a_carry_over_of_equal_batches(tmp_path):
     for seed in (*range(SEED_COUNT), 702):
         generator, backup = random.Random(seed), JobModel("job")

@@ -85,6 +85,13 @@ def carry_over_history(
             "still has. To undo them, run `livestage rollback` with --retrain for the later steps.",
             file=sys.stderr,
         )
+    if result.duplicate_steps:
+        print(
+            f"The abandoned history's batches of {describe_steps(result.duplicate_steps)} were submitted "
+            "although this job has the same bytes under another producer, so it trains on both. If they "
+            "are the same data, run `livestage rollback` with --retrain for the other steps.",
+            file=sys.stderr,
+        )
     for loss in result.losses:
         print(f"Acknowledged data may be missing: {loss}.", file=sys.stderr)
     raise typer.Exit(int(bool(result.losses) and not is_loss_accepted))

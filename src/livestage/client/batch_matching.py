@@ -21,6 +21,7 @@ class BatchMatcher:
         self._common_step = common_step
         self._own_counts: dict[bytes, Counter[bytes]] = {}
         """By digest prefix and producer key, the job's batches that have no match yet."""
+        self._own_keys: dict[bytes, set[bytes]] = defaultdict(set)
         self._abandoned_keys: dict[bytes, set[bytes]] = defaultdict(set)
         self._common_batches: set[tuple[bytes, str]] = set()
         """The digest and producer of those from common steps, which the job can have retrained."""
@@ -33,6 +34,12 @@ class BatchMatcher:
     def add_own_batch(self, batch_digest: bytes, producer_key: bytes) -> None:
         if (counts := self._own_counts.get(batch_digest[:HASH_PREFIX_SIZE])) is not None:
             counts[producer_key] += 1
+            self._own_keys[batch_digest[:HASH_PREFIX_SIZE]].add(producer_key)
+
+    def has_other_producer(self, record: BatchRecord) -> bool:
+        """Return whether an own batch has the bytes of `record` and another producer."""
+        keys = self._own_keys[record.batch_digest[:HASH_PREFIX_SIZE]]
+        return bool(keys - {compute_producer_key(record.producer)})
 
     def find_unmatched_indexes(self, records: Mapping[int, BatchRecord]) -> set[int]:
         """Each own batch matches once. Carried-over ones come last, so a repeat finds the same matches."""

@@ -39,6 +39,8 @@ class CarryOverResult:
     """Why the job may still lack acknowledged batches."""
     rolled_back_steps: list[int] = field(default_factory=list)
     """Steps whose updates the job has, and that an abandoned history rolled back."""
+    duplicate_steps: list[int] = field(default_factory=list)
+    """Abandoned steps that were submitted, and whose bytes the job also has under another producer."""
 
 
 def carry_over_batches(
@@ -58,10 +60,13 @@ def carry_over_batches(
         if (problem := other.find_unknown_queue()) is not None:
             report_damage(problem, is_loss_accepted, result.losses)
     for other in others:
-        batches = _list_missing_batches(client, other, is_loss_accepted, result)
+        batches, duplicates = _list_missing_batches(client, other, is_loss_accepted, result)
         batches = drop_damaged_batches(other, batches, is_loss_accepted, result.losses)
         submit_planned_batches(client, other, _assign_sequences(client, other, batches), lambda *_: None)
         result.batch_count += sum(batch.is_submitted for batch in batches)
+        result.duplicate_steps += [
+            record.step for record, is_submitted in batches if is_submitted and record in duplicates
+        ]
     return result
 
 
@@ -115,8 +120,11 @@ def _find_trimmed_common_step(
 
 def _list_missing_batches(
     client: ApiClient, other: StoppedJob, is_loss_accepted: bool, result: CarryOverResult
-) -> list[PlannedBatch]:
-    """Compare the two histories' batches. One that the running job has skipped stays skipped."""
+) -> tuple[list[PlannedBatch], set[BatchRecord]]:
+    """Compare the two histories' batches. One that the running job has skipped stays skipped.
+
+    Also return those whose bytes the job has under another producer.
+    """
     head = _wait_for_queued_batches(client)
     own_steps = range(client.get_log_info().first_step, head + 1)
 
@@ -192,7 +200,7 @@ def _list_missing_batches(
             f"the job's log is trimmed to step {own_steps.start}, so it does not show whether it has the "
             f"batches of the abandoned history's {describe_steps(unknown_steps)}"
         )
-    return batches
+    return batches, {record for record, _ in batches if matcher.has_other_producer(record)}
 
 
 def _is_renumbered(record: BatchRecord) -> bool:
@@ -209,15 +217,21 @@ def _get_last_sequences(client: ApiClient, batches: Sequence[PlannedBatch]) -> C
 def _assign_sequences(
     client: ApiClient, other: StoppedJob, batches: Sequence[PlannedBatch]
 ) -> list[PlannedBatch]:
-    """Keep each number that is free, and advance the producers over those that are not submitted."""
+    """Keep each number that is free, and advance the producers over those that are not submitted.
+
+    A retrained batch is always renumbered. Its original is not submitted, and `BatchMatcher` requires
+    the job's log to have the original of each batch with `RETRAIN_PREFIX`.
+    """
     batches = fill_sequence_gaps(batches, other.get_last_batches())
     last_sequences, assigned = _get_last_sequences(client, batches), []
     carried_sequence = client.get_last_sequence(CARRIED_OVER_PRODUCER)
     for record, is_submitted in batches:
-        if record.producer != CARRIED_OVER_PRODUCER and record.sequence > last_sequences[record.producer]:
-            assigned.append(PlannedBatch(record, is_submitted))
-        elif is_submitted:
+        is_free = record.sequence > last_sequences[record.producer]
+        needs_renumbering = is_submitted and (_is_renumbered(record) or not is_free)
+        if needs_renumbering:
             carried_sequence += 1
             renumbered = replace(record, producer=CARRIED_OVER_PRODUCER, sequence=carried_sequence)
             assigned.append(PlannedBatch(renumbered, True))
+        if is_free and record.producer != CARRIED_OVER_PRODUCER:
+            assigned.append(PlannedBatch(record, is_submitted and not needs_renumbering))
     return assigned
