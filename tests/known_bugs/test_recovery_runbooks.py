@@ -15,11 +15,11 @@ from livestage.coordinator.api.log_routes import LogRoutes
 from livestage.protocol.errors import LivestageError
 from livestage.storage.log import LOG_DIRECTORY
 from livestage.testbed.cluster import LocalCluster
-from tests.coordinator.calls import call_method, get_followers
+from tests.coordinator.calls import get_followers
 from tests.coordinator.test_base_snapshot import simulation as trimmed_simulation  # noqa: F401
 from tests.operations.helpers import commit_batches, create_job
-from tests.simulation.scenarios import resume_feed, stop_feed, wait_for_setup
-from tests.simulation.simulation import RESUME_LIMIT_S, create_simulation
+from tests.simulation.scenarios import resume_feed, wait_for_setup
+from tests.simulation.simulation import create_simulation
 
 
 def test_coordinators_restart_before_first_worker():
@@ -36,22 +36,6 @@ def test_coordinators_restart_before_first_worker():
             cluster.kill_node(node)
         cluster.start_stopped_nodes()
         assert simulation.scheduler.run_until(lambda: simulation.history.head >= 3, 45), "no step commits"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a leader with a full disk keeps its term")
-def test_log_is_readable_with_full_leader_disk():
-    """`recover` and `log copy` read the log from the leader."""
-    with create_simulation() as simulation:
-        cluster = simulation.cluster
-        simulation.warm_up()
-        cluster.get_leader().disk.is_full = True
-        simulation.scheduler.run_for(20)
-        stop_feed(simulation)
-        simulation.scheduler.run_for(RESUME_LIMIT_S)
-        head = simulation.history.head
-        entries = call_method(simulation, "read_entries", head, head)
-        assert isinstance(entries, list), entries
-        assert [entry.record.step for entry in entries] == [head]
 
 
 def test_missing_trim_marker_is_repaired(trimmed_simulation):  # noqa: F811

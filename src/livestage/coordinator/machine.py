@@ -20,7 +20,9 @@ from livestage.coordinator.leader.commands import CommandRequest, add_command_on
 from livestage.coordinator.leader.evidence import StopEvidence
 from livestage.coordinator.leader.status import collect_facts
 from livestage.coordinator.leader.term import Leader
+from livestage.coordinator.log.access import LogAccess
 from livestage.coordinator.log.base_snapshot import SnapshotVerifier
+from livestage.coordinator.log.reader import ReplicatedLogReader
 from livestage.coordinator.members import DrainKind
 from livestage.coordinator.node import DiskContents, Node, open_disk
 from livestage.coordinator.placement.roster import Roster
@@ -302,11 +304,17 @@ class Coordinator:
         self, first_step: int, last_step: int, callback: ResultCallback[list[CommitRecord]]
     ) -> None:
         """Pass a bounded prefix of the range, which is empty past the head. Followers answer too."""
+        self._read_log(lambda log: log.read_records(first_step, last_step, callback), callback)
+
+    def read_local_commits(
+        self, first_step: int, last_step: int, callback: ResultCallback[list[CommitRecord]]
+    ) -> None:
+        """Like `read_commits`, but never from a peer's log."""
         self._run_on_node(lambda node: node.log.read_records(first_step, last_step, callback), callback)
 
     def read_entries(self, first_step: int, last_step: int, callback: ResultCallback[list[LogEntry]]) -> None:
         """Like `read_commits`, with the batches."""
-        self._run_on_node(lambda node: node.log.read_entries(first_step, last_step, callback), callback)
+        self._read_log(lambda log: log.read_entries(first_step, last_step, callback), callback)
 
     def drain_workers(
         self,
@@ -545,6 +553,14 @@ class Coordinator:
         if node.leader is None or not self.is_leader:
             raise NotLeaderError(self.get_leader())
         return node.leader
+
+    def _read_log(
+        self,
+        read: Callable[[LogAccess | ReplicatedLogReader], None],
+        on_error: Callable[[LivestageError], None],
+    ) -> None:
+        """Only the leader uses its peers' logs. A follower answers from its own."""
+        self._run_on_node(lambda node: read(node.leader.log_reader if node.leader else node.log), on_error)
 
     def _run_on_node(
         self, request: Callable[[Node], None], on_error: Callable[[LivestageError], None]

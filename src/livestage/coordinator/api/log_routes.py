@@ -3,8 +3,11 @@
 import asyncio
 import contextlib
 import os
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
+from typing import TypeVar
 
 from aiohttp import web
 from msgspec import Struct
@@ -39,6 +42,10 @@ _SYNC_INTERVAL_BYTES = 16 << 20
 """Bounds the dirty pages that a sync of the live log can have to wait for."""
 _INDEX_PAUSE_S = 0.05
 """Between two segments, so that indexing a long log leaves the interpreter to the event loop."""
+_FILE_EXECUTOR = ThreadPoolExecutor(8, thread_name_prefix="log-files")
+"""On a hung volume each request blocks a thread. Submissions and probes need the default executor."""
+
+T = TypeVar("T")
 
 
 class _EntriesQuery(Struct, forbid_unknown_fields=True):
@@ -79,13 +86,13 @@ class LogRoutes:
             first_step, head = self._coordinator.get_first_log_step(), self._coordinator.get_head()
             for start in writer.list_pending_segments(first_step, head):
                 with contextlib.suppress(OSError, CorruptDataError):
-                    if not await asyncio.to_thread(writer.index_segment, start):
+                    if not await _run_file_operation(writer.index_segment, start):
                         continue
                 await asyncio.sleep(_INDEX_PAUSE_S)
 
     async def _get_index_block(self, request: web.Request) -> web.Response:
         step = parse_query(request, _StepQuery).step
-        return create_msgpack_response(await asyncio.to_thread(read_block, self._file_system, step))
+        return create_msgpack_response(await _run_file_operation(read_block, self._file_system, step))
 
     def _read_base_step(self) -> int | None:
         try:
@@ -95,7 +102,7 @@ class LogRoutes:
 
     async def _get_info(self, request: web.Request) -> web.Response:
         first_step = self._coordinator.get_first_log_step()
-        base_step = await asyncio.to_thread(self._read_base_step)
+        base_step = await _run_file_operation(self._read_base_step)
         return create_json_response(api.LogInfo(first_step, self._coordinator.get_head(), base_step))
 
     async def _get_entries(self, request: web.Request) -> web.Response:
@@ -122,13 +129,13 @@ class LogRoutes:
         if self._upload_lock.locked():
             raise UnavailableError("another snapshot is being stored")
         async with self._upload_lock:
-            base_step = await asyncio.to_thread(self._read_base_step)
+            base_step = await _run_file_operation(self._read_base_step)
             if base_step is not None and step < base_step:
                 raise InvalidInputError(
                     f"step = {step}: the log's base snapshot is newer, at step {base_step}"
                 )
             records: list[CommitRecord] = await await_callback(
-                lambda done: self._coordinator.read_commits(step, step, done)
+                lambda done: self._coordinator.read_local_commits(step, step, done)
             )
             if not records:
                 raise UnavailableError(f"step = {step}: this coordinator's log does not have it yet")
@@ -139,7 +146,7 @@ class LogRoutes:
             except (OSError, CorruptDataError) as error:
                 raise InvalidInputError(f"the snapshot was not stored: {error}") from None
             finally:
-                await asyncio.to_thread((self._directory / _UPLOAD_FILE).unlink, missing_ok=True)
+                await _run_file_operation(partial((self._directory / _UPLOAD_FILE).unlink, missing_ok=True))
         return create_json_response(
             api.LogInfo(self._coordinator.get_first_log_step(), self._coordinator.get_head(), step)
         )
@@ -150,22 +157,26 @@ class LogRoutes:
         unsynced_bytes = 0
         with open_private_file(self._directory / _UPLOAD_FILE) as file:
             async for block in iterate_body(request, max_bytes):
-                unsynced_bytes += await asyncio.to_thread(file.write, block)
+                unsynced_bytes += await _run_file_operation(file.write, block)
                 if unsynced_bytes >= _SYNC_INTERVAL_BYTES:
-                    await asyncio.to_thread(os.fdatasync, file.fileno())
+                    await _run_file_operation(os.fdatasync, file.fileno())
                     unsynced_bytes = 0
+
+
+async def _run_file_operation(operation: Callable[..., T], *arguments: object) -> T:
+    return await asyncio.get_running_loop().run_in_executor(_FILE_EXECUTOR, operation, *arguments)
 
 
 async def _send_file(path: Path, request: web.Request) -> web.StreamResponse:
     try:
-        file = await asyncio.to_thread(lambda: path.open("rb"))
+        file = await _run_file_operation(lambda: path.open("rb"))
     except FileNotFoundError:
         raise ApiError(api.ErrorCode.NOT_FOUND, f"this coordinator's log has no {path.name}") from None
     response = web.StreamResponse()
     with file, contextlib.suppress(ConnectionError):  # The client sees that the body is short.
         response.content_length = os.fstat(file.fileno()).st_size
         await response.prepare(request)
-        while block := await asyncio.to_thread(file.read, _BLOCK_BYTES):
+        while block := await _run_file_operation(file.read, _BLOCK_BYTES):
             try:
                 repeat_authorization()
             except LivestageError:

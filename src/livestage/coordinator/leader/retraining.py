@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from livestage.coordinator.context import Context
 from livestage.coordinator.leader.commands import add_settings
 from livestage.coordinator.leader.sequencer import Sequencer
-from livestage.coordinator.log.access import LogAccess
+from livestage.coordinator.log.reader import ReplicatedLogReader
 from livestage.coordinator.schema import Retraining, StoredRollback, StoredState
 from livestage.coordinator.transactions import Draft
 from livestage.protocol.errors import LivestageError
@@ -16,7 +16,9 @@ from livestage.storage.log import LogEntry
 
 
 class Retrainer:
-    def __init__(self, context: Context, state: StoredState, sequencer: Sequencer, log: LogAccess) -> None:
+    def __init__(
+        self, context: Context, state: StoredState, sequencer: Sequencer, log: ReplicatedLogReader
+    ) -> None:
         self._context = context
         self._state = state
         self._sequencer = sequencer

@@ -24,6 +24,7 @@ from livestage.coordinator.leader.push_window import PushWindow
 from livestage.coordinator.log.access import LogAccess
 from livestage.coordinator.log.batch_replica import MAX_CONCURRENT_DOWNLOADS
 from livestage.coordinator.log.pending_batches import PendingBatches
+from livestage.coordinator.log.reader import ReplicatedLogReader
 from livestage.coordinator.schema import StoredState, encode_value, get_step_key
 from livestage.coordinator.transactions import Draft, TransactionWriter
 from livestage.protocol.digests import compute_secure_digest
@@ -70,6 +71,7 @@ class Sequencer:
         peers: Peers,
         pending: PendingBatches,
         log: LogAccess,
+        log_reader: ReplicatedLogReader,
     ) -> None:
         self._context = context
         self._state = state
@@ -77,6 +79,7 @@ class Sequencer:
         self._peers = peers
         self._pending = pending
         self._log = log
+        self._log_reader = log_reader
         self._batches = {step: _Replication(record) for step, record in state.batches.items()}
         """In step order. Those after the tail wait for their transaction."""
         self._last_batches = dict(state.producers)
@@ -387,4 +390,4 @@ class Sequencer:
                     self._batches[step].add_callback(partial(answer_accepted, record))
                 return
         start = min(latest_step, self._state.head)
-        self._log.find_batch_record(start, last.producer, sequence, count_later_steps, answer)
+        self._log_reader.find_batch_record(start, last.producer, sequence, count_later_steps, answer)

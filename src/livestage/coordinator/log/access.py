@@ -1,7 +1,7 @@
 """This coordinator's log, as seen from the protocol thread: recent records in memory, the rest on disk."""
 
 from collections.abc import Callable, Iterable
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from livestage.coordinator.context import Context
 from livestage.coordinator.errors import BackpressureError, ResultCallback, UnavailableError
@@ -49,6 +49,35 @@ def read_entry_range(writer: LogWriter, first_step: int, last_step: int) -> list
         if size >= MAX_READ_BYTES:
             break
     return entries
+
+
+class BatchQuery(NamedTuple):
+    producer: str
+    sequence: int
+    count_later_steps: Callable[[int], int]
+
+    def search_records(
+        self, step: int, first_log_step: int, find_record: Callable[[int], CommitRecord | None]
+    ) -> BatchRecord | int | LivestageError:
+        """Search backward from `step`. An integer result is the step at which the search has to continue.
+
+        It stops where `find_record` lacks a step, and after `MAX_SEARCHED_RECORDS`, so that appends can run.
+        """
+        for _ in range(MAX_SEARCHED_RECORDS):
+            if step < 1:  # An earlier release did not store which sequence numbers it inherited.
+                return create_inherited_batch(self.producer, self.sequence)
+            if (record := find_record(step)) is None:
+                if step >= first_log_step:
+                    return step
+                return InvalidInputError(
+                    f"sequence {self.sequence} of producer {self.producer!r} was accepted, "
+                    "too long ago to find its step"
+                )
+            batch = record.batch
+            if batch.producer == self.producer and batch.sequence == self.sequence:
+                return batch
+            step -= max(1, self.count_later_steps(batch.sequence)) if batch.producer == self.producer else 1
+        return step
 
 
 class LogAccess:
@@ -150,25 +179,18 @@ class LogAccess:
         `count_later_steps` counts the producer's steps after that batch, up to a later sequence number.
         """
         recent = dict(self.records)
+        query = BatchQuery(producer, sequence, count_later_steps)
 
         def search(writer: LogWriter) -> BatchRecord | int | LivestageError:
-            """Return the next step after `MAX_SEARCHED_RECORDS`, so that appends run in between."""
-            step = start
-            for _ in range(MAX_SEARCHED_RECORDS):
-                if step < 1:  # An earlier release did not store which sequence numbers it inherited.
-                    return create_inherited_batch(producer, sequence)
-                if step not in recent and step > writer.last_step:
-                    return UnavailableError(f"step {step} is not yet in the log of {self._context.name}")
-                if step not in recent and step < writer.first_step:
-                    return InvalidInputError(
-                        f"sequence {sequence} of producer {producer!r} was accepted, "
-                        "too long ago to find its step"
-                    )
-                batch = (recent.get(step) or writer.segments.read_record(step)).batch
-                if batch.producer == producer and batch.sequence == sequence:
-                    return batch
-                step -= max(1, count_later_steps(batch.sequence)) if batch.producer == producer else 1
-            return step
+            def find_record(step: int) -> CommitRecord | None:
+                if step not in recent and writer.first_step <= step <= writer.last_step:
+                    return writer.segments.read_record(step)
+                return recent.get(step)
+
+            result = query.search_records(start, writer.first_step, find_record)
+            if isinstance(result, int) and result not in recent and result > writer.last_step:
+                return UnavailableError(f"step {result} is not yet in the log of {self._context.name}")
+            return result
 
         def handle_result(result: BatchRecord | int | LivestageError) -> None:
             if isinstance(result, int):

@@ -158,6 +158,7 @@ class LocalLog:
         self._unreachable_holders = tuple(sorted(holders.difference(self._peers.list_workers())))
         self.pending.handle_tick(state.tail)
         self.server.handle_tick()
+        self.replica.log_reader.handle_tick()
         if self.verifier.is_log_forked():
             self.last_batch_step = 0
             return

@@ -27,7 +27,7 @@ async def read_record(coordinator: Coordinator, step: int) -> CommitRecord | Non
     """Return `None` while this coordinator's log cannot give the record."""
     records: list[CommitRecord] = []
     with contextlib.suppress(LivestageError):
-        records = await await_callback(partial(coordinator.read_commits, step, step))
+        records = await await_callback(partial(coordinator.read_local_commits, step, step))
     return records[0] if records else None
 
 

@@ -1,4 +1,4 @@
-"""Open bug: log requests on a hung volume occupy the threads that validate large batches."""
+"""Log requests on a hung volume do not occupy the threads that validate large batches."""
 
 import asyncio
 import threading
@@ -6,11 +6,9 @@ from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 from livestage.coordinator.api import log_routes
-from tests.known_bugs.triggers import parametrize_trigger
 
 
-@parametrize_trigger("log requests share the default executor with submissions")
-def test_hung_log_request_leaves_the_default_executor_free(has_trigger, tmp_path, monkeypatch):
+def test_hung_log_request_leaves_the_default_executor_free(tmp_path, monkeypatch):
     async def run_requests():
         asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(1))
         request = asyncio.create_task(routes._get_info(None))
@@ -20,8 +18,6 @@ def test_hung_log_request_leaves_the_default_executor_free(has_trigger, tmp_path
         return done
 
     is_disk_responsive = threading.Event()
-    if not has_trigger:
-        is_disk_responsive.set()
     monkeypatch.setattr(log_routes, "read_snapshot_step", lambda path: int(is_disk_responsive.wait()))
     coordinator = SimpleNamespace(get_first_log_step=lambda: 1, get_head=lambda: 1)
     routes = log_routes.LogRoutes(coordinator, SimpleNamespace(data_directory=tmp_path), None)

@@ -1,0 +1,154 @@
+"""Reads of the job's log. One that this coordinator's disk fails or delays is served from a peer's log."""
+
+from collections.abc import Callable
+from functools import partial
+from typing import Any, Generic, TypeVar
+
+from livestage.coordinator.context import Context
+from livestage.coordinator.errors import BackpressureError, ResultCallback, UnavailableError
+from livestage.coordinator.log.access import BatchQuery, LogAccess
+from livestage.coordinator.log.peer_log import PeerLog
+from livestage.protocol.errors import LivestageError
+from livestage.protocol.messages import MAX_COMMITS_PER_MESSAGE
+from livestage.protocol.records import BatchRecord, CommitRecord
+from livestage.protocol.timeouts import TIMEOUTS
+from livestage.storage.log import LogEntry
+
+T = TypeVar("T")
+_Read = Callable[[ResultCallback[T]], None]
+
+
+class _HedgedRead(Generic[T]):
+    """Passes the first answer of the local log or a peer's to `callback`, or the local error if both fail."""
+
+    def __init__(self, read_from_peer: _Read[T], callback: ResultCallback[T]) -> None:
+        self._read_from_peer: _Read[T] | None = read_from_peer
+        self._callback: ResultCallback[T] | None = callback
+        self._local_error: LivestageError | None = None
+        self._has_peer_failed = False
+
+    def start_peer_read(self) -> None:
+        read, self._read_from_peer = self._read_from_peer, None
+        if read is not None:
+            read(self._handle_peer_result)
+
+    def handle_local_result(self, result: T | LivestageError) -> None:
+        if isinstance(result, UnavailableError | BackpressureError) and not self._has_peer_failed:
+            self._local_error = result
+            self.start_peer_read()
+        else:
+            self._finish_read(result)
+
+    def _handle_peer_result(self, result: T | LivestageError) -> None:
+        if not isinstance(result, UnavailableError | BackpressureError):
+            self._finish_read(result)
+        elif self._local_error is not None:
+            self._finish_read(self._local_error)
+        else:
+            self._has_peer_failed = True
+
+    def _finish_read(self, result: T | LivestageError) -> None:
+        callback, self._callback = self._callback, None
+        if callback is not None:
+            callback(result)
+
+
+class ReplicatedLogReader:
+    """The methods take the arguments of those of `LogAccess`."""
+
+    def __init__(self, context: Context, log: LogAccess, peer_log: PeerLog) -> None:
+        self._context = context
+        self._log = log
+        self._peer_log = peer_log
+        self._deadlines: dict[_HedgedRead[Any], float] = {}
+        """Of the reads that wait for the local disk, the oldest first."""
+
+    def handle_tick(self) -> None:
+        self._peer_log.handle_tick()
+        self._hedge_overdue_reads()
+
+    def read_records(
+        self, first_step: int, last_step: int, callback: ResultCallback[list[CommitRecord]]
+    ) -> None:
+        self._run_read(
+            partial(self._log.read_records, first_step, last_step),
+            partial(self._read_peer_range, first_step, last_step, lambda entry: entry.record),
+            callback,
+        )
+
+    def read_entries(self, first_step: int, last_step: int, callback: ResultCallback[list[LogEntry]]) -> None:
+        self._run_read(
+            partial(self._log.read_entries, first_step, last_step),
+            partial(self._read_peer_range, first_step, last_step, lambda entry: entry),
+            callback,
+        )
+
+    def find_batch_record(
+        self,
+        start: int,
+        producer: str,
+        sequence: int,
+        count_later_steps: Callable[[int], int],
+        callback: ResultCallback[BatchRecord],
+    ) -> None:
+        self._run_read(
+            partial(self._log.find_batch_record, start, producer, sequence, count_later_steps),
+            partial(self._search_peer_log, BatchQuery(producer, sequence, count_later_steps), start, []),
+            callback,
+        )
+
+    def _run_read(
+        self, read_locally: _Read[T], read_from_peer: _Read[T], callback: ResultCallback[T]
+    ) -> None:
+        read = _HedgedRead(read_from_peer, callback)
+
+        def handle_local_result(result: T | LivestageError) -> None:
+            del self._deadlines[read]
+            read.handle_local_result(result)
+
+        self._deadlines[read] = self._context.get_time() + TIMEOUTS.silence_s
+        read_locally(handle_local_result)
+        self._hedge_overdue_reads()
+
+    def _hedge_overdue_reads(self) -> None:
+        """Local reads run in order, so an overdue one delays all others."""
+        now_time = self._context.get_time()
+        if next(iter(self._deadlines.values()), now_time) < now_time:
+            for read in list(self._deadlines):
+                read.start_peer_read()
+
+    def _read_peer_range(
+        self,
+        first_step: int,
+        last_step: int,
+        convert: Callable[[LogEntry], T],
+        callback: ResultCallback[list[T]],
+    ) -> None:
+        count = min(min(last_step, self._log.head) - first_step + 1, MAX_COMMITS_PER_MESSAGE)
+
+        def handle_result(result: list[LogEntry] | LivestageError) -> None:
+            callback(result if isinstance(result, LivestageError) else list(map(convert, result[:count])))
+
+        self._peer_log.read_entries(first_step, handle_result)
+
+    def _search_peer_log(
+        self, query: BatchQuery, start: int, entries: list[LogEntry], callback: ResultCallback[BatchRecord]
+    ) -> None:
+        """Search the recent records and the downloaded `entries`, and download the step that they lack."""
+        records = self._log.records | {entry.record.step: entry.record for entry in entries}
+        step = query.search_records(start, self._log.first_step, records.get)
+        if not isinstance(step, int):
+            callback(step)
+            return
+
+        def handle_result(result: list[LogEntry] | LivestageError) -> None:
+            if not isinstance(result, LivestageError):
+                self._search_peer_log(query, step, result, callback)
+            elif first_step < step:  # The peers may have trimmed `first_step`.
+                self._search_peer_log(query, step, [], callback)
+            else:
+                callback(result)
+
+        # The search runs backward and a download forward, so one that ends near `step` serves it longest.
+        first_step = max(1, step - len(entries) // 2) if step < start else step
+        self._peer_log.read_entries(first_step, handle_result)
