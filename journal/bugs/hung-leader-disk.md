@@ -1,7 +1,9 @@
-# A leader with a hung disk keeps its term (open)
+# A leader with a hung disk answered no read of the log
 
 - **Found by** an independent test, as a lead, and then reproduced on real processes.
-- **Showed as** timeouts of `get_commits` for step 1 of 655, and of repeats of any batch but a producer's last. New batches committed, the status named the disk, and no answer was wrong. Without the fault each call took 0.2 s.
-- **Cause:** as with [a full disk](full-leader-disk.md), the followers form the majority. Those requests wait on the leader's lane for the log, which the hung append occupies.
-- **Not fixed:** releasing the term is the change that was undone for a full disk. Searching the 512 recent records before using that lane would help only recent repeats. The complete fix reads the log from a peer. Stopping that coordinator lets another lead.
-- **Test:** `test_log_request_is_answered_with_hung_leader_disk`, expected to fail.
+- **Showed as** timeouts of `get_commits` for step 1 of 655, and of repeats of any batch but a producer's last. New batches committed, and no answer was wrong. If reads of the volume hung too, about 12 attempts of `log copy` stopped all batches over 1 MiB.
+- **Cause:** as with [a full disk](full-leader-disk.md), the followers form the majority. Those requests waited on the leader's lane for the log, which the hung append occupies. Each `GET /v1/log` also blocked a thread of the default executor, which validates large batches.
+- **Fix:** once a read has waited for 1 s, it and all later ones also ask a peer, and the first answer counts. The log's routes have their own executor.
+- **Still open:** `GET /v1/log` opens the leader's base snapshot, so `log copy` and `recover` time out if reads hang too. No fix was tried.
+- **Tests:** `test_log_request_is_answered_with_hung_leader_disk` and `test_hung_log_request_leaves_the_default_executor_free`. `test_log_info_is_answered_with_hung_reads` is expected to fail.
+- **Cost:** up to 8 more threads, and traffic between coordinators while the leader's disk is slow.
