@@ -139,8 +139,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A category was skipped as a subtotal after an upgrade](bugs/feed-category-dropped-after-upgrade.md)
 - [A cut link within a sharded stage made the step time grow exponentially](bugs/cut-gradient-link-inflates-timeout.md)
 - [A drain stopped a sharded job in which a holder reached only the leaver](bugs/blocked-drain-stops-sharded-job.md)
-- [A leader with a full disk keeps its term (open)](bugs/full-leader-disk.md)
-- [A leader with a hung disk keeps its term (open)](bugs/hung-leader-disk.md)
+- [A leader with a full or refilling disk blocked `recover`](bugs/full-leader-disk.md)
+- [A leader with a hung disk answered no read of the log](bugs/hung-leader-disk.md)
 - [A damaged spool file hid an unavailable step](bugs/damaged-spool-counts-as-available.md)
 - [A very long queue slows the coordinators (open)](bugs/long-queue-slows-coordinators.md)
 - [A Total row was trained on](bugs/feed-total-row-is-not-trained-on.md)
