@@ -1,5 +1,6 @@
 """Files with different values for one id stop the feed, which continues with either printed reading."""
 
+import itertools
 import zlib
 
 import numpy as np
@@ -63,9 +64,10 @@ def test_stopped_feed_continues_with_merged_files(run_feed, id_columns):
         "2024-06-14_10{}",
         "2024-06-14_{}",
         "2024-06-14_0{}",
-        pytest.param(
-            "20240614_100{}", marks=pytest.mark.xfail(strict=True, reason="1001 looks like 10:01"), id="clock"
-        ),
+        "20240614_100{}",
+        "20240614_1200_0{}",
+        "202406141200_0{}",
+        "20240614_120000_100{}",
         "20240614_1200_10{}",
     ],
 )
@@ -87,13 +89,29 @@ def test_files_that_are_named_by_their_clock_times_are_one_series(tmp_path, row_
     assert [len(series.slots) for series in load_series(tmp_path)] == [864]
 
 
+def test_daily_rows_of_numbered_devices_are_not_merged(tmp_path):
+    for day, device in itertools.product(range(60), (1, 2, 3)):
+        rows = [(format_time(86_400 * day + 7 * device, 1), "eth0", device * compute_traffic(day))]
+        path = tmp_path / format_time(day, 86_400, f"%Y-%m-%d_10{device}.csv")
+        write_table(path, "time,interface,traffic", rows)
+    with pytest.raises(InvalidInputError, match="several files"):
+        load_series(tmp_path)
+
+
+CLOCK_AS_DEVICE = pytest.mark.xfail(
+    strict=True, raises=InvalidInputError, reason="1900 may be a device number"
+)
+
+
 @pytest.mark.parametrize(("pattern", "interval_s"), [("%H%M", 900), ("%H", 3600), ("%H%M_%H%M", 900)])
-def test_polls_of_each_busy_hour_are_one_series(tmp_path, pattern, interval_s):
+@pytest.mark.parametrize("merge_files", [True, pytest.param(False, marks=CLOCK_AS_DEVICE)])
+def test_polls_of_each_busy_hour_are_one_series(tmp_path, pattern, interval_s, merge_files):
     times = [86_400 * day + time for day in range(30) for time in range(19 * 3600, 21 * 3600, interval_s)]
     for index, time in enumerate(times):
         rows = [(format_time(time, 1), "eth0", compute_traffic(index))]
         write_table(tmp_path / format_time(time, 1, f"%Y%m%d_{pattern}.csv"), "time,interface,traffic", rows)
-    assert [len(series.slots) for series in load_series(tmp_path)] == [len(times)]
+    options = CsvOptions(merge_files=merge_files)
+    assert [len(series.slots) for series in load_series(tmp_path, options)] == [len(times)]
 
 
 def test_read_log_with_float32_file_labels_is_continued(run_feed, monkeypatch):

@@ -113,6 +113,21 @@ def test_short_first_file_does_not_disable_sql_dates(tmp_path, bounds, cells):
     assert feed_hours(tmp_path, FakeCluster()) == list(range(bounds[0], 72))
 
 
+@pytest.mark.parametrize("header", ["date,site,peak_start,load", "time,site,start_time,load"])
+@pytest.mark.parametrize("revision_count", [1, 2])
+def test_revised_daily_row_is_no_evidence_of_sql_dates(tmp_path, header, revision_count):
+    cluster = FakeCluster()
+    for day in range(60):
+        rows = [
+            (format_time(day, 86_400), "LEEDS", f"{18 + day % 3 + index}:00", compute_traffic(day) + index)
+            for index in range(1 + revision_count * (day in (40, 50)))
+        ]
+        write_table(tmp_path / format_time(day, 86_400, "%Y%m%d.csv"), header, rows)
+        if day in (39, 59):
+            assert set(feed_hours(tmp_path, cluster)) == set(range(0, 24 * day + 1, 24))
+    assert set(feed_hours(tmp_path, cluster, counter_columns=("none",))) == set(range(0, 24 * 60, 24))
+
+
 @pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="It fits a timestamp beside a local hour")
 def test_single_first_poll_of_a_time_column_takes_its_hour(tmp_path):
     for start, stop in ((23, 24), (24, 72)):

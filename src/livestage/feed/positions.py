@@ -86,11 +86,14 @@ class PositionTable:
             titles, decisions = tuple(header.titles), position.decisions
             earlier = self.header_histories.get(titles, HeaderHistory(header, (), False, False))
             has_other_clock = position.anchor.reader_state.has_other_clock or decisions.is_other_clock_assumed
+            rows = (record.cells for record in (*earlier.last_header.sample[:1], *header.sample[-1:]))
+            varying_indices = {i for i, cells in enumerate(zip(*rows, strict=False)) if cells[0] != cells[-1]}
             self.header_histories[titles] = HeaderHistory(
                 header,
                 earlier.sql_clock_indices or decisions.sql_clock_indices,
                 earlier.has_other_clock or has_other_clock,
                 bool(position.anchor.reader_state.first_date),
+                earlier.varying_indices | varying_indices,
             )
 
     def _delete_position(self, file_id: int) -> None:

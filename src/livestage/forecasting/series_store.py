@@ -37,8 +37,8 @@ CONTEXT_ROW_COUNT = 48
 """New rows are checked together with this many earlier ones of their series."""
 SUFFIX_LABEL_COUNT = 1 << 24
 """A label's quotient by it identifies a file name without timestamps, and the remainder their ends."""
-_NAME_TIMESTAMP = re.compile(r"((?:19|20)\d\d[-_]?\d\d[-_]?\d\d)([-_T:\d]*)|1\d{9}")
-_LEADING_CLOCKS = re.compile(r"^(([-_T]?([01]\d|2[0-4])([-_:]?[0-5]\d){1,2}|T?\d\d)(?!\d))*")
+_NAME_TIMESTAMP = re.compile(r"(?:19|20)\d\d[-_]?\d\d[-_]?\d\d([-_T:\d]*)|1\d{9}")
+_LEADING_CLOCK = re.compile(r"^[-_T]?([01]\d|2[0-3])([-:]?[0-5]\d){1,2}(?=[-_]\d)")
 
 
 class StoredObservations(NamedTuple):
@@ -376,15 +376,8 @@ def _decode_file_labels(stored: StoredObservations) -> FloatArray:
 
 
 def _compute_file_label(stem: str) -> int:
-    """Digits after a date that are no clock time may be a device's number.
-
-    They may also be an hour or a serial number, so they count with their date and do not recur each day.
-    """
-    suffix = "".join(
-        date + number
-        for date, digits in _NAME_TIMESTAMP.findall(stem)
-        if (number := _LEADING_CLOCKS.sub("", digits).strip("-_T:"))
-    )
+    """The digits after a date are a clock time or a device's number, as in `20240614_1001`."""
+    suffix = "".join(_LEADING_CLOCK.sub("", digits) for digits in _NAME_TIMESTAMP.findall(stem))
     device = 1 + zlib.crc32(_NAME_TIMESTAMP.sub("", stem).encode()) % 2**23
     return device * SUFFIX_LABEL_COUNT + zlib.crc32(suffix.encode()) % SUFFIX_LABEL_COUNT
 

@@ -107,6 +107,8 @@ class HeaderHistory(NamedTuple):
     has_other_clock: bool
     has_clock_columns: bool
     """The file of `last_header` was read with `Column.clock_indices`."""
+    varying_indices: frozenset[int] = frozenset()
+    """The columns in which the files' samples have shown different cells."""
 
 
 class TableReader:
@@ -233,7 +235,8 @@ class TableReader:
         self._report_unnamed_columns(header, columns, fields)
         for column in columns:
             if column.has_sql_dates and not self.decisions.sql_clock_indices:
-                self._check_earlier_clock(header, column)
+                if not self._accept_sql_dates(header, column):
+                    return self._select_cells(structs.replace(header, first_records=[]), records, is_legacy)
                 self.decisions = self.decisions._replace(sql_clock_indices=column.clock_indices)
             if column.clock_indices:
                 marks = self._mark_other_clocks(header, column, fields)
@@ -246,19 +249,25 @@ class TableReader:
             for column in columns
         }
 
-    def _check_earlier_clock(self, header: Header, column: Column) -> None:
-        """Refuse SQL dates if the preceding file, which gave no evidence of them, has got other times."""
+    def _accept_sql_dates(self, header: Header, column: Column) -> bool:
+        """Return whether SQL dates agree with the times that the preceding file has got.
+
+        If not, earlier files with several dates decide. With one date, raise `InvalidInputError`.
+        """
         if (history := self._find_history(tuple(header.titles))) is None or history.has_clock_columns:
-            return
+            return True
         get_cells, name = history.last_header.list_sample_cells, header.names[column.clock_indices[0]]
         if all(map(MIDNIGHT.search, get_cells(column.indices[0]))) and any(
             cell.strip("0:") for index in column.clock_indices for cell in get_cells(index)
         ):
+            if column.indices[0] in history.varying_indices:
+                return False
             raise InvalidInputError(
                 f"{self._source_name}: column {name!r} has the clock time of column {column.name!r}, but an "
                 "earlier file had too few polls to show that, and was read without it. Remove that file, or "
                 "rename the columns to `date` and `start_time` or `hour`. A feed then needs a new --producer"
             )
+        return True
 
     def _find_ambiguous_region(self, header: Header, columns: Iterable[Column]) -> InvalidInputError | None:
         index = next((c.region_index for c in columns if c.region_index is not None), None)
