@@ -414,6 +414,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A file got the header of another writer, or was fed again](bugs/feed-part-of-another-writer.md)
 - [An unchanged file was refused when it was parsed again](bugs/feed-first-read-not-repeated.md)
 - [SQL dates were refused or misread by their first three rows](bugs/feed-sql-dates-refused.md)
+- [One revised row stopped a feed of daily files](bugs/feed-revised-row-taken-for-sql-dates.md)
 - [A `Total` footer stopped the feed after one empty cell](bugs/feed-total-footer-refused.md)
 - [Log retention deleted batches that `rollback --retrain` had yet to submit](bugs/retention-deletes-retrained-batches.md)
 - [MB/s and Mb/s of two files were one unit](bugs/feed-bytes-and-bits-of-two-files-are-not-mixed.md)

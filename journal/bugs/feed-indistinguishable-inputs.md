@@ -9,7 +9,7 @@ gets both right. The feed takes the ordinary history, since a stop would break p
 | `--follow` sees `9,100` unterminated, and then the same bytes in `a.csv.gz` | The writer of `9,1009` crashed, and logrotate ran. Omit it | The writer puts the terminator before each row. Feed it | "either a row or a cut one". A run without `--follow` feeds it |
 | `eth0.1.csv` has its own inode and the bytes of `eth0.csv`, for any time | logrotate's `copy` with `extension .csv`. Feed one | A collector wrote both for an idle port and its idle VLAN 1. Feed both | "is not read while", with `--new-file` |
 | `eth0.2.csv` has the bytes of `eth0.csv`, and `eth0.1.csv` has others | An idle port, its idle VLAN 2 and its busy VLAN 1. Feed all | A mirror kept `eth0.csv` through two rotations. Skip `eth0.2.csv` | None |
-| `20240614_1001.csv` and `20240614_1002.csv` have other polls of `eth0` in one period | Two exports of one device, with shifted times. One series | The devices 1001 and 1002. Two series | None |
+| `20240614_1001.csv` and `20240614_1002.csv` have other polls of `eth0` in one period | The devices 1001 and 1002. Two series | Two exports of one device, with shifted times. One series | The feed stops, and offers `--id-column file` or `--merge-files` |
 | `a.csv` with `value`, `7` is gone. `b.csv` has those bytes, and another inode and time | One file per poll, an unchanged value, and a cleanup. Feed it | `cp a.csv b.csv; rm a.csv`. Skip it | "has the bytes of the removed" |
 | Inode 1 was `a.csv` with `7`, and is `b.csv` with `7`, `8`. There is no birth time or handle | `echo 8 >> a.csv; mv a.csv b.csv`. Feed `8` | `rm a.csv`, and the new `b.csv` got its inode. Feed both rows | "continues after the 1 rows" |
 | A text column with an unknown title has A, B and C for a day each, at one level | One series with a ticket or a build. Keep one series | Three sites of a drive test. Make three | "changes within a series, and is not read as an id" |
