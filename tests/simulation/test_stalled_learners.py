@@ -175,3 +175,20 @@ def test_spare_whose_link_has_returned_takes_a_draining_stage(
         cluster.network.remove_all_faults()
         simulation.operator.drain_workers([node.name for node in cluster.get_holders(1)[:leaver_count]], 20)
         assert simulation.scheduler.run_until(lambda: spare in cluster.get_holders(1), 20)
+
+
+@pytest.mark.parametrize("unreachable_count", [3, 5])
+def test_reclaimed_stage_with_unreachable_learners_takes_a_healthy_spare(unreachable_count: int) -> None:
+    with create_simulation(settings=replace(TWO_SPARES, server_count=5 + unreachable_count)) as simulation:
+        cluster, scheduler = simulation.cluster, simulation.scheduler
+        simulation.warm_up()
+        *unreachable, healthy_spare = list_spares(simulation)
+        cluster.kill_node(healthy_spare)
+        scheduler.run_for(5)
+        cut_links(simulation, unreachable, cluster.workers)
+        cluster.kill_node(cluster.get_holders(0)[0])
+        scheduler.run_for(15)
+        simulation.operator.drain_workers([node.name for node in cluster.get_holders(1)], 30)
+        scheduler.run_for(2)
+        cluster.start_node(healthy_spare)
+        assert scheduler.run_until(lambda: healthy_spare in cluster.get_holders(1), 28)

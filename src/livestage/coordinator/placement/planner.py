@@ -43,6 +43,13 @@ class _StagePlan:
         copies = [s.copy for s in stage.learners if s.is_live and s.is_stalled and s.copy is not None]
         self.stalled_count = sum(copy.is_stalled for copy in copies)
         self.has_slow_copy = len(copies) > self.stalled_count
+        self.needs_healthy_spare = (
+            not self.holders
+            and bool(self.source_count and self.learners)
+            and all(map(_is_unstarted_after_stall, self.learners))
+            and sum(s.is_live for s in stage.learners) < self.source_count + MAX_STALLED_LEARNERS
+        )
+        """All holders leave and no learner may be able to copy, so `target` does not limit `count`."""
         self.copy_capacity = math.inf
         if roster.head > 0:
             # One copy for each source. A recovery's source is a client.
@@ -73,13 +80,16 @@ class _StagePlan:
 
     def get_priority(self) -> tuple[int, ...]:
         """Stages that commits wait for come first, so a server that retires for one is not taken back."""
-        return not self.is_short, not self.is_stuck, self.count, self.source_count, self.index
+        is_urgent = self.is_short or self.needs_healthy_spare
+        healthy_count = 0 if self.needs_healthy_spare else self.count
+        return not is_urgent, not self.is_stuck, healthy_count, self.count, self.source_count, self.index
 
     def needs_learner(self) -> bool:
         is_below_target = self.count + self.awaited_count < self.target
         return (is_below_target or (self.is_short and not self.awaited_count)) and self.copy_capacity > 0
 
     def add_learner(self, server: Server) -> None:
+        self.needs_healthy_spare = False
         self.count += 1
         self.copy_capacity -= 1
         self.zones[server.member.zone] += 1
@@ -95,6 +105,12 @@ class _StagePlan:
         self.count -= 1
         self.hosts -= Counter([server.host])
         self.address_hosts[get_host(server.member.address)] -= 1
+
+
+def _is_unstarted_after_stall(learner: Server) -> bool:
+    """Return whether the previous copy of `learner` stalled, and its current one has written nothing."""
+    has_started = learner.disk_stage == learner.member.stage or (learner.copy and learner.copy.written_bytes)
+    return learner.last_stall_stage is not None and not has_started
 
 
 def _count_stranded_copies(roster: Roster, stage: StageServers) -> int:
@@ -220,7 +236,7 @@ def plan_assignments(roster: Roster) -> dict[str, int]:
     spares: dict[str, Server] = {}
     spares_by_disk: dict[int, list[Server]] = {}
     reservations: dict[Server, _StagePlan] = {}
-    if not any(plan.is_lost or plan.needs_learner() for plan in plans):
+    if not any(plan.is_lost or plan.needs_learner() or plan.needs_healthy_spare for plan in plans):
         return assignments
     for server in sorted(_list_spares(roster), key=_rank_spare):
         disk_stage = None if roster.can_create_state else server.disk_stage
@@ -238,7 +254,7 @@ def plan_assignments(roster: Roster) -> dict[str, int]:
     heapq.heapify(queue)
     while queue:
         plan = plans[heapq.heappop(queue)[-1]]
-        if not plan.needs_learner():
+        if not (plan.needs_learner() or plan.needs_healthy_spare):
             continue
         returning = [s for s in spares_by_disk.get(plan.index, ()) if s.member.name not in assignments]
         surplus = {
@@ -246,7 +262,11 @@ def plan_assignments(roster: Roster) -> dict[str, int]:
             for server, owner in reservations.items()
             if plan.is_short and not owner.is_short and server.member.name not in assignments
         }
-        chosen = _choose_server(plan, _choose_spare(plan, returning, spares | surplus), plans, roster)
+        if plan.needs_learner():
+            chosen = _choose_server(plan, _choose_spare(plan, returning, spares | surplus), plans, roster)
+        else:
+            healthy = {name: s for name, s in spares.items() if s.is_staying and s.last_stall_stage is None}
+            chosen = _choose_spare(plan, [], healthy)
         if chosen is not None:
             spares.pop(chosen.member.name, None)
             assignments[chosen.member.name] = plan.index
