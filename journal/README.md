@@ -138,6 +138,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [24-Jun-14 was always read with the day first](bugs/feed-two-digit-year-before-a-month-name-is-no-day.md)
 - [A category was skipped as a subtotal after an upgrade](bugs/feed-category-dropped-after-upgrade.md)
 - [A cut link within a sharded stage made the step time grow exponentially](bugs/cut-gradient-link-inflates-timeout.md)
+- [A replay keeps waiting for a holder that no worker reaches (open)](bugs/replay-waits-for-isolated-holder.md)
+- [Unreachable learners kept a healthy spare from a reclaimed stage](bugs/drain-takes-unreachable-learners.md)
 - [A drain stopped a sharded job in which a holder reached only the leaver](bugs/blocked-drain-stops-sharded-job.md)
 - [A leader with a full or refilling disk blocked `recover`](bugs/full-leader-disk.md)
 - [A leader with a hung disk answered no read of the log](bugs/hung-leader-disk.md)
