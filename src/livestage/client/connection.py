@@ -6,7 +6,7 @@ import os
 import socket
 import ssl
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextvars import ContextVar
 from typing import Any, BinaryIO
 
@@ -35,7 +35,12 @@ class Attempt:
         self._is_aborted = False
 
     def send_request(
-        self, method: str, target: str, body: Buffer | BinaryIO | None, timeout_s: float
+        self,
+        method: str,
+        target: str,
+        body: Buffer | BinaryIO | None,
+        timeout_s: float,
+        headers: Mapping[str, str] | None = None,
     ) -> BaseHTTPResponse:
         """Return the response with its body unread. `timeout_s` bounds each period without progress."""
         self.timeout_s = timeout_s
@@ -46,7 +51,7 @@ class Attempt:
             method,
             target,
             file,
-            {"Content-Length": str(size)},
+            {"Content-Length": str(size), **(headers or {})},
             retries=False,
             timeout=Timeout(connect=min(timeout_s, CONNECT_TIMEOUT_S), read=timeout_s),
             preload_content=False,

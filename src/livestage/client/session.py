@@ -14,7 +14,7 @@ from urllib3 import BaseHTTPResponse
 from livestage.client.connection import Attempt, ConnectionPool
 from livestage.client.errors import AccessDeniedError, BackpressureError, ConflictError, UnavailableError
 from livestage.client.leader import WATCH_TIMEOUT_S, LeaderTracker
-from livestage.protocol.api import ErrorCode, ErrorResponse
+from livestage.protocol.api import PEER_READS_HEADER, ErrorCode, ErrorResponse
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.nodes import ClientConfig, CoordinatorEndpoint
@@ -72,9 +72,10 @@ class ApiSession:
     ) -> T:
         """Return `read_response` of the first successful response. The server may hold it for `wait_s`.
 
-        The request goes to `coordinator`, or else to the leader.
+        The request goes to `coordinator`, which reads only its own log, or else to the leader.
         """
         target = f"{path}?{urlencode(query)}" if query else path
+        headers = {PEER_READS_HEADER: "true"} if coordinator is None else {}
         retry_delay_s = FIRST_RETRY_DELAY_S
         first_attempt_deadline = time.monotonic() + MIN_ATTEMPT_S
         while True:
@@ -83,7 +84,7 @@ class ApiSession:
                 with self._start_attempt(coordinator, max(deadline, first_attempt_deadline)) as attempt:
                     remaining_s = max(deadline - time.monotonic(), MIN_ATTEMPT_S)
                     timeout_s = min(remaining_s, RESPONSE_TIMEOUT_S) + wait_s
-                    response = attempt.send_request(method, target, body, timeout_s)
+                    response = attempt.send_request(method, target, body, timeout_s, headers)
                     if response.status == http.HTTPStatus.OK:
                         return read_response(response)
                     error = _read_error(response)

@@ -316,6 +316,12 @@ class Coordinator:
         """Like `read_commits`, with the batches."""
         self._read_log(lambda log: log.read_entries(first_step, last_step, callback), callback)
 
+    def read_local_entries(
+        self, first_step: int, last_step: int, callback: ResultCallback[list[LogEntry]]
+    ) -> None:
+        """Like `read_entries`, but never from a peer's log."""
+        self._run_on_node(lambda node: node.log.read_entries(first_step, last_step, callback), callback)
+
     def drain_workers(
         self,
         workers: Sequence[str],

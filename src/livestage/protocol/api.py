@@ -17,6 +17,8 @@ MAX_COMMITS_PER_RESPONSE = 256
 MAX_WORKERS_PER_REQUEST = 2000
 MAX_INTEGER = (1 << 63) - 1
 MSGPACK_CONTENT_TYPE = "application/msgpack"
+PEER_READS_HEADER = "Livestage-Peer-Reads"
+"""With the value `true`, the leader may return steps from a peer's log."""
 DASHBOARD_HEADERS = {
     "Content-Security-Policy": "default-src 'self'; img-src data:; base-uri 'none'; frame-ancestors 'none'",
     "X-Content-Type-Options": "nosniff",

@@ -83,6 +83,11 @@ def parse_query(request: web.Request, query_type: type[T]) -> T:
         raise InvalidInputError(f"query: {location}{problem[:200]}") from None
 
 
+def allows_peer_reads(request: web.Request) -> bool:
+    """The default is the local log, because `log verify` of earlier releases sends no header."""
+    return request.headers.get(api.PEER_READS_HEADER) == "true"
+
+
 def check_body_size(request: web.Request, max_bytes: int) -> None:
     if (request.content_length or 0) > max_bytes:
         message = f"Content-Length = {request.content_length}: the limit is {max_bytes} bytes"

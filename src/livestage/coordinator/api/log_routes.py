@@ -14,6 +14,7 @@ from msgspec import Struct
 
 from livestage.coordinator.api.http import (
     ApiError,
+    allows_peer_reads,
     await_callback,
     create_json_response,
     create_msgpack_response,
@@ -106,10 +107,9 @@ class LogRoutes:
         return create_json_response(api.LogInfo(first_step, self._coordinator.get_head(), base_step))
 
     async def _get_entries(self, request: web.Request) -> web.Response:
-        query = parse_query(request, _EntriesQuery)
-        entries: list[LogEntry] = await await_callback(
-            lambda done: self._coordinator.read_entries(query.first_step, query.last_step, done)
-        )
+        query, coordinator = parse_query(request, _EntriesQuery), self._coordinator
+        read = coordinator.read_entries if allows_peer_reads(request) else coordinator.read_local_entries
+        entries: list[LogEntry] = await await_callback(partial(read, query.first_step, query.last_step))
         if not entries:
             raise UnavailableError(
                 f"first_step = {query.first_step}: this coordinator's log does not have it"

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from livestage.coordinator.api.http import (
     ApiError,
+    allows_peer_reads,
     await_callback,
     check_body_size,
     create_json_response,
@@ -289,23 +290,28 @@ class ClusterRoutes:
             self._upload_bytes -= size
         return create_json_response(api.SubmitResponse(step))
 
-    async def _read_commits(self, first_step: int, count: int) -> list[CommitRecord]:
+    async def _read_commits(
+        self, first_step: int, count: int, can_read_peers: bool = True
+    ) -> list[CommitRecord]:
         if first_step > self._coordinator.get_head():
             # The head of a follower, or of a leader that does not know that it is deposed, can be stale.
             await await_callback(self._coordinator.confirm_leadership)
         if first_step > self._coordinator.get_head():
             return []
-        last_step = first_step + count - 1
-        return await await_callback(lambda done: self._coordinator.read_commits(first_step, last_step, done))
+        read = self._coordinator.read_commits if can_read_peers else self._coordinator.read_local_commits
+        return await await_callback(partial(read, first_step, first_step + count - 1))
 
     async def _get_commits(self, request: web.Request) -> web.Response:
         query = parse_query(request, _CommitsQuery)
         await self._notifier.wait_for_commit(query.first_step, query.wait_s)
-        records = await self._read_commits(query.first_step, min(query.limit, api.MAX_COMMITS_PER_RESPONSE))
+        count = min(query.limit, api.MAX_COMMITS_PER_RESPONSE)
+        records = await self._read_commits(query.first_step, count, allows_peer_reads(request))
         return create_json_response([summarize_commit(record) for record in records])
 
     async def _get_record(self, request: web.Request) -> web.Response:
-        records = await self._read_commits(parse_query(request, _RecordQuery).step, 1)
+        records = await self._read_commits(
+            parse_query(request, _RecordQuery).step, 1, allows_peer_reads(request)
+        )
         return create_msgpack_response(api.RecordResponse(records[0] if records else None))
 
     async def _issue_ticket(self, request: web.Request) -> web.Response:
