@@ -3,6 +3,7 @@
 import pytest
 
 from livestage.coordinator.errors import UnavailableError
+from livestage.coordinator.log.peer_log import MAX_CONCURRENT_DOWNLOADS
 from livestage.coordinator.log.replica import LogReplica
 from tests.coordinator.calls import call_method, get_followers, wait_until
 from tests.operations.test_health_reports import HUNG_DISK_SLOWDOWN
@@ -95,3 +96,17 @@ def test_peer_of_unverified_history_is_not_read(refilling_leader, monkeypatch):
         patch.setattr(machine.node.copy, "contains", lambda position: False)
         machine.read_entries(1, 1, results.append)
     assert [type(result) for result in results] == [UnavailableError]
+
+
+def test_failed_peer_reads_are_repeated_while_the_disk_hangs():
+    """The retrainer has no timeout, so it depends on an answer to its only read."""
+    with create_simulation() as simulation:
+        steps, results = range(1, MAX_CONCURRENT_DOWNLOADS + 4), []
+        simulation.warm_up()
+        wait_for_setup(simulation, lambda: simulation.history.head >= 3 * len(steps), "the commits")
+        leader = simulation.cluster.get_leader()
+        leader.disk_slowdown = HUNG_DISK_SLOWDOWN
+        for step in steps:
+            leader.process.machine.read_entries(step, step, results.append)
+        simulation.scheduler.run_until(lambda: len(results) == len(steps), RESUME_LIMIT_S)
+        assert sorted(entry.record.step for (entry,) in results) == list(steps)

@@ -22,30 +22,37 @@ class _HedgedRead(Generic[T]):
     """Passes the first answer of the local log or a peer's to `callback`, or the local error if both fail."""
 
     def __init__(self, read_from_peer: _Read[T], callback: ResultCallback[T]) -> None:
-        self._read_from_peer: _Read[T] | None = read_from_peer
+        self._read_from_peer = read_from_peer
         self._callback: ResultCallback[T] | None = callback
         self._local_error: LivestageError | None = None
-        self._has_peer_failed = False
+        self.has_peer_failed = False
+        self.is_reading_peer = False
+        self.peer_read_count = 0
 
     def start_peer_read(self) -> None:
-        read, self._read_from_peer = self._read_from_peer, None
-        if read is not None:
-            read(self._handle_peer_result)
+        if self.peer_read_count == 0:
+            self.run_peer_read()
+
+    def run_peer_read(self) -> None:
+        self.peer_read_count += 1
+        self.has_peer_failed, self.is_reading_peer = False, True
+        self._read_from_peer(self._handle_peer_result)
 
     def handle_local_result(self, result: T | LivestageError) -> None:
-        if isinstance(result, UnavailableError | BackpressureError) and not self._has_peer_failed:
+        if isinstance(result, UnavailableError | BackpressureError) and not self.has_peer_failed:
             self._local_error = result
             self.start_peer_read()
         else:
             self._finish_read(result)
 
     def _handle_peer_result(self, result: T | LivestageError) -> None:
+        self.is_reading_peer = False
         if not isinstance(result, UnavailableError | BackpressureError):
             self._finish_read(result)
         elif self._local_error is not None:
             self._finish_read(self._local_error)
         else:
-            self._has_peer_failed = True
+            self.has_peer_failed = True
 
     def _finish_read(self, result: T | LivestageError) -> None:
         callback, self._callback = self._callback, None
@@ -65,6 +72,7 @@ class ReplicatedLogReader:
 
     def handle_tick(self) -> None:
         self._peer_log.handle_tick()
+        self._repeat_failed_read()
         self._hedge_overdue_reads()
 
     def read_records(
@@ -116,6 +124,13 @@ class ReplicatedLogReader:
         if next(iter(self._deadlines.values()), now_time) < now_time:
             for read in list(self._deadlines):
                 read.start_peer_read()
+
+    def _repeat_failed_read(self) -> None:
+        """The local read may never end. One repeat runs at a time, which leaves downloads to new requests."""
+        if any(read.is_reading_peer and read.peer_read_count > 1 for read in self._deadlines):
+            return
+        if failed_reads := [read for read in self._deadlines if read.has_peer_failed]:
+            min(failed_reads, key=lambda read: read.peer_read_count).run_peer_read()
 
     def _read_peer_range(
         self,
