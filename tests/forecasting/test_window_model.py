@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from torch import nn
 
 from livestage.compute.manifest import build_manifest
-from livestage.compute.model import split_sequential
+from livestage.compute.model import ModuleModel, split_sequential
 from livestage.feed.sources import FileSource
 from livestage.forecasting.evaluation import load_forecaster
 from livestage.forecasting.jobs import create_forecaster_job
@@ -168,3 +168,63 @@ def test_forecast_has_the_trained_value_of_a_buffer_that_starts_as_none(tmp_path
     errors = np.abs(forecaster.predict_values(history) - targets) / compute_normalization(history)[1]
     batch = build_window_batch(windows, np.ones(windows.shape, bool), forecaster.options)
     assert errors.mean() == pytest.approx(pipeline.run_step(batch).loss, rel=1e-4)
+
+
+class TransientState(nn.Module):
+    """Keeps state of the given `kind` outside its `state_dict`."""
+
+    def __init__(self, kind):
+        super().__init__()
+        self.kind, self.call_count = kind, 0
+        self.register_buffer("offset", torch.zeros(16) if kind == "filled" else None, persistent=False)
+
+    def forward(self, inputs):
+        if self.offset is None:
+            self.offset = inputs.detach().abs().mean(0) if self.kind == "lazy" else torch.ones(16)
+        if self.kind == "filled" and not self.offset.any():
+            self.offset.copy_(inputs.detach().abs().mean(0))
+        gain = 1 + self.call_count if self.kind == "counter" else 1
+        self.call_count += self.training
+        return (inputs - self.offset) * gain
+
+
+class TransientForecaster(FeatureForecaster):
+    def __init__(self, kind):
+        super().__init__()
+        self.layers = [lambda: nn.Linear(24, 16), lambda: TransientState(kind), lambda: nn.Linear(16, 16)]
+        self.layers += [lambda: TransientState(kind), lambda: nn.Linear(16, 4)]
+
+    def build_stage(self, stage, stage_count):
+        return split_sequential(self.layers, stage, stage_count)
+
+
+class TransientModuleForecaster(TransientForecaster, ModuleModel):
+    build_stage = ModuleModel.build_stage
+
+    def build_module(self):
+        return nn.Sequential(*(build() for build in self.layers))
+
+
+@pytest.mark.parametrize("model_class", [TransientForecaster, TransientModuleForecaster])
+@pytest.mark.parametrize("kind", ["lazy", "filled", "counter", "constant"])
+def test_forecast_has_the_trained_state_outside_the_state_dict(tmp_path, data_path, model_class, kind):
+    job = replace(create_job(kind=kind), model=f"{__name__}:{model_class.__name__}", microbatch_count=1)
+    save_config(job_path := tmp_path / "job.toml", job)
+    pipeline = start_pipeline(job)
+    pipeline.run_step(decode_batch(list_batches(job, data_path, 1)[0]))
+    pipeline.export(weights := tmp_path / "weights")
+    pipeline.export(full_state := tmp_path / "full_state", full_state=True)
+    forecaster, windows = (
+        load_forecaster(full_state, job_path),
+        np.random.default_rng(0).normal(size=(32, 28)),
+    )
+    history, targets = np.hsplit(windows, [24])
+    forecast = forecaster.predict_values(history)
+    errors = np.abs(forecast - targets) / compute_normalization(history)[1]
+    batch = build_window_batch(windows, np.ones(windows.shape, bool), forecaster.options)
+    assert errors.mean() == pytest.approx(pipeline.run_step(batch).loss, rel=1e-5)
+    if kind == "constant":
+        np.testing.assert_array_equal(load_forecaster(weights, job_path).predict_values(history), forecast)
+    else:
+        with pytest.raises(InvalidInputError, match="--full-state"):
+            load_forecaster(weights, job_path)

@@ -5,8 +5,10 @@ after the split, and only observed targets count. Errors are divided by the stan
 before the split, averaged per series, and then averaged over the series with equal weight.
 """
 
-from collections.abc import Sequence
+import functools
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import safetensors
@@ -15,8 +17,10 @@ from msgspec import Struct
 from msgspec.structs import replace
 from torch import nn
 
-from livestage.compute.check.trial import report_model_errors
+from livestage.compute.check.trial import report_model_errors, suppress_model_errors
 from livestage.compute.executor import TorchStageExecutor, construct_model
+from livestage.compute.guards.generators import seed_generators
+from livestage.compute.guards.repetition import suppress_output
 from livestage.compute.model import ModuleModel, StageSequential
 from livestage.compute.numerics import activate_profile, get_core_count
 from livestage.compute.partition.building import build_partial_module
@@ -27,6 +31,7 @@ from livestage.forecasting.model import TrafficForecaster
 from livestage.forecasting.options import FORECASTER_MODEL
 from livestage.forecasting.series import FloatArray, IndexArray, Series
 from livestage.forecasting.time_scales import SECONDS_PER_DAY
+from livestage.forecasting.trained_state import TrainedStateLoader
 from livestage.forecasting.window_model import WindowModel, check_forecast
 from livestage.forecasting.windows import AnyWindowOptions, build_history_batch, compute_normalization
 from livestage.protocol.config_files import load_config
@@ -36,6 +41,7 @@ from livestage.protocol.text import format_names
 from livestage.storage.snapshots import SnapshotReader
 
 ORIGINS_PER_PASS = 256
+_TRIAL_ROW_COUNT = 32
 
 
 class Score(Struct, frozen=True):
@@ -76,13 +82,49 @@ class Forecaster:
         """
         batch = build_history_batch(history, self.options)
         with torch.no_grad(), report_model_errors("the forecast"):
-            inputs = self._model.get_inputs({name: torch.from_numpy(array) for name, array in batch.items()})
-            output = call_module(self._module, inputs if isinstance(inputs, tuple) else (inputs,))
+            output = self._call_module({name: torch.from_numpy(array) for name, array in batch.items()})
             if isinstance(self._model, WindowModel):
                 output = check_forecast(self._model.get_forecast(output), len(history), self.options.horizon)
         offset, scale = compute_normalization(history)
         lower_bound = np.where(history.min(axis=1, keepdims=True) < 0, -np.inf, 0.0)
         return np.asarray(np.maximum(offset + scale * output.double().numpy(), lower_bound), np.float64)
+
+    def train_transient_state(self) -> None:
+        """Train one step on the example batch, and undo its changes of the `state_dict`."""
+        model, module = self._model, self._module.train()
+        weights = {name: tensor.clone() for name, tensor in module.state_dict().items()}
+        arrays = model.create_example_batch()
+        batch = {name: torch.tensor(array[:_TRIAL_ROW_COUNT]) for name, array in arrays.items()}
+        optimizer = None
+        with suppress_model_errors():  # `create_optimizer` may work only for a stage.
+            optimizer = model.create_optimizer(module)
+        with torch.enable_grad():
+            torch.autograd.backward(model.compute_loss(self._call_module(batch), batch))
+        if optimizer is not None:
+            optimizer.step()
+        module.load_state_dict(weights, strict=False)
+        module.eval()
+
+    def _call_module(self, batch: Mapping[str, torch.Tensor]) -> Any:
+        inputs = self._model.get_inputs(batch)
+        return call_module(self._module, inputs if isinstance(inputs, tuple) else (inputs,))
+
+
+def _needs_full_state(load_copy: Callable[[], Forecaster]) -> bool:
+    """Return whether a training step changes the forecasts through state outside the `state_dict`."""
+    forecasts = []
+    for is_trained in (True, False):
+        forecaster = load_copy()
+        history = np.random.default_rng(1).normal(size=(_TRIAL_ROW_COUNT, forecaster.options.context_length))
+        with suppress_model_errors(), suppress_output():  # The model may reject these rows.
+            if is_trained:
+                with seed_generators(1):
+                    forecaster.train_transient_state()
+            with seed_generators(2):
+                forecasts.append(forecaster.predict_values(history))
+    return len(forecasts) == 2 and not np.allclose(
+        forecasts[0], forecasts[1], rtol=1e-4, atol=1e-5, equal_nan=True
+    )
 
 
 def load_forecaster(snapshot: Path, job_path: Path | None = None) -> Forecaster:
@@ -95,7 +137,16 @@ def load_forecaster(snapshot: Path, job_path: Path | None = None) -> Forecaster:
         raise InvalidInputError(f"snapshot {str(snapshot)!r} cannot be read: {error}") from error
     job = None if job_path is None else load_config(job_path, JobConfig)
     if job is not None and job.model != FORECASTER_MODEL:
-        return _load_window_model(resolve_build_version(job, snapshot), weights, snapshot)
+        with SnapshotReader(snapshot) as reader:
+            load_copy = functools.partial(
+                _load_window_model, resolve_build_version(job, snapshot), weights, reader
+            )
+            if reader.step and not reader.is_full_state and _needs_full_state(load_copy):
+                raise InvalidInputError(
+                    f"the forecasts of {job.model!r} depend on attributes or non-persistent buffers that "
+                    f"training changes, which snapshot {str(snapshot)!r} lacks; export with --full-state"
+                )
+            return load_copy()
     try:
         model = TrafficForecaster(**_infer_options(weights))
         with torch.device("meta"):
@@ -109,29 +160,37 @@ def load_forecaster(snapshot: Path, job_path: Path | None = None) -> Forecaster:
     return Forecaster(model, module.eval())
 
 
-def _load_window_model(job: JobConfig, weights: dict[str, torch.Tensor], snapshot: Path) -> Forecaster:
+def _load_window_model(
+    job: JobConfig, weights: dict[str, torch.Tensor], reader: SnapshotReader
+) -> Forecaster:
     activate_profile(get_core_count())
     model = construct_model(job)
     if not isinstance(model, WindowModel):
         raise InvalidInputError(f"model is {job.model!r}, expected a subclass of WindowModel")
-    with report_model_errors(f"loading snapshot {str(snapshot)!r} into {job.model!r}"):
+    with report_model_errors(f"loading snapshot {str(reader.path)!r} into {job.model!r}"):
         # The job's seeds give the random constants that a snapshot lacks, such as non-persistent buffers.
         if isinstance(model, ModuleModel):
-            parts = [
-                build_partial_module(model.build_module, job.seed, lambda name: True, job.has_build_fixes)
-            ]
+            module = build_partial_module(
+                model.build_module, job.seed, lambda name: True, job.has_build_fixes
+            )
+            loaders = [TrainedStateLoader(model, module)]
         else:
-            parts = [_build_stage(job, stage, model) for stage in range(job.stage_count)]
-        if weights.keys() - {name for part in parts for name in part.state_dict()}:
-            with SnapshotReader(snapshot) as reader:
-                for part in parts:
-                    AssignedBuffers(part).read_snapshot(reader)
+            loaders = [
+                TrainedStateLoader(model, _build_stage(job, stage, model)) for stage in range(job.stage_count)
+            ]
+        parts = [loader.module for loader in loaders]
+        for part in parts:
+            AssignedBuffers(part).read_snapshot(reader)
         if different := weights.keys() ^ {name for part in parts for name in part.state_dict()}:
             raise InvalidInputError(f"only one of them has {format_names(sorted(different))}")
         for part in parts:
             for tensor in part.state_dict(keep_vars=True).values():
                 tensor.data = tensor.data.clone()  # A stage's image is read-only.
             part.load_state_dict(weights, strict=False)
+        for index, loader in enumerate(loaders):
+            # Every stage runs a module's code outside its layers, but only the last runs all of it.
+            for stage in [index] if reader.stage_count == len(loaders) else range(reader.stage_count):
+                loader.load_stage(reader, stage)
     return Forecaster(model, (parts[0] if len(parts) == 1 else StageSequential(*parts)).eval())
 
 

@@ -3,21 +3,26 @@
 A stored cache cannot be told from trained state, so no revision drops one. This test changes no job's state.
 """
 
-import contextlib
-from collections.abc import Collection, Iterator
+from collections.abc import Collection
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
 from livestage.compute.check.splitting import iterate_variants
-from livestage.compute.check.trial import ExampleStep, complete_gradients, free_stage, run_stage_passes
+from livestage.compute.check.trial import (
+    ExampleStep,
+    complete_gradients,
+    free_stage,
+    run_stage_passes,
+    suppress_model_errors,
+)
 from livestage.compute.executor import TorchStageExecutor, construct_model
 from livestage.compute.guards.repetition import suppress_output
 from livestage.compute.state.attributes import StoredAttributes
 from livestage.compute.step.dense_block import is_built_in_forecaster
 from livestage.protocol.batches import decode_batch
 from livestage.protocol.digests import Buffer
-from livestage.protocol.errors import InvalidInputError, InvariantError
+from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig
 from livestage.protocol.records import Reduction
 
@@ -42,9 +47,9 @@ def check_no_stale_cache(old: JobConfig, new: JobConfig) -> None:
     if old.options == new.options or is_built_in_forecaster(construct_model(new)):
         return
     paths: list[str] = []
-    with _suppress_model_errors(), suppress_output():  # The old options may name a file that has moved.
+    with suppress_model_errors(), suppress_output():  # The old options may name a file that has moved.
         for old_example, new_example in zip(*map(_list_examples, (old, new)), strict=True):
-            with _suppress_model_errors():  # The model rejects the variant, or `old` halted the job.
+            with suppress_model_errors():  # The model rejects the variant, or `old` halted the job.
                 paths = _find_stale_caches(old, new, old_example, new_example)
                 break
     if paths:
@@ -53,16 +58,6 @@ def check_no_stale_cache(old: JobConfig, new: JobConfig) -> None:
             "the new options; rename those attributes in this update, compute them in the constructor, "
             "or start a new job from a weights-only export"
         )
-
-
-@contextlib.contextmanager
-def _suppress_model_errors() -> Iterator[None]:
-    try:
-        yield
-    except (MemoryError, InvariantError):
-        raise
-    except (Exception, SystemExit):
-        pass
 
 
 def _list_examples(config: JobConfig) -> list[ExampleStep]:

@@ -18,7 +18,7 @@ from livestage.compute.step.losses import UnsplittableError
 from livestage.compute.tensors import PayloadLayout, decode_arguments, decode_payload, encode_gradients
 from livestage.protocol.batches import decode_batch, encode_batch
 from livestage.protocol.digests import Buffer, compute_secure_digest
-from livestage.protocol.errors import InvalidInputError, LivestageError
+from livestage.protocol.errors import InvalidInputError, InvariantError, LivestageError
 from livestage.protocol.job import JobConfig, TensorSchema
 from livestage.protocol.records import LossMode, Reduction, StepPlan, StepSpec
 from livestage.protocol.schedule import create_plan, get_shard_microbatches, iterate_passes
@@ -201,3 +201,13 @@ def report_model_errors(description: str) -> Iterator[None]:
         raise
     except Exception as error:
         raise InvalidInputError(f"{description} failed:\n{traceback.format_exc()}") from error
+
+
+@contextlib.contextmanager
+def suppress_model_errors() -> Iterator[None]:
+    try:
+        yield
+    except (MemoryError, InvariantError):
+        raise
+    except (Exception, SystemExit):
+        pass

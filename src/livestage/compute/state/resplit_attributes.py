@@ -23,15 +23,29 @@ from livestage.storage.snapshots import SnapshotReader
 from livestage.storage.state_layout import TensorKind
 
 
-def _normalize_path(path: str) -> str:
+def normalize_path(path: str) -> str:
     """A `ModuleStage` reaches a module through `_root` unless that module is wholly in the stage."""
     return re.sub(r"^stage\._root\b", "stage", path)
+
+
+def add_root_paths(objects: dict[str, Any]) -> dict[str, Any]:
+    """Return `objects` under their normalized paths and under those through `_root`."""
+    return objects | {re.sub("^stage", "stage._root", key): value for key, value in objects.items()}
+
+
+def read_attribute_tensors(reader: SnapshotReader, stage: int) -> list[torch.Tensor]:
+    image = reader.read_image(stage)
+    return [
+        torch.from_numpy(np.frombuffer(image.data[span], np.uint8).copy())
+        for entry, span in reader.get_trailer(stage).layout.ranges.items()
+        if entry.kind is TensorKind.ATTRIBUTE
+    ]
 
 
 def _index_paths(paths: Iterable[str], other_layers: Collection[str]) -> dict[str, str]:
     """Map the normalized paths to `paths`. One through `_root` replaces that of an empty container."""
     excluded = {f"stage.{name}" for name in other_layers}
-    normalized = {_normalize_path(path): path for path in sorted(paths, key=len)}
+    normalized = {normalize_path(path): path for path in sorted(paths, key=len)}
     return {key: path for key, path in normalized.items() if excluded.isdisjoint(list_prefixes(key))}
 
 
@@ -58,30 +72,24 @@ class AttributeMerger:
         }
         for entry, parameter in state.module_state.parameters.items():
             objects |= {f"stage.{name}": parameter for name in (entry.name, *entry.aliases)}
-        objects |= {re.sub("^stage", "stage._root", key): value for key, value in objects.items()}
         self._stored_graph = copy.copy(graph)
         """Resolves the snapshot's paths. An object of another stage becomes a plain `object`."""
-        self._stored_graph.objects = defaultdict(object, objects)
+        self._stored_graph.objects = defaultdict(object, add_root_paths(objects))
         self._descriptions: dict[tuple[Node, str | None], object] = {}
 
     def find_path(self, stored_path: str) -> str | None:
         """Return this stage's path for one of the snapshot, or `None` if that is of another stage."""
-        node = self._nodes.get(_normalize_path(stored_path))
+        node = self._nodes.get(normalize_path(stored_path))
         return None if node is None else node.path
 
     def add_stage(self, reader: SnapshotReader, stage: int, values: list[Any]) -> None:
-        own_values = [item for item in values if _normalize_path(item[0]) in self._nodes]
+        own_values = [item for item in values if normalize_path(item[0]) in self._nodes]
         if not own_values:
             return
-        image = reader.read_image(stage)
-        tensors = [
-            torch.from_numpy(np.frombuffer(image.data[span], np.uint8).copy())
-            for entry, span in reader.get_trailer(stage).layout.ranges.items()
-            if entry.kind is TensorKind.ATTRIBUTE
-        ]
+        tensors = read_attribute_tensors(reader, stage)
         for path, name, data in own_values:
             node, value = (
-                self._nodes[_normalize_path(path)],
+                self._nodes[normalize_path(path)],
                 decode_attribute(data, self._stored_graph, tensors),
             )
             try:
