@@ -184,6 +184,7 @@ class TransientState(nn.Module):
         if self.kind == "filled" and not self.offset.any():
             self.offset.copy_(inputs.detach().abs().mean(0))
         gain = 1 + self.call_count if self.kind == "counter" else 1
+        gain += self.kind == "late" and self.call_count >= 5
         self.call_count += self.training
         return (inputs - self.offset) * gain
 
@@ -228,3 +229,15 @@ def test_forecast_has_the_trained_state_outside_the_state_dict(tmp_path, data_pa
     else:
         with pytest.raises(InvalidInputError, match="--full-state"):
             load_forecaster(weights, job_path)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="one step leaves the forecast unchanged")
+def test_weights_only_export_without_late_state_is_refused(tmp_path, data_path):
+    job = replace(create_job(kind="late"), model=f"{__name__}:TransientForecaster", microbatch_count=1)
+    save_config(job_path := tmp_path / "job.toml", job)
+    pipeline = start_pipeline(job)
+    for batch in list_batches(job, data_path, 5):
+        pipeline.run_step(decode_batch(batch))
+    pipeline.export(snapshot := tmp_path / "snapshot")
+    with pytest.raises(InvalidInputError, match="--full-state"):
+        load_forecaster(snapshot, job_path)

@@ -1,0 +1,10 @@
+# `forecast --job` computed a trained buffer again
+
+- **Found by** the independent testers, as a lead.
+- **Showed as** forecasts that were off by 3.8, on a series with an amplitude of 9, for a layer that fills a non-persistent buffer from its first batch. Attributes and `evaluate` were affected too, also with a full-state export.
+- **Cause:** only the `state_dict` was loaded.
+- **Fix:** a full-state export's non-persistent buffers and attributes are loaded. A weights-only export lacks them, so a copy of the model trains on the example batch and gets the export's `state_dict` back. If its forecast then differs from an untrained copy's, the command asks for `--full-state`.
+- **Rejected:** further tensors in a weights-only export would break `load_state_dict`. Refusing every model with changed attributes would refuse caches of constants.
+- **Open:** with a weights-only export, that step misses state that only a scheduler, a later step or a rare branch changes: `test_weights_only_export_without_late_state_is_refused`.
+- **Test:** `test_forecast_has_the_trained_state_outside_the_state_dict` in `tests/forecasting/test_window_model.py`.
+- **Cost:** with a weights-only export, two more builds and one step of 32 rows.
