@@ -6,7 +6,7 @@ from torch import nn
 
 from livestage.compute.model import ModuleModel
 from tests.compute import composed, hazards, models, modules, process_state
-from tests.compute.components import WIDTH, Dense
+from tests.compute.components import LENGTH, WIDTH, Dense
 
 
 class RowWeighted:
@@ -119,6 +119,19 @@ class StatefulLayer(Dense):
                     raise SystemExit("the values are out of range")
             case "count_calls":
                 self.total += 1
+            case "set_flag":
+                self.total.fill_(1)
+            case "add_row_count":
+                self.total += len(values)
+            case "store_row_count":
+                self.total.clamp_(min=len(values))
+            case "random_walk":
+                self.total += torch.rand(len(values))[-1]
+            case "cache_with_flag":
+                if not self.total:
+                    self.table = torch.ones(WIDTH)
+                    self.total.fill_(1)
+                values = values * self.table
             case "store_mean":
                 self.total.copy_(values.mean().detach())
             case "initialize":
@@ -150,6 +163,33 @@ class Stateful(Composed):
         if self.action == "sparse":
             return torch.optim.SparseAdam(module[0].embedding.parameters())
         return super().create_optimizer(module)
+
+
+class NormalizedStateful(Stateful):
+    def build_unsplit(self):
+        layers = nn.Sequential(StatefulLayer(self.action, self.threshold), nn.BatchNorm1d(LENGTH))
+        return nn.Sequential(layers, nn.Identity(), nn.Identity())
+
+
+class SignCounter(Dense):
+    """Its sum does not change if the floating-point inputs are scaled, like a sum of integer inputs."""
+
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("total", torch.tensor(0))
+
+    def forward(self, values):
+        self.total += (values > 0).sum()
+        return super().forward(values)
+
+
+class CountingSigns(Composed):
+    def __init__(self, stage):
+        super().__init__()
+        self.stage = stage
+
+    def build_unsplit(self):
+        return nn.Sequential(*(SignCounter() if index == self.stage else Dense() for index in range(3)))
 
 
 class TiedAverages(Composed):

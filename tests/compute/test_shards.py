@@ -5,6 +5,7 @@ import math
 import random
 
 import pytest
+import safetensors.torch
 import torch
 from msgspec.structs import replace
 
@@ -23,6 +24,8 @@ from tests.compute.composed import assert_equals_unsplit, create_batch, start_pi
 from tests.compute.hazards import TRIGGER_VALUE, create_triggering_batch
 from tests.compute.pipeline import LocalPipeline
 from tests.compute.sharded import (
+    CountingSigns,
+    NormalizedStateful,
     ProcessModel,
     ProcessModule,
     Regressor,
@@ -250,7 +253,7 @@ def create_rising_batch():
 
 
 @pytest.mark.parametrize("rows", [slice(None), slice(-1, None)], ids=["all_shards", "last_row"])
-@pytest.mark.parametrize("action", ["sum_rows", "maximum", "minimum", "count_outliers"])
+@pytest.mark.parametrize("action", ["sum_rows", "maximum", "minimum", "count_outliers", "add_row_count"])
 def test_accumulating_buffer_that_only_a_later_batch_changes_is_refused(tmp_path, action, rows):
     batch = create_batch(0, 9)
     batch["features"][rows] = create_rising_batch()["features"][rows]
@@ -260,12 +263,54 @@ def test_accumulating_buffer_that_only_a_later_batch_changes_is_refused(tmp_path
         train_total(tmp_path, action, 3, batch)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the count of an average")
-def test_count_of_rare_calls_has_all_shards_or_is_refused(tmp_path):
+def create_rare_batch():
     batch = create_batch(0, 9)
     batch["features"][-1, 0, 0] = TRIGGER_VALUE
+    return batch
+
+
+@pytest.mark.parametrize("action", ["count_calls", "set_flag", "count_and_average"])
+def test_count_of_rare_calls_has_all_shards(tmp_path, action):
+    assert train_total(tmp_path, action, 3, create_rare_batch()) == 1
+
+
+def test_flag_of_another_shard_keeps_the_cache_that_it_marks(tmp_path):
+    job = create_job(Stateful, action="cache_with_flag", threshold=TRIGGER_VALUE)
+    assert_equals_unsplit(LocalPipeline(job), [create_rare_batch(), create_rare_batch()], tmp_path)
+
+
+def test_normalization_statistics_are_those_of_shard_0_beside_a_rare_flag(tmp_path):
+    weights = []
+    for action in ("set_flag", "none"):
+        pipeline = LocalPipeline(create_job(NormalizedStateful, action=action, threshold=TRIGGER_VALUE))
+        pipeline.run_step(create_rare_batch())
+        weights.append({name: value.clone() for name, value in pipeline.load_weights(tmp_path).items()})
+    assert [name for name, value in weights[0].items() if not value.equal(weights[1][name])] == ["0.0.total"]
+
+
+@pytest.mark.parametrize("stage", range(3))
+def test_sum_that_is_independent_of_the_input_scale_is_refused(stage):
+    with pytest.raises(InvalidInputError, match=f"total' of stage {stage} depends on the rows"):
+        LocalPipeline(create_job(CountingSigns, stage=stage)).run_step(create_batch(0, 9))
+
+
+def test_sum_that_a_snapshot_has_changed_is_refused(tmp_path):
+    weights = LocalPipeline(job := create_job(CountingSigns, stage=1)).load_weights(tmp_path)
+    safetensors.torch.save_file(weights | {"1.total": torch.tensor(10**9)}, path := tmp_path / "initial")
+    with pytest.raises(InvalidInputError, match="total' of stage 1 depends on the rows"):
+        build_manifest(replace(job, initial_snapshot=str(path)))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only step 1 tests a changed buffer")
+def test_rare_sum_that_a_snapshot_has_changed_has_all_shards_or_is_refused(tmp_path):
+    job = create_job(Stateful, action="add_row_count", threshold=TRIGGER_VALUE)
+    weights = LocalPipeline(job).load_weights(tmp_path)
+    safetensors.torch.save_file(weights | {"0.total": torch.tensor(100.0)}, path := tmp_path / "initial")
+    pipeline = LocalPipeline(replace(job, initial_snapshot=str(path)))
+    pipeline.run_step(create_batch(0, 9))
     with contextlib.suppress(InvalidInputError):
-        assert train_total(tmp_path, "count_calls", 3, batch) == 1
+        pipeline.run_step(create_rising_batch())
+        assert pipeline.load_weights(tmp_path)["0.total"] == 109
 
 
 @pytest.mark.parametrize("boundary_bits", [32, 8])
@@ -293,6 +338,8 @@ def test_loss_keeps_its_weights_in_a_stage_with_a_buffer(tmp_path):
         "count_and_average",
         "count_calls",
         "store_mean",
+        "store_row_count",
+        "random_walk",
         "initialize",
     ],
 )

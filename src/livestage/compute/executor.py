@@ -1,6 +1,7 @@
 """The PyTorch implementation of `StageExecutor`."""
 
 import contextlib
+import functools
 import math
 from collections import deque
 from collections.abc import Iterator, Sequence
@@ -43,7 +44,8 @@ from livestage.compute.step.accumulators import (
     Buffers,
     convert_buffer,
     find_accumulator,
-    find_first_changes,
+    find_changes,
+    find_row_sum,
     list_tested_buffers,
 )
 from livestage.compute.step.dense_block import is_built_in_forecaster
@@ -291,7 +293,7 @@ class TorchStageExecutor:
         if self._host_attributes is not None:
             state.attributes.restore(self._host_attributes[0])
         self._begin_run(spec, None if spec.is_sharded else 0, batch, reads_host=not self.is_replaying)
-        self._slices = GradientSlices(self.built, spec) if spec.is_sharded else None
+        self._slices = GradientSlices(self.built, spec, self._tested_buffers) if spec.is_sharded else None
 
     def _select_build(self, uses_import_seeds: bool) -> None:
         """The image lacks the attributes that the build drew."""
@@ -306,7 +308,7 @@ class TorchStageExecutor:
         self.built.state.discard_early_update()
         self._switch_shard(shard, batch)
 
-    def _switch_shard(self, shard: int | None, batch: Buffer) -> None:
+    def _switch_shard(self, shard: int | None, batch: Buffer, spec: StepSpec | None = None) -> None:
         """Return to the parent version, so that nothing depends on the shards that this holder computed."""
         passes, state = self.passes, self.built.state
         passes.guard.close()
@@ -315,7 +317,7 @@ class TorchStageExecutor:
             state.restore_version()
             state.global_variables.discard_changes()
         self._piece_count = 0
-        self._begin_run(passes.spec, shard, batch, reads_host=not self.is_replaying)
+        self._begin_run(spec or passes.spec, shard, batch, reads_host=not self.is_replaying)
 
     def _begin_run(self, spec: StepSpec, shard: int | None, batch: Buffer, reads_host: bool) -> None:
         batch = bytes(batch) if self.built.is_first or self.built.is_last else b""
@@ -371,23 +373,27 @@ class TorchStageExecutor:
 
     def _check_no_accumulator(self, shard: int) -> None:
         """Called after the passes of `shard`. Unless it raises, their results stay."""
-        old, new = find_first_changes(self.built, self._tested_buffers)
+        old, new = find_changes(self.built, self._tested_buffers, is_first_only=self.passes.spec.step > 1)
         if not old:
             return
+        first_old, first_new = find_changes(self.built, self._tested_buffers, is_first_only=True)
         transcript, module_state = self._transcript, self.built.state.module_state
         has_microbatch_seeds = self.passes.has_microbatch_seeds
 
-        def repeat_shard(inputs: StepTranscript, buffers: Buffers) -> None:
-            self._switch_shard(shard, inputs.batch)
+        def repeat_shard(inputs: StepTranscript, buffers: Buffers, is_forward_only: bool = False) -> None:
+            self._switch_shard(shard, inputs.batch, inputs.spec)
             self.passes.has_microbatch_seeds = has_microbatch_seeds
             if buffers:
                 module_state.set_buffers(module_state.get_buffers() | buffers)
             with suppress_output():
-                self._run_passes(inputs, shard)
+                (self._run_forward_passes if is_forward_only else self._run_passes)(inputs, shard)
 
-        def try_variant(input_scale: int, buffers: Buffers) -> Buffers | None:
+        def try_variant(factor: int, buffers: Buffers, repeats_rows: bool = False) -> Buffers | None:
             try:
-                repeat_shard(transcript.scale_inputs(input_scale), buffers)
+                inputs = (
+                    transcript.repeat_rows(shard, factor) if repeats_rows else transcript.scale_inputs(factor)
+                )
+                repeat_shard(inputs, buffers, is_forward_only=repeats_rows)
                 values = module_state.get_buffers()
             except (MemoryError, InvariantError):
                 raise
@@ -395,7 +401,10 @@ class TorchStageExecutor:
                 return None
             return {entry: convert_buffer(values[entry]) for entry in old}
 
-        entry = find_accumulator(old, new, len(get_shard_microbatches(transcript.spec, shard)), try_variant)
+        entry = find_row_sum(old, new, functools.partial(try_variant, repeats_rows=True))
+        if entry is None and first_old:
+            microbatch_count = len(get_shard_microbatches(transcript.spec, shard))
+            entry = find_accumulator(first_old, first_new, microbatch_count, try_variant)
         if entry is not None:
             raise create_shard_dependence_error(f"buffer {entry.name!r} of stage {self._stage}")
         repeat_shard(transcript, {})
@@ -477,6 +486,14 @@ class TorchStageExecutor:
             iterate_passes(transcript.spec, shard), transcript.inputs, strict=True
         ):
             (self.forward if is_forward else self.backward)(index, payload)
+
+    def _run_forward_passes(self, transcript: StepTranscript, shard: int) -> None:
+        """Save no tensor for a backward pass, because `transcript` has more rows than the step."""
+        with torch.autograd.graph.saved_tensors_hooks(lambda tensor: None, lambda saved: saved):
+            for index, payload in zip(
+                get_shard_microbatches(transcript.spec, shard), transcript.inputs, strict=True
+            ):
+                self.passes.forward(index, payload)
 
     def _repeat_step(
         self, transcript: StepTranscript, parent: StateImage, total: Reduction, refusal: InvalidInputError

@@ -15,6 +15,7 @@ from livestage.compute.tensors import decode_arguments, encode_payload
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.records import StepSpec
+from livestage.protocol.schedule import get_microbatch_rows, get_shard_microbatches
 
 _PERTURBATION = 2**-7
 """Changes a bfloat16 value, and is small enough that most inputs still take the same branches."""
@@ -45,11 +46,33 @@ class StepTranscript:
 
         return self if scale == 1 else self._map_inputs(self.spec, scale_tensor, scale_tensor)
 
+    def repeat_rows(self, shard: int, copy_count: int) -> Self:
+        """Return the forward passes' inputs, with `copy_count` further copies of each microbatch's rows.
+
+        Each copy is padded to the largest microbatch's row count, so that no row changes its microbatch.
+        """
+        spec = self.spec
+        ranges = [get_microbatch_rows(spec, index) for index in range(spec.microbatch_count)]
+        indices = [
+            [index % len(rows) for index in [*range(len(rows)), *list(range(len(ranges[0]))) * copy_count]]
+            for rows in ranges
+        ]
+        batch_rows = [rows[index] for rows, items in zip(ranges, indices, strict=True) for index in items]
+        batch = _map_batch(self.batch, lambda tensor: tensor[batch_rows])
+
+        def extend_payload(microbatch: int, payload: bytes) -> bytes:
+            shape = (len(ranges[microbatch]),)
+            return payload and _map_payload(
+                payload,
+                lambda item: item[indices[microbatch]] if item.shape[:1] == shape else item,
+                maps_tied=False,
+            )
+
+        inputs = list(map(extend_payload, get_shard_microbatches(spec, shard), self.inputs))
+        return type(self)(replace(spec, row_count=len(batch_rows)), batch, inputs)
+
     def _map_inputs(self, spec: StepSpec, map_batch: _TensorMap, map_payload: _TensorMap) -> Self:
-        batch = self.batch
-        if batch:
-            tensors = safetensors.torch.load(batch)
-            batch = safetensors.torch.save({name: map_batch(item) for name, item in tensors.items()})
+        batch = _map_batch(self.batch, map_batch)
         inputs = [_map_payload(payload, map_payload) if payload else payload for payload in self.inputs]
         return type(self)(spec, batch, inputs)
 
@@ -58,9 +81,15 @@ def _perturb_tensor(tensor: torch.Tensor) -> torch.Tensor:
     return tensor * (1 + _PERTURBATION) + _PERTURBATION**2 if tensor.is_floating_point() else tensor
 
 
-def _map_payload(payload: Buffer, map_tensor: _TensorMap) -> bytes:
+def _map_batch(batch: bytes, map_tensor: _TensorMap) -> bytes:
+    return batch and safetensors.torch.save(
+        {name: map_tensor(item) for name, item in safetensors.torch.load(batch).items()}
+    )
+
+
+def _map_payload(payload: Buffer, map_tensor: _TensorMap, maps_tied: bool = True) -> bytes:
     tensors, layout = decode_arguments(payload)
-    if "tied" in layout:
+    if maps_tied and "tied" in layout:
         layout["tied"] = {
             name: memoryview(_map_payload(item, map_tensor)) for name, item in layout["tied"].items()
         }

@@ -1,8 +1,8 @@
 """Finds a buffer that accumulates rows, of which a sharded step would keep only those of shard 0.
 
 The test repeats a shard's passes with other inputs and other initial values of the buffers. It runs in the
-step that first changes a buffer. That is a function of the state, so a restart never refuses a committed
-step.
+step that first changes a buffer, and in step 1. That is a function of the state and the step, so a restart
+never refuses a committed step.
 """
 
 from collections.abc import Callable
@@ -31,19 +31,47 @@ def list_tested_buffers(stage: BuiltStage) -> list[TensorEntry]:
     return [entry for entry, item in stage.state.module_state.buffers.items() if id(item) not in excluded_ids]
 
 
-def find_first_changes(stage: BuiltStage, entries: list[TensorEntry]) -> tuple[Buffers, Buffers]:
-    """Return the old and new values of the `entries` that the passes have changed from their built values."""
+def find_changes(
+    stage: BuiltStage, entries: list[TensorEntry], is_first_only: bool
+) -> tuple[Buffers, Buffers]:
+    """Return the old and new values of the `entries` that the passes have changed.
+
+    With `is_first_only`, the old value must be the built one.
+    """
     state, old, new = stage.state, {}, {}
     digests = state.initial.create_baseline().buffers
     for entry, value in state.find_changed_buffers().items():
         previous = state.get_stored_tensor(entry)
-        if entry in entries and compute_tensor_digest(previous) == digests.get(entry.name):
+        if entry in entries and (
+            not is_first_only or compute_tensor_digest(previous) == digests.get(entry.name)
+        ):
             old[entry], new[entry] = convert_buffer(previous), convert_buffer(value)
     return old, new
 
 
 def convert_buffer(value: torch.Tensor) -> torch.Tensor:
     return value.to(torch.float64, copy=True)
+
+
+def find_row_sum(
+    old: Buffers, new: Buffers, repeat_rows: Callable[[int, Buffers], Buffers | None]
+) -> TensorEntry | None:
+    """Return a buffer to which each copy of the rows adds the same amount, whatever its previous value.
+
+    `repeat_rows(copy_count, initial_buffers)` returns the resulting buffers, or `None` if the model fails.
+    """
+    if not (doubled := repeat_rows(1, {})):
+        return None
+    gains = {entry: doubled[entry] - new[entry] for entry in old}
+    entries = [item for item in old if gains[item].norm() > (new[item] - old[item]).norm() / 2]
+    starts = {entry: old[entry] + _SCALE * gains[entry] for entry in entries}
+    if not entries or not (tripled := repeat_rows(2, starts)):
+        return None
+    for entry in entries:
+        expected = starts[entry] + (doubled[entry] - old[entry]) + gains[entry]
+        if (tripled[entry] - expected).norm() < _TOLERANCE * gains[entry].norm():
+            return entry
+    return None
 
 
 def find_accumulator(

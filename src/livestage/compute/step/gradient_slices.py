@@ -22,7 +22,12 @@ from livestage.compute.step.flat_gradient import Segment
 from livestage.compute.step.gradient_codec import EncodedGradient, GradientCodec
 from livestage.compute.step.passes import BuiltStage, Phase, derive_seed
 from livestage.compute.step.shard_limits import create_shard_dependence_error
-from livestage.compute.step.shard_state import ShardState, decode_shard_state, encode_shard_state
+from livestage.compute.step.shard_state import (
+    ShardState,
+    decode_shard_state,
+    encode_shard_state,
+    select_shard_state,
+)
 from livestage.compute.step.zero_masks import (
     ZeroMask,
     apply_mask,
@@ -45,7 +50,7 @@ class _Header(Struct, array_like=True, forbid_unknown_fields=True):
     presence: list[bool]
     """By segment, whether its parameter has a gradient."""
     state: ShardState | None = None
-    """In slice 0, that of shard 0, unless a buffer has overflowed."""
+    """In slice 0, unless a buffer has overflowed. A later shard needs a changed custom buffer."""
     attribute_digests: dict[str, bytes] = {}
     """In a piece of slice 0, `AttributeState.compute_input_digests`."""
     divergent_attribute: str | None = None
@@ -67,8 +72,9 @@ class _Payload(NamedTuple):
 
 
 class GradientSlices:
-    def __init__(self, stage: BuiltStage, spec: StepSpec) -> None:
+    def __init__(self, stage: BuiltStage, spec: StepSpec, custom_buffers: Sequence[TensorEntry]) -> None:
         self._stage = stage
+        self._custom_buffer_names = {entry.name for entry in custom_buffers}
         self._spec = spec
         self._layout = stage.gradients.get_flat_gradient(spec.slice_count)
         seed = derive_seed(stage.config, Phase.GRADIENT_CODEC, stage.index, spec.step)
@@ -94,7 +100,9 @@ class GradientSlices:
         elif slice_index == 0:
             reduction, attributes = Reduction(loss), state.attributes.capture(has_canonical_nans=True)
             header.attribute_digests = state.attributes.compute_input_digests(state.stored_attributes)
-            header.state = encode_shard_state(state, attributes) if shard == 0 else None
+            names = self._custom_buffer_names
+            if shard == 0 or (names and any(entry.name in names for entry in state.find_changed_buffers())):
+                header.state = encode_shard_state(state, attributes)
         values = {}
         for segment in segments:
             if segment.parameter not in packed and (gradient := segment.parameter.grad) is not None:
@@ -117,6 +125,9 @@ class GradientSlices:
         pieces = [self._parse_payload(slice_index, payload) for payload in payloads]
         presence = list(map(any, zip(*(piece.header.presence for piece in pieces), strict=True)))
         header = _Header(slice_index, presence, pieces[0].header.state)
+        if header.state is not None:
+            others = [piece.header.state for piece in pieces[1:] if piece.header.state is not None]
+            header.state = select_shard_state(header.state, others, self._custom_buffer_names)
         header.divergent_attribute = self._find_divergent_attribute(pieces)
         masks = {
             segment: intersect_masks(
@@ -194,7 +205,7 @@ class GradientSlices:
         check_invariant(count == expected_count, f"apply was called with {count} of {expected_count} sums")
 
     def prepare_update(self) -> Gradients:
-        """Adopt shard 0's buffers and attributes. Return the summed gradients."""
+        """Adopt the selected shard's buffers and attributes. Return the summed gradients."""
         if (path := self._sum_headers[0].divergent_attribute) is not None:
             raise create_shard_dependence_error(f"attribute {path}")
         gradients = {item.parameter: self._gradients[item.parameter] for item in self._summed_segments}

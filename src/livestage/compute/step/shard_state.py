@@ -1,4 +1,6 @@
-"""The buffers and attributes that a shard's passes leave. Every holder adopts those of shard 0."""
+"""The buffers and attributes that a shard's passes leave. Every holder adopts those of one shard."""
+
+from collections.abc import Sequence, Set
 
 import numpy as np
 import torch
@@ -33,6 +35,22 @@ def encode_shard_state(state: StageState, attributes: StoredAttributes) -> Shard
             for index, tensor in enumerate(attributes.tensors)
         ],
     )
+
+
+def select_shard_state(first: ShardState, others: Sequence[ShardState], names: Set[str]) -> ShardState:
+    """Return `first`, unless a later shard changes the same buffers among `names` and a further one.
+
+    A flag can mark a filled attribute, so both come from one shard. Buffers outside `names` are `first`'s.
+    """
+    selected = first
+    for other in others:
+        if other.buffers.keys() & names > selected.buffers.keys() & names:
+            selected = other
+    if selected is first:
+        return first
+    buffers = {name: data for name, data in first.buffers.items() if name not in names}
+    buffers |= {name: data for name, data in selected.buffers.items() if name in names}
+    return ShardState(buffers, selected.attribute_values, selected.attribute_tensors)
 
 
 def decode_shard_state(
