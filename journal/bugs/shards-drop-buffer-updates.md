@@ -8,6 +8,8 @@
 - **Rejected:** comparing the shards' values misses equal counts. Refusing each buffer that the example batch does not change would halt averages that start late, which the manual allows. Adding the increments needs the repetitions in every step and in replay.
 - **Regression:** a repetition on an all-zero batch hung a loss that draws until two labels differ, and triggered a `sys.exit`. Only floating-point inputs are now scaled, so a sum of integer inputs is missed. `SystemExit` is caught.
 - **Tried and not kept:** refusing a count without an average in its module, if inputs divided by 1024 leave it unchanged. That found the rare count, but also halted a model in which every shard counts, and whose result is right. A halt only if shard 0 did not count needs that result in the pieces, which replay computes without the repetitions. Without them, a step counter under LayerDrop would halt too.
-- **Open:** a flag or a count of calls or rows in a rare branch looks like the count of an average. A buffer that has already left its built value is not tested.
-- **Test:** `test_accumulating_buffer_that_only_a_later_batch_changes_is_refused`, `test_average_and_its_count_are_those_of_shard_0` and `test_search_for_accumulators_changes_no_bit` in `tests/compute/test_shards.py`.
-- **Cost:** that step runs the shard's passes three to five times. A sharded stage with buffers, other than those of PyTorch's normalization layers, keeps a copy of a shard's payloads.
+- **Fix, for flags and counts of calls:** they need no halt. If a later shard changes a strict superset of the custom buffers that shard 0 changes, the step keeps that shard's custom buffers and attributes. Merging single buffers was rejected, since a flag can mark a filled cache. This changes the bits of such steps under `compute_version`.
+- **Fix, for counts of rows and sums of integers:** the forward passes are repeated with two and three copies of the rows, the second time from a distant value. A buffer to which each copy adds the same amount halts the job. Removing rows instead could hang a loss that needs two labels. Step 1 also tests a buffer that a snapshot has changed. The older test is not used there, since the increments of a converged average are rounding errors.
+- **Open:** a changed buffer is not tested after step 1, since every average would then repeat every step. An extremum of integers looks like a cache's length. Different flags of two shards have no superset.
+- **Test:** `test_accumulating_buffer_that_only_a_later_batch_changes_is_refused`, `test_count_of_rare_calls_has_all_shards`, `test_sum_that_is_independent_of_the_input_scale_is_refused`, `test_average_and_its_count_are_those_of_shard_0` and `test_search_for_accumulators_changes_no_bit` in `tests/compute/test_shards.py`.
+- **Cost:** that step runs the shard's passes four to seven times. Each shard that changes a custom buffer sends its state. A sharded stage with buffers, other than those of PyTorch's normalization layers, keeps a copy of a shard's payloads.
