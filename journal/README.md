@@ -546,6 +546,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A survivor's streams starved its copy](bugs/survivor-streams-starve-its-copy.md)
 - [`history carry-over` dropped batches whose bytes another producer had submitted](bugs/carry-over-drops-equal-batches.md)
 - [`history carry-over` repeated batches that one of two abandoned histories had retrained](bugs/carry-over-repeats-retrained-batches.md)
+- [`history carry-over` took a renumbered batch for any producer's equal batch](bugs/carry-over-omits-equal-renumbered-batch.md)
 - [Three answers that need data which no longer exists (open)](bugs/answers-that-need-deleted-records.md)
 - [`history carry-over` mixed the directories of two histories](bugs/carry-over-mixes-two-histories.md)
 - [`history carry-over` omitted the batches behind a damaged copy of the store](bugs/carry-over-damaged-store-copy.md)

@@ -7,5 +7,4 @@
 - **Wrong first:** the allowed matches depended on each batch's step, and a repeat then submitted a batch twice in seed 702 of the random test.
 - **Tests:** `test_carry_over_submits_batches_whose_bytes_another_producer_has_submitted` and `test_interruption_and_repeat_do_not_change_a_carry_over_of_equal_batches`.
 - **Cost:** rows that were fed again under another producer's name are trained on twice, as they would be within one history.
-- **Open:** a `carried-over` step does not name its first producer, so it also stands for an equal batch of a further history.
-  Treating a free sequence number as proof [repeated batches](repeated-carry-over-trains-twice.md), and the name `carried-over` is documented in releases.
+- **Later:** a `carried-over` step [now names its first producer](carry-over-omits-equal-renumbered-batch.md).

@@ -3,6 +3,7 @@
 import contextlib
 import copy
 import random
+from collections import Counter
 
 import pytest
 
@@ -96,7 +97,7 @@ def test_successor_reaches_the_state_that_its_predecessor_would_have(tmp_path):
 
 
 def test_carry_over_adds_each_batch_that_only_abandoned_histories_trained_on(tmp_path):
-    for seed in range(SEED_COUNT):
+    for seed in (*range(SEED_COUNT), 1582):
         generator, backup = random.Random(seed), JobModel("job")
         backup.run_random_operations(generator, generator.randrange(50))
         own, *others = (backup.fork_history(incarnation) for incarnation in range(2, generator.randint(4, 5)))
@@ -306,17 +307,67 @@ def test_interruption_and_repeat_do_not_change_a_carry_over_of_equal_batches(tmp
         assert sorted(own.payloads) == sorted(expected.payloads), seed
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a carried-over batch does not name its first producer"
-)
-def test_carry_over_submits_a_batch_that_equals_a_renumbered_one_of_another_history(tmp_path):
+@pytest.mark.parametrize("is_trimmed", [False, True])
+@pytest.mark.parametrize("is_retrained", [False, True])
+@pytest.mark.parametrize("own_producers", ["a", "ab"])
+def test_carry_over_submits_a_batch_that_equals_a_renumbered_one_of_another_history(
+    tmp_path, own_producers, is_retrained, is_trimmed
+):
+    own, directories = add_batches(JobModel("job"), [1]), []
+    for number, producer in ((2, "a"), (3, "b")):
+        other = add_batches(own.fork_history(number), [100], producer)
+        if is_retrained:
+            other.commit_rollback(1, [2], is_old_release=False)
+        directories.append(other.write_directory(tmp_path / producer))
+    for producer in own_producers:
+        add_batches(own, [2], producer)
+    for index, directory in enumerate(directories * 2):
+        result = carry_over_batches(own, [directory])
+        assert (result.batch_count, result.losses) == (int(index < 2), [])
+        if is_trimmed:
+            add_batches(own, range(8), "c").write_index(tmp_path / str(index))
+            own.first_step = log_format.get_segment_start(own.head)
+
+
+@pytest.mark.parametrize(("own_producer", "expected_count"), [("a", 0), ("b", 1)])
+def test_batch_keeps_its_first_producer_through_two_carry_overs(tmp_path, own_producer, expected_count):
     own = add_batches(JobModel("job"), [1])
-    directories = [
-        add_batches(own.fork_history(number), [100], producer).write_directory(tmp_path / producer)
-        for number, producer in ((2, "a"), (3, "b"))
-    ]
-    add_batches(own, [2])
-    assert [carry_over_batches(own, [directory]).batch_count for directory in directories] == [1, 1]
+    first, second = add_batches(own.fork_history(2), [100]), add_batches(own.fork_history(3), [2])
+    directories = [first.write_directory(tmp_path / "first")]
+    assert carry_over_batches(second, directories).batch_count == 1
+    directories.insert(0, second.write_directory(tmp_path / "second"))
+    add_batches(add_batches(own, [2]), [100], own_producer)
+    counts = [carry_over_batches(own, [directory]).batch_count for directory in directories * 2]
+    assert counts == [expected_count, 0, 0, 0]
+
+
+def test_carry_over_of_many_histories_has_the_maximum_count_of_each_batch_of_each_producer(tmp_path):
+    for seed in range(SEED_COUNT // 2):
+        generator, backup = random.Random(seed), add_batches(JobModel("job"), [0])
+        jobs, expected = [backup.fork_history(number) for number in range(2, 6)], Counter()
+        for job in jobs:
+            batches = [
+                (generator.randint(1, 2), generator.choice("abc")) for _ in range(generator.randrange(6))
+            ]
+            expected |= Counter(batches)
+            for number, producer in batches:
+                add_batches(job, [number], producer)
+            if generator.random() < 0.5:
+                job.commit_rollback(1, range(2, job.head + 1), is_old_release=False)
+        own, *others = jobs
+        directories = [other.write_directory(tmp_path / f"{seed}-{i}") for i, other in enumerate(others)]
+        run_with_interruption(own, generator, lambda: carry_over_batches(own, directories))  # noqa: B023
+        assert carry_over_batches(own, directories).batch_count == 0, seed
+        assert sorted(list_numbers(own)[1:]) == sorted(number for number, _ in expected.elements()), seed
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="release 5548648 stored no first producer")
+def test_carry_over_submits_a_batch_that_equals_one_that_an_earlier_release_renumbered(tmp_path):
+    own = add_batches(JobModel("job"), [1])
+    directory = add_batches(own.fork_history(2), [100], "b").write_directory(tmp_path / "other")
+    for number, producer in ((2, "a"), (3, "b"), (100, "carried-over")):  # The last was first that of `a`.
+        add_batches(own, [number], producer)
+    assert carry_over_batches(own, [directory]).batch_count == 1
 
 
 NO_DIGESTS = pytest.mark.xfail(

@@ -63,7 +63,7 @@ def test_operator_chooses_the_first_history_and_carries_over_the_batches_of_the_
         commits = client.get_commits(1)
         expected_digests = [compute_secure_digest(create_batch(seed)).hex() for seed in (1, 2, 3, 12, 13)]
         assert [commit.batch_digest for commit in commits] == expected_digests
-        assert [commit.producer for commit in commits[3:]] == ["carried-over", "other"]
+        assert [commit.producer for commit in commits[3:]] == ["carried-over-6c78e0e3bd51d358", "other"]
         cluster.wait_for_holders()
         run_command("log", "verify", cluster=cluster)
 

@@ -1,17 +1,26 @@
 """Submits the batches of abandoned histories that the running job lacks."""
 
+import functools
 import time
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from livestage.client.api_client import ApiClient
-from livestage.client.batch_matching import CARRIED_OVER_PRODUCER, BatchMatcher
+from livestage.client.batch_matching import (
+    CARRIED_OVER_PRODUCER,
+    BatchMatcher,
+    compute_origin,
+    format_carried_producer,
+    is_carried_over,
+    is_retrained,
+)
 from livestage.client.batch_selection import (
     PlannedBatch,
+    Selection,
     describe_steps,
     drop_damaged_batches,
     fill_sequence_gaps,
@@ -60,13 +69,13 @@ def carry_over_batches(
         if (problem := other.find_unknown_queue()) is not None:
             report_damage(problem, is_loss_accepted, result.losses)
     for other in others:
-        batches, duplicates = _list_missing_batches(client, other, is_loss_accepted, result)
+        batches, origins, duplicates = _list_missing_batches(client, other, is_loss_accepted, result)
         batches = drop_damaged_batches(other, batches, is_loss_accepted, result.losses)
-        submit_planned_batches(client, other, _assign_sequences(client, other, batches), lambda *_: None)
-        result.batch_count += sum(batch.is_submitted for batch in batches)
-        result.duplicate_steps += [
-            record.step for record, is_submitted in batches if is_submitted and record in duplicates
-        ]
+        records = [record for record, is_submitted in batches if is_submitted]
+        batches = _assign_sequences(client, other, batches, origins)
+        submit_planned_batches(client, other, batches, lambda *_: None)
+        result.batch_count += len(records)
+        result.duplicate_steps += [record.step for record in records if record in duplicates]
     return result
 
 
@@ -120,10 +129,11 @@ def _find_trimmed_common_step(
 
 def _list_missing_batches(
     client: ApiClient, other: StoppedJob, is_loss_accepted: bool, result: CarryOverResult
-) -> tuple[list[PlannedBatch], set[BatchRecord]]:
+) -> tuple[list[PlannedBatch], dict[BatchRecord, bytes], set[BatchRecord]]:
     """Compare the two histories' batches. One that the running job has skipped stays skipped.
 
-    Also return those whose bytes the job has under another producer.
+    Also return the origins of those that can need renumbering, and those whose bytes the job has under
+    another producer.
     """
     head = _wait_for_queued_batches(client)
     own_steps = range(client.get_log_info().first_step, head + 1)
@@ -136,9 +146,11 @@ def _list_missing_batches(
     if common_step is None and own_first is not None:
         common_step, trimmed_rows = _find_trimmed_common_step(client, other, own_first)
     base_step = common_step or 0
-    selection = select_batches(
-        other, base_step, lambda s: other.find_record(s) or (find_own_record(s) if s <= base_step else None)
-    )
+
+    def find_record(step: int) -> CommitRecord | None:
+        return other.find_record(step) or (find_own_record(step) if step <= base_step else None)
+
+    selection = select_batches(other, base_step, find_record)
     if steps := [step for step in selection.missing_steps if step >= other.first_step]:
         report_damage(
             f"no data directory has an intact log entry of {describe_steps(steps)}",
@@ -151,19 +163,22 @@ def _list_missing_batches(
         )
     result.rolled_back_steps += [record.step for record in selection.discarded_batches]
 
-    abandoned_batches = [*selection.discarded_batches, *(record for record, _ in selection.batches)]
-    matcher = BatchMatcher(abandoned_batches, common_step)
+    originals = _list_common_originals(selection, base_step, find_record)
+    abandoned_batches = [*(PlannedBatch(record, False) for record in originals), *selection.batches]
+    matcher = BatchMatcher(abandoned_batches, common_step, bool(selection.missing_steps))
     for record in selection.discarded_batches:
         matcher.add_own_batch(record.batch_digest, compute_producer_key(record.producer))
     for row in trimmed_rows:
         matcher.add_own_batch(row.batch_digest, row.producer_key)
-    carried_counts: Counter[str] = Counter()
+    carried_counts, carried_digests = Counter[str](), set[str]()
     step = max(base_step + 1, own_steps.start)
     while step <= head:
         commits = client.get_commits(step)
         for commit in commits:
             matcher.add_own_batch(bytes.fromhex(commit.batch_digest), compute_producer_key(commit.producer))
-        carried_counts.update(item.batch_digest for item in commits if item.producer == CARRIED_OVER_PRODUCER)
+            if is_carried_over(commit.producer):
+                carried_counts[commit.producer] += 1
+                carried_digests.add(commit.batch_digest)
         step += len(commits)
 
     last_sequences = _get_last_sequences(client, selection.batches)
@@ -173,24 +188,27 @@ def _list_missing_batches(
         other_last = other.find_record(other.head)
         is_complete = own_first and other_last and own_first.committed_unix_s < other_last.committed_unix_s
         first_comparable_step = own_steps.start if is_complete else other.tail + 1
-        carried_sequence = client.get_last_sequence(CARRIED_OVER_PRODUCER)
-        has_trimmed_carry_over = not is_complete and carried_sequence > carried_counts.total()
+        producers = {CARRIED_OVER_PRODUCER, RETRAIN_PREFIX, *other.get_last_batches()}
+        has_trimmed_carry_over = not is_complete and any(
+            client.get_last_sequence(name) > carried_counts[name]
+            for name in map(format_carried_producer, map(compute_origin, producers))
+        )
 
     def is_taken(record: BatchRecord) -> bool:
         """An earlier release could carry a batch over, and leave its sequence number free."""
-        may_be_carried = has_trimmed_carry_over or record.batch_digest.hex() in carried_counts
+        may_be_carried = has_trimmed_carry_over or record.batch_digest.hex() in carried_digests
         return may_be_carried or record.sequence <= last_sequences[record.producer]
 
     # Without the common step, an equal digest can be that of an earlier batch with the same bytes.
-    comparable = {
-        index: record
-        for index, (record, is_counted) in enumerate(selection.batches)
+    comparable = dict.fromkeys(
+        record
+        for record, is_counted in selection.batches
         if is_counted and (common_step is not None or is_taken(record) or _is_renumbered(record))
-    }
-    matched_indexes = comparable.keys() - matcher.find_unmatched_indexes(comparable)
+    )
+    origins = matcher.find_unmatched_batches(comparable)
     batches, unknown_steps = [], []
-    for index, (record, is_counted) in enumerate(selection.batches):
-        is_missing = is_counted and index not in matched_indexes
+    for record, is_counted in selection.batches:
+        is_missing = is_counted and (record in origins or record not in comparable)
         if is_missing and is_taken(record) and record.step < first_comparable_step:
             is_missing = False
             unknown_steps.append(record.step)
@@ -200,12 +218,47 @@ def _list_missing_batches(
             f"the job's log is trimmed to step {own_steps.start}, so it does not show whether it has the "
             f"batches of the abandoned history's {describe_steps(unknown_steps)}"
         )
-    return batches, {record for record, _ in batches if matcher.has_other_producer(record)}
+    return batches, origins, {record for record, _ in batches if matcher.has_other_producer(record)}
+
+
+def _list_common_originals(
+    selection: Selection, base_step: int, find_record: _RecordFinder
+) -> list[BatchRecord]:
+    """Return the batches up to `base_step` that the retrained ones of `selection` can repeat.
+
+    The producer of a retraining has the step of its rollback, and it repeats steps after the restored one.
+    """
+    records = {record for record, _ in selection.batches}
+
+    @functools.cache
+    def find_restored_step(producer: str) -> int:
+        suffix = producer.removeprefix(RETRAIN_PREFIX)
+        commit = find_record(int(suffix)) if suffix.isdecimal() else None
+        return commit.spec.rollback.version if commit and commit.spec.rollback else base_step
+
+    restored_steps: dict[bytes, int] = {}  # By digest.
+
+    def add_retrained_batch(record: BatchRecord) -> int:
+        previous_step = restored_steps.get(record.batch_digest, base_step)
+        restored_steps[record.batch_digest] = min(previous_step, find_restored_step(record.producer))
+        return restored_steps[record.batch_digest]
+
+    first_step = min(map(add_retrained_batch, filter(is_retrained, records)), default=base_step)
+    originals, step = [], base_step
+    while step > first_step:
+        commit = find_record(step)
+        if commit and step > restored_steps.get(commit.batch.batch_digest, base_step):
+            if is_retrained(commit.batch):
+                first_step = min(first_step, add_retrained_batch(commit.batch))
+            elif commit.batch not in records:
+                originals.append(commit.batch)
+        step -= 1
+    return originals[::-1]
 
 
 def _is_renumbered(record: BatchRecord) -> bool:
     """Return whether the batch was first acknowledged with another producer."""
-    return record.producer == CARRIED_OVER_PRODUCER or record.producer.startswith(RETRAIN_PREFIX)
+    return is_carried_over(record.producer) or is_retrained(record)
 
 
 def _get_last_sequences(client: ApiClient, batches: Sequence[PlannedBatch]) -> Counter[str]:
@@ -215,7 +268,10 @@ def _get_last_sequences(client: ApiClient, batches: Sequence[PlannedBatch]) -> C
 
 
 def _assign_sequences(
-    client: ApiClient, other: StoppedJob, batches: Sequence[PlannedBatch]
+    client: ApiClient,
+    other: StoppedJob,
+    batches: Sequence[PlannedBatch],
+    origins: Mapping[BatchRecord, bytes],
 ) -> list[PlannedBatch]:
     """Keep each number that is free, and advance the producers over those that are not submitted.
 
@@ -224,14 +280,17 @@ def _assign_sequences(
     """
     batches = fill_sequence_gaps(batches, other.get_last_batches())
     last_sequences, assigned = _get_last_sequences(client, batches), []
-    carried_sequence = client.get_last_sequence(CARRIED_OVER_PRODUCER)
+    carried_sequences = {
+        name: client.get_last_sequence(name) for name in map(format_carried_producer, set(origins.values()))
+    }
     for record, is_submitted in batches:
         is_free = record.sequence > last_sequences[record.producer]
         needs_renumbering = is_submitted and (_is_renumbered(record) or not is_free)
         if needs_renumbering:
-            carried_sequence += 1
-            renumbered = replace(record, producer=CARRIED_OVER_PRODUCER, sequence=carried_sequence)
+            producer = format_carried_producer(origins[record])
+            carried_sequences[producer] += 1
+            renumbered = replace(record, producer=producer, sequence=carried_sequences[producer])
             assigned.append(PlannedBatch(renumbered, True))
-        if is_free and record.producer != CARRIED_OVER_PRODUCER:
+        if is_free and not is_carried_over(record.producer):
             assigned.append(PlannedBatch(record, is_submitted and not needs_renumbering))
     return assigned
