@@ -9,8 +9,10 @@ from livestage.coordinator.placement.planner import (
     can_start_learner,
     plan_assignments,
 )
+from livestage.coordinator.placement.roster import Roster
 from livestage.protocol.messages import Role
 from tests.coordinator.rosters import (
+    HEAD,
     create_holder,
     create_holders,
     create_roster,
@@ -128,3 +130,18 @@ def test_learners_start_one_at_a_time_while_the_stage_has_a_holder_to_spare(
 ) -> None:
     learner = create_server("learner", Role.LEARNER, 0, migration_time=-learner_age_s)
     assert can_start_learner(create_roster([*create_holders(0, holder_count), learner]), 0) is expected
+
+
+@pytest.mark.parametrize(("second_address", "expected"), [("a:2", []), ("c:2", [1])])
+def test_learner_moves_only_if_its_stage_can_confirm_the_retirement(
+    second_address: str, expected: list[int]
+) -> None:
+    servers = [
+        create_holder("h0", 0, address="a:1"),
+        create_holder("h1", 0, address=second_address),
+        create_holder("h2", 1, address="a:3"),
+        create_holder("h3", 1, address="b:3"),
+        *(create_server(f"l{index}", Role.LEARNER, 0, address=f"b:{index}") for index in (1, 2)),
+    ]
+    assignments = plan_assignments(Roster(servers, 2, 3, HEAD, has_hosts_for_quorums=True))
+    assert [assignments[name] for name in ("l1", "l2") if name in assignments] == expected

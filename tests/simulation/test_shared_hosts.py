@@ -14,6 +14,7 @@ from tests.known_bugs.stalls import assert_commits_resume
 from tests.simulation.executor import ModelShape
 from tests.simulation.node import Node
 from tests.simulation.operations import Operations
+from tests.simulation.profiles import run_seed
 from tests.simulation.scenarios import wait_for_setup
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import Simulation, create_simulation
@@ -258,3 +259,7 @@ def test_only_holder_serves_a_learner_on_another_host_first() -> None:
             simulation.cluster.replace_disk(node)
         simulation.cluster.start_stopped_nodes()
         simulation.require_progress("the_loss_of_three_disks")
+
+
+def test_learners_of_one_host_do_not_replace_each_other() -> None:
+    assert run_seed(5950063).violation is None

@@ -415,6 +415,7 @@ def _list_movable_members(source: _StagePlan, roster: Roster, is_needed_for_comm
         members = [s for s in members if source.hosts[s.host] > 1 or len(source.hosts) > QUORUM_SIZE]
     if not roster.has_state_to_keep(roster.stages[source.index]):
         return members
+    members = [server for server in members if not roster.is_retirement_blocked(server)]
     voters = [server for server in source.holders if server.can_vote or is_needed_for_commits]
     if len(voters) < QUORUM_SIZE:
         return []

@@ -44,13 +44,12 @@ def finish_retirements(roster: Roster) -> None:
             # A worker that moves to another stage takes no server away from a holder on its own host.
             is_moving = server.member.drain is None
             is_confirmed = len(hosts) >= QUORUM_SIZE or (is_moving and server.host in hosts)
-            is_duplicate = is_moving and any(s.host == server.host for s in stage.get_live_holders())
             if not roster.has_state_to_keep(stage) or is_confirmed:
                 if is_moving:
                     roster.make_spare(server, None)
                 else:
                     _release_server(roster, server)
-            elif stage.is_short_of_holders() and not (server.is_refused or is_duplicate):
+            elif roster.is_retirement_blocked(server):
                 roster.assign_stage(server, index, "retirement_cancelled")
     for server in roster.servers.values():
         if server.member.drain and server.member.role is Role.SPARE and server.member.stage is None:

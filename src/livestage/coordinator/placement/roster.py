@@ -276,6 +276,16 @@ class Roster:
             >= QUORUM_SIZE
         )
 
+    def is_retirement_blocked(self, server: Server) -> bool:
+        """Return whether the stage of `server` lacks a second holder, which `server` could become.
+
+        Such a retirement is cancelled in a new epoch, which restarts a copy, so placement must not start it.
+        """
+        stage = self.get_stage(server)
+        holder_hosts = {holder.host for holder in stage.get_live_holders()}
+        is_duplicate = server.member.drain is None and server.host in holder_hosts
+        return stage.is_short_of_holders() and not (server.is_refused or is_duplicate)
+
     def request_departure(self, server: Server) -> bool:
         """Return whether `server` can retire without restarting a shard. If not, it gets no further shard."""
         if server.has_shard:
