@@ -60,7 +60,6 @@ class TimedOutRead:
         return [call.args[:2] for call in self.on_data.call_args_list]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a silent source is avoided for only 3 s")
 @pytest.mark.parametrize("is_link_restored", [False, True])
 def test_no_range_waits_for_a_source_that_timed_out(is_link_restored: bool) -> None:
     trial = TimedOutRead(["isolated", "holder"])

@@ -1,5 +1,6 @@
 """Paced reads of byte ranges from several sources at once."""
 
+import math
 from collections import defaultdict, deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
@@ -69,6 +70,8 @@ class RangeReader:
         self._requests: dict[int, _Request] = {}
         self._windows: defaultdict[str, DelayWindow] = defaultdict(DelayWindow)
         self._silent_until_s: dict[str, float] = {}
+        self._probe_times_s: dict[str, float] = {}
+        """The sources without any response since a timeout, each with the time of its next probe."""
         # A random start keeps apart the responses meant for an earlier process or another reader.
         self._next_request_id = messenger.random.getrandbits(62)
         self._is_timer_set = False
@@ -87,18 +90,23 @@ class RangeReader:
         for read in self._reads:
             if not read.ranges:
                 continue
-            responsive = [name for name in read.sources if self._silent_until_s.get(name, now_s) <= now_s]
+            sources = [name for name in read.sources if name not in self._probe_times_s] or read.sources
+            if len(sources) < len(read.sources):
+                self._send_probes(read, now_s)
+            responsive = [name for name in sources if self._silent_until_s.get(name, now_s) <= now_s]
             responsive = [name for name in responsive if name not in self.reserved_sources] or responsive
             # The least loaded source first, so that a short read does not always go to the same one.
-            for source in sorted(
-                responsive or read.sources, key=lambda name: self._windows[name].in_flight_bytes
-            ):
+            for source in sorted(responsive or sources, key=lambda name: self._windows[name].in_flight_bytes):
                 while read.ranges and (size := self._windows[source].get_request_size()):
                     self._send_request(read, source, size, now_s)
 
     def handle_response(self, sender: str, response: ReadResponse) -> None:
+        # Any response shows that the link works, also one to a probe or to an expired request.
+        was_unreachable = self._probe_times_s.pop(sender, None) is not None
         request = self._requests.get(response.request_id)
         if request is None or request.source != sender:
+            if was_unreachable:
+                self.send_requests()
             return
         now_s = self._messenger.get_time()
         self._silent_until_s.pop(sender, None)
@@ -117,6 +125,17 @@ class RangeReader:
             if request.read in self._reads:
                 request.read.on_data(sender, request.offset, payload, size)
         self.send_requests()
+
+    def _send_probes(self, read: Read, now_s: float) -> None:
+        """Request one byte, for which no read waits, from each source that may be unreachable."""
+        for source in read.sources:
+            if now_s >= self._probe_times_s.get(source, math.inf):
+                self._probe_times_s[source] = now_s + TIMEOUTS.silence_s
+                self._next_request_id += 1
+                probe = ReadRequest(
+                    self._next_request_id, self._stage, read.kind, read.version, 0, 1, read.digest
+                )
+                self._messenger.send(source, probe)
 
     def _send_request(self, read: Read, source: str, size: int, now_s: float) -> None:
         offset, length = read.ranges.popleft()
@@ -157,6 +176,6 @@ class RangeReader:
         for source in sorted(silent_sources):
             self._messenger.log_event("read_timed_out", peer=source, stage=self._stage)
             self._windows[source].record_timeout()
-            self._silent_until_s[source] = now_s + TIMEOUTS.demotion_s
+            self._silent_until_s[source] = self._probe_times_s[source] = now_s + TIMEOUTS.demotion_s
         self.send_requests()
         self._set_timer()
