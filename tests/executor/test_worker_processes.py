@@ -1,5 +1,6 @@
 """The processes of a worker in a cluster."""
 
+import contextlib
 import math
 import os
 import signal
@@ -49,6 +50,37 @@ def test_worker_has_no_pytorch_and_its_children_survive_a_drain_but_not_its_deat
             finally:
                 worker.kill()
         wait_until(lambda: all(map(has_exited, pids)))
+
+
+@contextlib.contextmanager
+def terminate_starting_worker(cluster, name):
+    """Send SIGTERM while the worker's template is stopped in its imports. Yield the worker and that pid."""
+    command = build_command("worker", "--config", cluster.get_config_path(name))
+    with subprocess.Popen(command, cwd=ROOT) as worker:
+        try:
+            wait_until(lambda: list_children(worker.pid))
+            (template_pid,) = list_children(worker.pid)
+            os.kill(template_pid, signal.SIGSTOP)
+            worker.terminate()
+            yield worker, template_pid
+        finally:
+            worker.kill()
+
+
+def test_sigterm_during_the_startup_drains_the_only_copy(tmp_path):
+    with LocalCluster(tmp_path, create_job(), 6) as cluster:
+        train_step(cluster, 1)
+        first_holder, second_holder = holders = cluster.get_holders(0)
+        cluster.kill_nodes(holders)
+        with terminate_starting_worker(cluster, first_holder) as (worker, template_pid):
+            os.kill(template_pid, signal.SIGCONT)
+            assert worker.wait(90) == 0
+        train_step(cluster, 2)
+        cluster.configure_worker(second_holder, drain_timeout_s=1.0)
+        with terminate_starting_worker(cluster, second_holder) as (worker, template_pid):
+            assert worker.wait(20) == 0
+            with contextlib.suppress(ProcessLookupError):  # It may have stopped before `exit_with_parent`.
+                os.kill(template_pid, signal.SIGCONT)
 
 
 def test_testbed_freezes_kills_and_accounts_for_the_executor(tmp_path):

@@ -15,9 +15,13 @@ def start_worker(
     ] = Path("worker.toml"),
 ) -> None:
     """Run one worker. SIGTERM drains it for up to drain_timeout_s. Logs are JSON lines on stderr."""
+    from livestage.worker.startup_drain import StartupDrain
+
+    startup_drain = StartupDrain()
+
     from livestage.protocol.config_files import load_config
     from livestage.protocol.nodes import WorkerConfig
     from livestage.worker.process import run_worker
 
     worker_config = load_config(config / "worker.toml" if config.is_dir() else config, WorkerConfig)
-    raise typer.Exit(run_worker(worker_config))
+    raise typer.Exit(run_worker(worker_config, startup_drain))

@@ -73,12 +73,13 @@ def _run_node(request: SpawnRequest) -> int:
     from livestage.protocol.config_files import load_config
     from livestage.protocol.nodes import CoordinatorConfig, WorkerConfig
     from livestage.worker.process import run_worker
+    from livestage.worker.startup_drain import StartupDrain
 
     if request.kind == "etcd":
         os.chdir(os.path.dirname(request.config_path))
         os.execvp("etcd", ["etcd", "--config-file", request.config_path])
     if request.kind == "worker":
-        return run_worker(load_config(request.config_path, WorkerConfig))
+        return run_worker(load_config(request.config_path, WorkerConfig), StartupDrain())
     return run_coordinator(load_config(request.config_path, CoordinatorConfig))
 
 

@@ -21,6 +21,7 @@ from livestage.storage.memory import retain_freed_memory
 from livestage.storage.revision_file import read_revision, write_revision
 from livestage.transport.environment import AsyncioEnvironment, run_event_loop
 from livestage.worker.driver import Worker
+from livestage.worker.startup_drain import StartupDrain
 
 _GIL_SWITCH_INTERVAL_S = 0.001
 """The longest that Python code on a lane keeps the network loop waiting."""
@@ -29,9 +30,10 @@ _LANE_EXIT_TIMEOUT_S = 0.5
 _MIN_DISK_STATE_COUNT = 2.2
 
 
-def run_worker(config: WorkerConfig) -> int:
+def run_worker(config: WorkerConfig, startup_drain: StartupDrain) -> int:
     """Run until a drain ends or SIGINT arrives. Return the exit code."""
     start_time = time.monotonic()
+    startup_drain.set_timeout(config.drain_timeout_s)
     manifest = load_manifest(Path(config.manifest))
     retain_freed_memory()
     sys.setswitchinterval(_GIL_SWITCH_INTERVAL_S)
@@ -50,7 +52,9 @@ def run_worker(config: WorkerConfig) -> int:
     with contextlib.closing(installations), lock_directory(data_directory):
         refusal = installations.find_refusal(installations.current)
         gc.freeze()  # Keeps the imported modules out of every full collection.
-        run_event_loop(_serve(config, manifest, file_system, installations, refusal, start_time))
+        run_event_loop(
+            _serve(config, manifest, file_system, installations, refusal, start_time, startup_drain)
+        )
     return 0
 
 
@@ -68,6 +72,7 @@ async def _serve(
     installations: TemplateInstallations,
     refusal: str | None,
     start_time: float,
+    startup_drain: StartupDrain,
 ) -> None:
     environment = AsyncioEnvironment(
         config.name, config.tls, manifest.job_id, max_bandwidth_mbps=config.max_bandwidth_mbps
@@ -96,11 +101,14 @@ async def _serve(
     loop = asyncio.get_running_loop()
     loop.add_signal_handler(signal.SIGTERM, start_drain, config.drain_timeout_s)
     loop.add_signal_handler(signal.SIGINT, start_drain, 0.0)
+    remaining_drain_s = startup_drain.finish_startup()
     try:
         environment.set_message_handler(worker.handle_message)
         environment.listen(config.address, config.listen_host)
         worker.start(time.monotonic() - start_time)
         environment.log_event("worker_started", incarnation=worker.incarnation, refusal=refusal)
+        if remaining_drain_s is not None:
+            start_drain(remaining_drain_s)
         await signal_received.wait()
         while not worker.should_exit:
             await asyncio.sleep(_EXIT_POLL_INTERVAL_S)
