@@ -138,7 +138,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [24-Jun-14 was always read with the day first](bugs/feed-two-digit-year-before-a-month-name-is-no-day.md)
 - [A category was skipped as a subtotal after an upgrade](bugs/feed-category-dropped-after-upgrade.md)
 - [A cut link within a sharded stage made the step time grow exponentially](bugs/cut-gradient-link-inflates-timeout.md)
-- [A replay keeps waiting for a holder that no worker reaches (open)](bugs/replay-waits-for-isolated-holder.md)
+- [A replay kept waiting for a holder that no worker reaches](bugs/replay-waits-for-isolated-holder.md)
 - [Unreachable learners kept a healthy spare from a reclaimed stage](bugs/drain-takes-unreachable-learners.md)
 - [A drain stopped a sharded job in which a holder reached only the leaver](bugs/blocked-drain-stops-sharded-job.md)
 - [A leader with a full or refilling disk blocked `recover`](bugs/full-leader-disk.md)
@@ -274,7 +274,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A restore changed which references shared an object](bugs/restore-changes-object-identity.md)
 - [A restore of every coordinator dropped the last acknowledgements](bugs/unwitnessed-acknowledgements.md)
 - [A restored coordinator never caught up](bugs/restored-coordinator-never-catches-up.md)
-- [A returning holder's replay and the copy to a spare run in series (open)](bugs/replay-and-copy-in-series.md)
+- [A returning holder's replay and the copy to a spare exceeded 30 s](bugs/replay-and-copy-in-series.md)
+- [SIGTERM ended a starting worker without a drain](bugs/sigterm-during-worker-startup.md)
 - [A returning worker exited without the earlier `python`](bugs/worker-exits-without-earlier-python.md)
 - [A returning worker refused the job without the earlier code](bugs/returning-worker-builds-earlier-revision.md)
 - [A reused inode hid a new file where birth times are unknown](bugs/feed-reused-inode.md)
