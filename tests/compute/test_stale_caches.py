@@ -1,6 +1,5 @@
 """A change of an option keeps all trained state, and should refill the caches that were computed from it."""
 
-import contextlib
 from pathlib import Path
 
 import pytest
@@ -168,6 +167,32 @@ class RunningMaximum(FunctionCache):
         return self.table
 
 
+class InPlaceMaximum(PreallocatedCache):
+    def get_table(self, hidden):
+        return super().get_table(hidden).clamp_(min=hidden.detach().max() / 100).clone()
+
+
+class ConditionalMaximum(FunctionCache):
+    def get_table(self, hidden):
+        if (peak := hidden.detach().max() / 100) > super().get_table(hidden).max():
+            self.table = create_table(peak.item())
+        return self.table
+
+
+class FirstCallCache(LazyLayer):
+    def get_table(self, hidden):
+        self.length += 1
+        if self.length == 1:
+            self.table = create_table(self.gain)
+        return self.table
+
+
+class FixedRowsCache(CacheBesideCounter):
+    def get_table(self, hidden):
+        assert len(hidden) != 4
+        return super().get_table(hidden)
+
+
 class LazyModel(Configured):
     source_modules = (__name__, *Configured.source_modules)
 
@@ -248,19 +273,27 @@ def test_update_without_a_stale_cache_is_accepted(layer_class):
     assert revise_gain(layer_class).config.options["gain"] == 2.0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="resetting attributes does not refill it")
-@pytest.mark.parametrize("layer_class", [CacheWithFlagBuffer, PreallocatedCache])
-def test_cache_with_a_buffer_gets_the_new_option_or_is_refused(layer_class):
-    pipeline = start_pipeline(layer_class)
-    with contextlib.suppress(InvalidInputError):
+@pytest.mark.parametrize(
+    "layer_class", [CacheWithFlagBuffer, PreallocatedCache, FirstCallCache, FixedRowsCache]
+)
+def test_cache_with_a_buffer_or_a_call_count_is_refused(layer_class):
+    with pytest.raises(InvalidInputError, match=r"of the old options in stage\S*\.(table|values),"):
         revise_gain(layer_class)
-        update_pipeline(pipeline, gain=2.0)
-        assert_gain(pipeline, 2.0)
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="the example batch leaves it constant")
-def test_update_of_the_start_of_a_running_maximum_is_accepted():
-    assert revise_gain(RunningMaximum).config.options["gain"] == 2.0
+@pytest.mark.parametrize(
+    "layer_class",
+    [
+        RunningMaximum,
+        InPlaceMaximum,
+        pytest.param(
+            ConditionalMaximum,
+            marks=pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="it looks like a cache"),
+        ),
+    ],
+)
+def test_update_of_the_start_of_a_running_maximum_is_accepted(layer_class):
+    assert revise_gain(layer_class).config.options["gain"] == 2.0
 
 
 class FileOptionModel(LazyModel):
